@@ -1,0 +1,31 @@
+package dev.braid.log.disk;
+
+import java.util.List;
+import java.util.Optional;
+
+/** Blocking reads of a folder, for tasks that run off the loop. */
+public interface Files {
+  /** In order of name. */
+  List<String> list();
+
+  /** -1 if the file is missing. */
+  long size(String file);
+
+  /** False if the file is missing, too short or unreadable. */
+  boolean read(String file, long at, byte[] into, int from, int length);
+
+  /**
+   * Makes what can be read of a file durable. A process that was killed leaves writes in the page
+   * cache that a power cut could still lose.
+   */
+  void settle(String file);
+
+  default Optional<byte[]> readAll(String file) {
+    long size = size(file);
+    if (size < 0 || size > Integer.MAX_VALUE - 8) {
+      return Optional.empty();
+    }
+    byte[] bytes = new byte[(int) size];
+    return read(file, 0, bytes, 0, bytes.length) ? Optional.of(bytes) : Optional.empty();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.braid.protocol;
+
+/** The limits that both ends of a connection must agree on. */
+public final class Limits {
+  public static final int PROTOCOL_VERSION = 1;
+
+  /** A message's key, sub-key, headers and value together. */
+  public static final int MESSAGE_BYTES = 1 << 20;
+
+  /** A message of the largest size, with the lengths, ID and checksum that a record adds. */
+  public static final int RECORD_BYTES = MESSAGE_BYTES + 2048;
+
+  public static final int KEY_BYTES = 1024;
+  public static final int HEADERS = 128;
+
+  /** The largest frame that a client may send. */
+  public static final int REQUEST_BYTES = RECORD_BYTES + 1024;
+
+  /** The largest frame that a node may send. */
+  public static final int FRAME_BYTES = 32 << 20;
+
+  /** How long a worker may go on handling a slice after asking for its lease. */
+  public static final long LEASE_NANOS = 2_000_000_000L;
+
+  private Limits() {}
+}

@@ -1,0 +1,198 @@
+package dev.braid.protocol.codec;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import java.util.Collections;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import static dev.braid.protocol.Invariant.check;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+
+/**
+ * The binary form of a record, derived from its declaration, so that the declaration is the schema.
+ *
+ * <p>A record is its components in order. Numbers are varints; strings, byte arrays and lists start
+ * with their length; an enum is its ordinal; an optional is a list of at most one; a sealed
+ * interface is a {@link Tag} and then that record.
+ */
+public final class Codec<T> {
+  private record Form(BiConsumer<ByteWriter, Object> write, Function<ByteReader, Object> read) {}
+
+  private final Class<T> type;
+  private final Form form;
+
+  private Codec(Class<T> type) {
+    this.type = type;
+    this.form = formOf(type);
+  }
+
+  public static <T> Codec<T> of(Class<T> type) {
+    return new Codec<>(type);
+  }
+
+  public byte[] encode(T value) {
+    ByteWriter out = new ByteWriter();
+    write(out, value);
+    return out.finish();
+  }
+
+  public T decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    T value = read(in);
+    in.expectEnd();
+    return value;
+  }
+
+  public void write(ByteWriter out, T value) {
+    form.write.accept(out, value);
+  }
+
+  public T read(ByteReader in) {
+    return type.cast(form.read.apply(in));
+  }
+
+  private static Form formOf(Type type) {
+    if (type instanceof ParameterizedType generic) {
+      Form list = listOf(formOf(generic.getActualTypeArguments()[0]));
+      return generic.getRawType() == Optional.class ? optionalOf(list) : list;
+    }
+    Class<?> raw = (Class<?>) type;
+    if (raw == long.class || raw == Long.class) {
+      return new Form((out, value) -> out.varint((Long) value), ByteReader::varint);
+    } else if (raw == int.class || raw == Integer.class) {
+      return new Form((out, value) -> out.varint((Integer) value), ByteReader::varint32);
+    } else if (raw == boolean.class) {
+      return new Form((out, value) -> out.int8((Boolean) value ? 1 : 0), in -> in.int8() != 0);
+    } else if (raw == double.class) {
+      return new Form((out, value) -> out.int64(Double.doubleToLongBits((Double) value)), in -> Double.longBitsToDouble(in.int64()));
+    } else if (raw == String.class) {
+      return new Form((out, value) -> out.string((String) value), ByteReader::string);
+    } else if (raw == byte[].class) {
+      return new Form((out, value) -> out.bytes((byte[]) value), ByteReader::bytes);
+    } else if (raw.isEnum()) {
+      return enumOf(raw);
+    }
+    return raw.isRecord() ? recordOf(raw) : unionOf(raw);
+  }
+
+  private static Form listOf(Form element) {
+    return new Form(
+        (out, value) -> {
+          List<?> list = (List<?>) value;
+          out.varint(list.size());
+          for (Object item : list) {
+            element.write.accept(out, item);
+          }
+        },
+        in -> {
+          List<Object> list = new ArrayList<>();
+          for (int left = in.length(); left > 0; left--) {
+            list.add(element.read.apply(in));
+          }
+          return Collections.unmodifiableList(list);
+        });
+  }
+
+  private static Form optionalOf(Form list) {
+    return new Form(
+        (out, value) -> list.write.accept(out, ((Optional<?>) value).stream().toList()),
+        in -> ((List<?>) list.read.apply(in)).stream().findFirst());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of an enum's constants is part of the format.
+  private static Form enumOf(Class<?> type) {
+    Object[] constants = type.getEnumConstants();
+    return new Form(
+        (out, value) -> out.int8(((Enum<?>) value).ordinal()),
+        in -> {
+          int ordinal = in.int8();
+          if (ordinal >= constants.length) {
+            throw new MalformedException("no " + type.getSimpleName() + " is numbered " + ordinal);
+          }
+          return constants[ordinal];
+        });
+  }
+
+  private static Form recordOf(Class<?> type) {
+    RecordComponent[] components = type.getRecordComponents();
+    Form[] forms = new Form[components.length];
+    Field[] fields = new Field[components.length];
+    Class<?>[] types = new Class<?>[components.length];
+    Constructor<?> constructor;
+    try {
+      for (int i = 0; i < components.length; i++) {
+        forms[i] = formOf(components[i].getGenericType());
+        types[i] = components[i].getType();
+        fields[i] = type.getDeclaredField(components[i].getName());
+        fields[i].setAccessible(true);
+      }
+      constructor = type.getDeclaredConstructor(types);
+      constructor.setAccessible(true);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException(type.getName(), e);
+    }
+    return new Form((out, value) -> writeRecord(out, value, fields, forms), in -> readRecord(in, constructor, forms));
+  }
+
+  private static void writeRecord(ByteWriter out, Object value, Field[] fields, Form[] forms) {
+    try {
+      for (int i = 0; i < forms.length; i++) {
+        forms[i].write.accept(out, fields[i].get(value));
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static Object readRecord(ByteReader in, Constructor<?> constructor, Form[] forms) {
+    Object[] values = new Object[forms.length];
+    for (int i = 0; i < forms.length; i++) {
+      values[i] = forms[i].read.apply(in);
+    }
+    try {
+      return constructor.newInstance(values);
+    } catch (InvocationTargetException e) {
+      throw new MalformedException(e.getCause().getMessage());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static Form unionOf(Class<?> type) {
+    Form[] byTag = new Form[256];
+    Map<Class<?>, Integer> tags = new HashMap<>();
+    for (Class<?> member : membersOf(type).toList()) {
+      int tag = member.getAnnotation(Tag.class).value();
+      check(byTag[tag] == null, member + " reuses a tag");
+      byTag[tag] = recordOf(member);
+      tags.put(member, tag);
+    }
+    return new Form(
+        (out, value) -> {
+          int tag = tags.get(value.getClass());
+          byTag[tag].write.accept(out.int8(tag), value);
+        },
+        in -> {
+          int tag = in.int8();
+          if (byTag[tag] == null) {
+            throw new MalformedException("no " + type.getSimpleName() + " has tag " + tag);
+          }
+          return byTag[tag].read.apply(in);
+        });
+  }
+
+  private static Stream<Class<?>> membersOf(Class<?> type) {
+    return type.isRecord() ? Stream.of(type) : Arrays.stream(type.getPermittedSubclasses()).flatMap(Codec::membersOf);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.braid.protocol.model;
+
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.Checksum;
+import dev.braid.protocol.Limits;
+import java.util.LinkedHashMap;
+import dev.braid.protocol.codec.MalformedException;
+import java.util.Map;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * A record is a message with its ID, in the one form that it keeps from producer to disk to worker.
+ *
+ * <pre>
+ * checksum:int32  producer:int64  counter:varint  key:bytes  subKey:bytes
+ * headers:varint  (name:bytes value:bytes)*  value:bytes
+ * </pre>
+ */
+public final class Records {
+  private Records() {}
+
+  /** Throws {@link IllegalArgumentException} if the message is over a limit. */
+  public static byte[] encode(MessageId id, Message message) {
+    byte[] key = message.key().getBytes(StandardCharsets.UTF_8);
+    byte[] subKey = message.subKey().getBytes(StandardCharsets.UTF_8);
+    require(Math.max(key.length, subKey.length), Limits.KEY_BYTES, "bytes in a key or sub-key");
+    require(message.headers().size(), Limits.HEADERS, "headers");
+    long size = (long) key.length + subKey.length + message.value().length;
+    ByteWriter out = new ByteWriter((int) Math.min(size, Limits.MESSAGE_BYTES) + 32);
+    out.int32(0).int64(id.producer()).varint(id.counter()).bytes(key).bytes(subKey);
+    out.varint(message.headers().size());
+    for (Map.Entry<String, byte[]> header : message.headers().entrySet()) {
+      byte[] name = header.getKey().getBytes(StandardCharsets.UTF_8);
+      size += name.length + header.getValue().length;
+      out.bytes(name).bytes(header.getValue());
+    }
+    require(size, Limits.MESSAGE_BYTES, "bytes in a message");
+    return Checksum.stamp(out.bytes(message.value()).finish());
+  }
+
+  private static void require(long actual, int limit, String what) {
+    if (actual > limit) {
+      throw new IllegalArgumentException(actual + " " + what + "; the limit is " + limit);
+    }
+  }
+
+  /** Throws {@link MalformedException} unless every reader will be able to decode the record. */
+  public static void validate(byte[] record) {
+    if (record.length > Limits.RECORD_BYTES) {
+      throw new MalformedException("a record of " + record.length + " bytes is over the limit");
+    } else if (!Checksum.isStamped(record, 0, record.length)) {
+      throw new MalformedException("the record's checksum is wrong");
+    }
+    ByteReader in = atKey(record, 0, record.length);
+    in.skip(in.length());
+    in.skip(in.length());
+    for (long fields = 2L * in.length() + 1; fields > 0; fields--) {
+      in.skip(in.length());
+    }
+    in.expectEnd();
+  }
+
+  public static long producer(byte[] bytes, int from) {
+    return new ByteReader(bytes, from + 4, 8).int64();
+  }
+
+  public static long position(byte[] bytes, int from, int length) {
+    ByteReader in = atKey(bytes, from, length);
+    long keyHash = hashNext(bytes, in);
+    return Position.of(keyHash, hashNext(bytes, in));
+  }
+
+  public static String key(byte[] record) {
+    return atKey(record, 0, record.length).string();
+  }
+
+  public static MessageId id(byte[] bytes, int from, int length) {
+    ByteReader in = new ByteReader(bytes, from, length);
+    in.skip(4);
+    return new MessageId(in.int64(), in.varint());
+  }
+
+  public static Message message(byte[] bytes, int from, int length) {
+    ByteReader in = atKey(bytes, from, length);
+    String key = in.string();
+    String subKey = in.string();
+    int count = in.length();
+    Map<String, byte[]> headers = count == 0 ? Map.of() : new LinkedHashMap<>();
+    for (int i = 0; i < count; i++) {
+      headers.put(in.string(), in.bytes());
+    }
+    return new Message(key, subKey, headers, in.bytes());
+  }
+
+  private static ByteReader atKey(byte[] bytes, int from, int length) {
+    ByteReader in = new ByteReader(bytes, from, length);
+    in.skip(4 + 8);
+    in.varint();
+    return in;
+  }
+
+  private static long hashNext(byte[] bytes, ByteReader in) {
+    int length = in.length();
+    return Position.hash(bytes, in.skip(length), length);
+  }
+}

@@ -1,0 +1,13 @@
+package dev.braid.protocol.port;
+
+/** Time, as state machines are handed it. */
+public interface Clock {
+  long MILLISECOND = 1_000_000;
+  long SECOND = 1_000 * MILLISECOND;
+
+  /** Monotonic and positive. Comparable only with other readings on the same host. */
+  long nanos();
+
+  /** Since 1970. Read from the wall at start and then advanced by {@link #nanos}: it never jumps. */
+  long wallMillis();
+}

@@ -1,0 +1,29 @@
+package dev.braid.protocol.port;
+
+/** An ordered stream of frames in each direction, which may break at any point. */
+public interface Connection {
+  /** Queues a frame, which must not be changed afterwards. Does nothing once closed. */
+  void send(byte[] frame);
+
+  /** False while much is queued. A connection whose queue grows far past that is closed. */
+  boolean isWritable();
+
+  /** Declares that a node is at the other end: its frames may be large, and must not wait. */
+  void expedite();
+
+  /** Sends what is queued if it can, then closes. The listener hears of it later, as of any close. */
+  void close();
+
+  /** Never called from within a call to a {@link Connection} or {@link Network}. */
+  interface Listener {
+    void onFrame(Connection connection, byte[] frame);
+
+    /** The other end announced a frame too large to take. Nothing more will be read. */
+    default void onOversized(Connection connection, long bytes) {
+      connection.close();
+    }
+
+    /** Called once, last. */
+    void onClosed(Connection connection);
+  }
+}

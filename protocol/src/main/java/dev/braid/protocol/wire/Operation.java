@@ -1,0 +1,77 @@
+package dev.braid.protocol.wire;
+
+import dev.braid.protocol.model.GroupSettings;
+import java.util.List;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.TopicSettings;
+
+/** What a {@link Request.Call} asks for. A node that cannot answer names one that can. */
+public sealed interface Operation {
+  /** Changes the directory, so only the controller can do it. Answered by {@link Result.Done}. */
+  sealed interface OnController extends Operation {}
+
+  /** Done by the leader of the lane's log. */
+  sealed interface OnLane extends Operation {
+    long lane();
+  }
+
+  /** Answered by {@link Result.TopicMap}. */
+  @Tag(1)
+  record FetchMap(String topic) implements Operation {}
+
+  /**
+   * Answered by {@link Result.Cluster}.
+   *
+   * @param fresh whether it must come from the controller, and not from the node's own copy
+   */
+  @Tag(2)
+  record DescribeCluster(boolean fresh) implements Operation {}
+
+  /** Answered by the {@link Result.Report} of the node that is asked. */
+  @Tag(3)
+  record Inspect() implements Operation {}
+
+  /** Tells the node that is asked that its disk is not an old copy, so its replicas need not wait. */
+  @Tag(4)
+  record Vouch(String reason) implements Operation {}
+
+  @Tag(10)
+  record CreateTopic(String topic, int lanes, TopicSettings settings) implements OnController {}
+
+  @Tag(11)
+  record AlterTopic(String topic, TopicSettings settings) implements OnController {}
+
+  @Tag(12)
+  record DeleteTopic(String topic) implements OnController {}
+
+  /** Does nothing if the group exists. */
+  @Tag(13)
+  record EnsureGroup(String topic, String group, GroupSettings settings) implements OnController {}
+
+  @Tag(14)
+  record SeekGroup(String topic, String group, long startMillis) implements OnController {}
+
+  @Tag(15)
+  record DeleteGroup(String topic, String group) implements OnController {}
+
+  /** Starts, or calls off, the moving of every replica off a node. */
+  @Tag(16)
+  record DrainNode(int node, boolean draining) implements OnController {}
+
+  /** Answered by {@link Result.Done} once the lane is sealed. */
+  @Tag(20)
+  record SplitLane(long lane, int ways) implements OnLane {}
+
+  /** Moves a lane to another log. Answered by {@link Result.Moved}. */
+  @Tag(21)
+  record MoveLane(long lane, int log) implements OnLane {}
+
+  /** Merges a lane with the {@code others}, which must be in its log and follow it in range order. */
+  @Tag(22)
+  record MergeLanes(long lane, List<Long> others) implements OnLane {}
+
+  /** Reads outside any group. Answered by {@link Result.Messages}, whose page is empty at the end. */
+  @Tag(23)
+  record ReadLane(long lane, Range range, long offset) implements OnLane {}
+}

@@ -1,0 +1,16 @@
+package dev.braid.protocol.wire;
+
+/** Why a request was not carried out. */
+public record Problem(Code code, String message) {
+  public enum Code {
+    MALFORMED,
+    UNSUPPORTED_VERSION,
+    INVALID,
+    UNKNOWN_TOPIC,
+    UNKNOWN_GROUP,
+    ALREADY_EXISTS,
+    /** Worth trying again. */
+    UNAVAILABLE,
+    DENIED
+  }
+}

@@ -1,0 +1,41 @@
+package dev.braid.protocol.wire;
+
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.codec.Tag;
+
+/** Why an append was not acknowledged. All but {@link InDoubt} mean that this attempt was not written. */
+public sealed interface Refusal {
+  /** Try the node that the routes name. */
+  @Tag(1)
+  record NotLeader(Routes routes) implements Refusal {}
+
+  /** The leader was deposed with the append under way. Send it again, to the same lane. */
+  @Tag(2)
+  record InDoubt(Routes routes) implements Refusal {}
+
+  /**
+   * The lane has ended, which settles every append that the producer has sent to it.
+   *
+   * @param next those with lower sequence numbers are saved, and the others never will be
+   * @param forgottenBeforeMillis the lane no longer knows about appends with earlier stamps
+   * @param successors routes that cover the lane's range
+   */
+  @Tag(3)
+  record Sealed(long next, long forgottenBeforeMillis, Routes successors) implements Refusal {}
+
+  /** Send it again after a pause. */
+  @Tag(4)
+  record Busy(String reason) implements Refusal {}
+
+  /** An earlier append is missing. Send them all again. */
+  @Tag(5)
+  record OutOfOrder() implements Refusal {}
+
+  /** The stamp is too old for the lane to know whether an earlier attempt was written. */
+  @Tag(6)
+  record TooOld(long logMillis) implements Refusal {}
+
+  /** It will never be accepted. */
+  @Tag(7)
+  record Rejected(Problem problem) implements Refusal {}
+}

@@ -1,0 +1,57 @@
+package dev.braid.protocol.wire;
+
+import dev.braid.protocol.codec.Codec;
+import java.util.List;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.codec.Tag;
+
+/** What a node sends to a client. */
+public sealed interface Reply {
+  Codec<Reply> CODEC = Codec.of(Reply.class);
+
+  @Tag(1)
+  record Welcome(int version, int node, long wallMillis) implements Reply {}
+
+  /** The last frame of a connection that the node is closing. */
+  @Tag(2)
+  record Goodbye(Problem problem) implements Reply {}
+
+  /** The producer's appends to this lane are saved, up to and including {@code sequence}. */
+  @Tag(3)
+  record Saved(long lane, long sequence) implements Reply {}
+
+  @Tag(4)
+  record Refused(long lane, long sequence, int round, Refusal refusal) implements Reply {}
+
+  @Tag(5)
+  record Located(Routes routes) implements Reply {}
+
+  @Tag(6)
+  record Answer(long id, Result result) implements Reply {}
+
+  /** Gives the worker a slice, from an offset. Sent again, with the same grant, by a new leader. */
+  @Tag(7)
+  record Assign(long grant, long lane, Range range, long offset) implements Reply {}
+
+  /** The worker may handle these slices until a lease's length after its own {@code stampNanos}. */
+  @Tag(8)
+  record Lease(long stampNanos, List<Long> grants) implements Reply {}
+
+  /**
+   * Messages of a slice. Pages may overlap, and may come out of order from different replicas.
+   *
+   * @param urgent whether something waits on the worker's progress reaching the end of this page
+   */
+  @Tag(9)
+  record Deliver(long grant, Page page, boolean urgent) implements Reply {}
+
+  /** Asks for a {@link Request.Return}. */
+  @Tag(10)
+  record Revoke(long grant) implements Reply {}
+
+  /** The cluster's nodes, sent to a worker when it joins and whenever they change. */
+  @Tag(11)
+  record Nodes(long version, List<Routes.ToNode> nodes) implements Reply {}
+}

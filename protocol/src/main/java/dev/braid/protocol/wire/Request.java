@@ -1,0 +1,61 @@
+package dev.braid.protocol.wire;
+
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Tag;
+
+/** What a client sends to a node. The first frame of a connection must be {@link Hello}. */
+public sealed interface Request {
+  Codec<Request> CODEC = Codec.of(Request.class);
+
+  /**
+   * Opens a connection.
+   *
+   * @param node 0 from a client; a node gives its ID, and then speaks the nodes' own protocol
+   * @param clusterId 0 if not known
+   */
+  @Tag(1)
+  record Hello(int version, int node, long clusterId, String token) implements Request {}
+
+  /**
+   * Stores a record, if it is the next in its producer's sequence for this lane.
+   *
+   * @param floor the lowest sequence number that the producer still waits for; those below are void
+   * @param stampMillis when it was first sent to this lane, on the brokers' clock
+   * @param round echoed in a refusal, so that the producer can tell old refusals from new
+   * @param resent whether it has been sent before, to any lane; resends are not heat
+   */
+  @Tag(2)
+  record Append(int topic, long lane, long sequence, long floor, long stampMillis, int round, boolean resent, byte[] record) implements Request {}
+
+  /** Passes an append on to another node, and its answer back. */
+  @Tag(3)
+  record Relay(int node, Append append) implements Request {}
+
+  /** Asks who leads a log. Answered by {@link Reply.Located}. */
+  @Tag(4)
+  record Locate(int log) implements Request {}
+
+  /** Answered by the {@link Reply.Answer} with the same ID. */
+  @Tag(5)
+  record Call(long id, Operation operation) implements Request {}
+
+  /**
+   * A worker's heartbeat to each node. It joins the group, and asks for leases.
+   *
+   * @param stampNanos the worker's clock, echoed in leases
+   * @param taking false if it is paused, stuck or leaving
+   * @param costNanos the time that its handler takes for a message, or 0 if not yet known
+   * @param busy the share of its recent time spent in the handler
+   * @param creditBytes how much of each slice may be sent ahead of its progress
+   */
+  @Tag(6)
+  record Status(int topic, String group, long worker, String name, long stampNanos, boolean taking, long costNanos, double busy, int slices, int creditBytes) implements Request {}
+
+  /** Everything in the slice below {@code handled} is done with, and below {@code received} has arrived. */
+  @Tag(7)
+  record Progress(long grant, long handled, long received) implements Request {}
+
+  /** The worker has stopped handling the slice, and is done with everything below {@code handled}. */
+  @Tag(8)
+  record Return(long grant, long handled) implements Request {}
+}
