@@ -26,6 +26,8 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <format>false</format>
+    <javac.internals>jdk.compiler/com.sun.tools.javac</javac.internals>
   </properties>
 
   <dependencyManagement>
@@ -51,10 +53,100 @@
 
   <build>
     <plugins>
+      <!-- Finds JDK 25 among the installed ones, whichever JDK Maven itself runs on. -->
+      <plugin>
+        <artifactId>maven-toolchains-plugin</artifactId>
+        <version>3.3.0</version>
+        <executions>
+          <execution>
+            <goals><goal>select-jdk-toolchain</goal></goals>
+            <configuration><version>[25,)</version><useJdk>Never</useJdk></configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin><artifactId>maven-resources-plugin</artifactId><version>3.5.0</version></plugin>
       <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.16.0</version></plugin>
       <plugin><artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version></plugin>
       <plugin><artifactId>maven-jar-plugin</artifactId><version>3.5.1</version></plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- `mvn package -Dquick` only compiles and packs: no tests, no format check, no Error Prone. -->
+    <profile>
+      <id>quick</id>
+      <activation><property><name>quick</name></property></activation>
+      <properties><skipTests>true</skipTests></properties>
+    </profile>
+
+    <profile>
+      <id>checked</id>
+      <activation><property><name>!quick</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <fork>true</fork>
+              <compilerArgs>
+                <arg>-XDcompilePolicy=simple</arg>
+                <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
+                <arg>--should-stop=ifError=FLOW</arg>
+                <!-- Frames carry bytes in arrays; nothing compares them with equals. -->
+                <arg>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</arg>
+                <arg>-J-XX:TieredStopAtLevel=1</arg>
+                <arg>-J--add-exports=${javac.internals}.api=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=${javac.internals}.file=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=${javac.internals}.main=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=${javac.internals}.model=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=${javac.internals}.parser=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=${javac.internals}.processing=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=${javac.internals}.tree=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=${javac.internals}.util=ALL-UNNAMED</arg>
+                <arg>-J--add-opens=${javac.internals}.code=ALL-UNNAMED</arg>
+                <arg>-J--add-opens=${javac.internals}.comp=ALL-UNNAMED</arg>
+              </compilerArgs>
+              <annotationProcessorPaths>
+                <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>2.53.0</version></path>
+              </annotationProcessorPaths>
+            </configuration>
+          </plugin>
+          <!-- Checks the format of every module. `mvn -N verify -Dformat` mends it. -->
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.6.4</version>
+            <inherited>false</inherited>
+            <dependencies>
+              <dependency><groupId>com.google.googlejavaformat</groupId><artifactId>google-java-format</artifactId><version>1.37.0</version></dependency>
+            </dependencies>
+            <executions>
+              <execution>
+                <id>format</id>
+                <phase>verify</phase>
+                <goals><goal>exec</goal></goals>
+                <configuration>
+                  <executable>java</executable>
+                  <includePluginDependencies>true</includePluginDependencies>
+                  <arguments>
+                    <argument>--add-exports=${javac.internals}.api=ALL-UNNAMED</argument>
+                    <argument>--add-exports=${javac.internals}.code=ALL-UNNAMED</argument>
+                    <argument>--add-exports=${javac.internals}.file=ALL-UNNAMED</argument>
+                    <argument>--add-exports=${javac.internals}.main=ALL-UNNAMED</argument>
+                    <argument>--add-exports=${javac.internals}.parser=ALL-UNNAMED</argument>
+                    <argument>--add-exports=${javac.internals}.tree=ALL-UNNAMED</argument>
+                    <argument>--add-exports=${javac.internals}.util=ALL-UNNAMED</argument>
+                    <argument>-Dformat=${format}</argument>
+                    <argument>-classpath</argument>
+                    <classpath/>
+                    <argument>.mvn/Format.java</argument>
+                  </arguments>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
