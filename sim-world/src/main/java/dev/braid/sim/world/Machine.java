@@ -1,0 +1,131 @@
+package dev.braid.sim.world;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import java.util.function.Consumer;
+
+/**
+ * A disk, an address and at most one process. A fault may strike at any time, even from within one
+ * of the process's own tasks: the rest of that task then sends and writes nothing.
+ */
+public final class Machine {
+  private final World world;
+  private final Address address;
+  private final int index;
+  private final Dice dice;
+  private final SimDisk disk;
+  private SimProcess process;
+  private boolean powered = true;
+  private long wallSkewMillis;
+  private Consumer<Throwable> onPanic = this::failTheRun;
+
+  Machine(World world, String name, int index) {
+    this.world = world;
+    this.address = new Address(name, 7000);
+    this.index = index;
+    this.dice = world.dice().fork();
+    this.disk = new SimDisk(world, this, dice.fork());
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  /** Starts a process, with a new origin for its monotonic clock. */
+  public Host boot() {
+    check(!isUp(), this + " is already running");
+    world.say("boot " + this);
+    powered = true;
+    process = new SimProcess(world, this, dice.fork(), wallSkewMillis);
+    return new Host(process, process, dice.fork());
+  }
+
+  /** Makes the running process accept connections. */
+  public void listen(Connection.Listener listener) {
+    process.listen(listener);
+  }
+
+  public boolean isUp() {
+    return process != null && process.isAlive();
+  }
+
+  public boolean isPaused() {
+    return isUp() && process.isPaused();
+  }
+
+  /** Ends the process. Its peers are told, and what it wrote stays in the page cache. */
+  public void kill() {
+    if (isUp()) {
+      world.say("kill " + this);
+      process.end(true);
+    }
+  }
+
+  /** Ends the process without a word to its peers, and loses or tears what was not synced. */
+  public void losePower() {
+    world.say("power loss on " + this);
+    if (isUp()) {
+      process.end(false);
+    }
+    powered = false;
+    disk.losePageCache();
+  }
+
+  /** Freezes the process. Its clock runs on, and its connections stay open. */
+  public void pause() {
+    if (isUp()) {
+      world.say("pause " + this);
+      process.pause();
+    }
+  }
+
+  public void resume() {
+    if (isPaused()) {
+      world.say("resume " + this);
+      process.resume();
+    }
+  }
+
+  /** Sets how wrong the wall clock is. A process reads it only as it starts. */
+  public void skewWallClock(long millis) {
+    wallSkewMillis = millis;
+  }
+
+  /** What follows once a throwable has ended the process. By default, the run fails. */
+  public void onPanic(Consumer<Throwable> handler) {
+    onPanic = handler;
+  }
+
+  void panic(Throwable cause) {
+    kill();
+    onPanic.accept(cause);
+  }
+
+  private void failTheRun(Throwable cause) {
+    throw new AssertionError(this + " stopped: " + cause, cause);
+  }
+
+  SimProcess process() {
+    return process;
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  int index() {
+    return index;
+  }
+
+  @Override
+  public String toString() {
+    return address.host();
+  }
+}

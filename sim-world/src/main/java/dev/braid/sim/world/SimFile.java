@@ -1,0 +1,119 @@
+package dev.braid.sim.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A file twice over: as reads see it, and as it would be found after a power loss. */
+final class SimFile {
+  private record Write(int at, byte[] bytes) {}
+
+  /** Bytes that grow with zeros. */
+  static final class Content {
+    byte[] bytes = {};
+    int size;
+
+    void write(int at, byte[] from, int start, int length) {
+      resize(Math.max(size, at + length));
+      System.arraycopy(from, start, bytes, at, length);
+    }
+
+    void resize(int newSize) {
+      if (newSize > bytes.length) {
+        bytes = Arrays.copyOf(bytes, Math.max(newSize, 2 * bytes.length));
+      } else if (newSize < size) {
+        Arrays.fill(bytes, newSize, size, (byte) 0);
+      }
+      size = newSize;
+    }
+
+    Content copy() {
+      Content copy = new Content();
+      copy.write(0, bytes, 0, size);
+      return copy;
+    }
+  }
+
+  private final List<Write> unsynced = new ArrayList<>();
+  private Content cached = new Content();
+  private Content durable = new Content();
+  private boolean existsDurably;
+
+  int size() {
+    return cached.size;
+  }
+
+  boolean read(long at, byte[] into, int from, int length) {
+    if (at < 0 || at + length > cached.size) {
+      return false;
+    }
+    System.arraycopy(cached.bytes, (int) at, into, from, length);
+    return true;
+  }
+
+  void write(int at, byte[] bytes) {
+    cached.write(at, bytes, 0, bytes.length);
+    unsynced.add(new Write(at, bytes));
+  }
+
+  void sync(Consumer<byte[]> onDurable) {
+    for (Write write : unsynced) {
+      durable.write(write.at, write.bytes, 0, write.bytes.length);
+      onDurable.accept(write.bytes);
+    }
+    unsynced.clear();
+    existsDurably = true;
+  }
+
+  /** Changes what is cached and what is durable alike. */
+  void alter(Consumer<Content> change) {
+    change.accept(cached);
+    change.accept(durable);
+  }
+
+  /** Each unsynced write lands, vanishes or tears, whatever the others did. False if no file is left. */
+  boolean losePageCache(Dice dice, Consumer<byte[]> onDurable) {
+    if (!existsDurably && dice.nextBoolean()) {
+      return false;
+    }
+    double landing = dice.pick(List.of(0.0, 0.0, 0.5, 0.9));
+    for (Write write : unsynced) {
+      if (dice.chance(landing)) {
+        durable.write(write.at, write.bytes, 0, write.bytes.length);
+        onDurable.accept(write.bytes);
+      } else if (dice.chance(0.3)) {
+        tear(write, dice);
+      }
+    }
+    if (dice.chance(0.2)) {
+      durable.resize(Math.max(durable.size, cached.size)); // The length landed without the bytes.
+    }
+    unsynced.clear();
+    existsDurably = true;
+    cached = durable.copy();
+    return true;
+  }
+
+  private void tear(Write write, Dice dice) {
+    int cut = dice.between(0, write.bytes.length);
+    switch (dice.nextInt(3)) {
+      case 0 -> durable.write(write.at, write.bytes, 0, cut);
+      case 1 -> durable.write(write.at + cut, write.bytes, cut, write.bytes.length - cut);
+      default -> {
+        byte[] garbage = new byte[cut];
+        dice.nextBytes(garbage);
+        durable.write(write.at, garbage, 0, cut);
+      }
+    }
+  }
+
+  /** The file as reads see it now, all of it durable. */
+  SimFile copy() {
+    SimFile copy = new SimFile();
+    copy.cached = cached.copy();
+    copy.durable = cached.copy();
+    copy.existsDurably = true;
+    return copy;
+  }
+}

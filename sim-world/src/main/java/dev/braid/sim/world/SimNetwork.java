@@ -1,0 +1,167 @@
+package dev.braid.sim.world;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.Clock;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The wires. As with TCP, a connection never loses, repeats or reorders a frame: a cut stalls it
+ * until it heals or gives up. Different connections overtake each other freely.
+ */
+public final class SimNetwork {
+  /** A frame as it is sent, on the connection with the number {@code connection}. */
+  public record Frame(Machine from, Machine to, long connection, byte[] bytes) {}
+
+  /** Sees every frame as it is sent, and may strike with any fault. */
+  public interface Tap {
+    /** Returns how long to hold the frame and those behind it: usually 0. */
+    long onSend(Frame frame);
+  }
+
+  private final World world;
+  private final Dice dice;
+  private final Map<Address, Machine> machines = new LinkedHashMap<>();
+  private final List<BitSet> cuts = new ArrayList<>();
+  private List<Tap> taps = List.of();
+  private long latencyNanos = 200_000;
+  private double stallChance;
+  private int writableBytes = 1 << 20;
+  private long connectionCount;
+
+  SimNetwork(World world, Dice dice) {
+    this.world = world;
+    this.dice = dice;
+  }
+
+  /** The typical time that a frame takes, one way. */
+  public void latency(long nanos) {
+    latencyNanos = nanos;
+  }
+
+  /** The chance that a frame is held up for tens or hundreds of milliseconds, as by a lost packet. */
+  public void stallChance(double chance) {
+    stallChance = chance;
+  }
+
+  /** How much may be unread before a connection stops being writable. */
+  public void writableBytes(int bytes) {
+    writableBytes = bytes;
+  }
+
+  public void tap(Tap tap) {
+    List<Tap> more = new ArrayList<>(taps);
+    more.add(tap);
+    taps = more;
+  }
+
+  public void untap(Tap tap) {
+    taps = taps.stream().filter(other -> !other.equals(tap)).toList();
+  }
+
+  /** Stops what one machine sends from reaching another. The other direction still works. */
+  public void cut(Machine from, Machine to) {
+    world.say("cut " + from + " -> " + to);
+    cuts.get(from.index()).set(to.index());
+  }
+
+  /** Cuts both ways between two sides. Machines on neither side still reach both. */
+  public void partition(Collection<Machine> left, Collection<Machine> right) {
+    world.say("partition " + left + " from " + right);
+    for (Machine one : left) {
+      for (Machine other : right) {
+        cuts.get(one.index()).set(other.index());
+        cuts.get(other.index()).set(one.index());
+      }
+    }
+  }
+
+  /** Cuts a machine off from all that exist now. */
+  public void isolate(Machine machine) {
+    partition(List.of(machine), machines.values().stream().filter(m -> m != machine).toList());
+  }
+
+  /** Ends every cut to or from a machine. */
+  public void heal(Machine machine) {
+    world.say("heal " + machine);
+    cuts.get(machine.index()).clear();
+    cuts.forEach(cut -> cut.clear(machine.index()));
+  }
+
+  public void heal() {
+    world.say("heal the network");
+    cuts.forEach(BitSet::clear);
+  }
+
+  /** Breaks every connection between two machines. Both ends hear of it; frames in flight are lost. */
+  public void reset(Machine one, Machine other) {
+    world.say("reset " + one + " <-> " + other);
+    between(one, other).forEach(SimConnection::reset);
+  }
+
+  /**
+   * Makes every present connection between two machines swallow frames for good, as a firewall that
+   * forgets them does. New connections work.
+   */
+  public void blackHole(Machine one, Machine other) {
+    world.say("black hole " + one + " <-> " + other);
+    between(one, other).forEach(SimConnection::blackHole);
+  }
+
+  private static List<SimConnection> between(Machine one, Machine other) {
+    return one.isUp()
+        ? one.process().connections().stream().filter(end -> end.leadsTo(other)).toList()
+        : List.of();
+  }
+
+  Machine attach(String name) {
+    Machine machine = new Machine(world, name, machines.size());
+    check(machines.put(machine.address(), machine) == null, "two machines are named " + name);
+    cuts.add(new BitSet());
+    return machine;
+  }
+
+  /** Null if nothing has the address. */
+  Machine find(Address address) {
+    return machines.get(address);
+  }
+
+  boolean reaches(Machine from, Machine to) {
+    return to != null && to.isPowered() && !cuts.get(from.index()).get(to.index());
+  }
+
+  long transitNanos() {
+    boolean stalls = stallChance > 0 && dice.chance(stallChance);
+    return stalls ? retransmitNanos() : dice.around(latencyNanos);
+  }
+
+  long retransmitNanos() {
+    return dice.between(10 * Clock.MILLISECOND, 250 * Clock.MILLISECOND);
+  }
+
+  long showTaps(Frame frame) {
+    long holdNanos = 0;
+    for (Tap tap : taps) {
+      holdNanos = Math.max(holdNanos, tap.onSend(frame));
+    }
+    return holdNanos;
+  }
+
+  int writableBytes() {
+    return writableBytes;
+  }
+
+  long nextConnection() {
+    return ++connectionCount;
+  }
+
+  Dice dice() {
+    return dice;
+  }
+}

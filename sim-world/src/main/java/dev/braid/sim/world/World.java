@@ -1,0 +1,144 @@
+package dev.braid.sim.world;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.protocol.port.Clock;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Machines and the network between them, on one thread and in simulated time. All that happens
+ * follows from the seed, which {@link #trace} proves.
+ */
+public final class World {
+  /** More steps than this within one simulated millisecond can only be a loop. */
+  private static final int STEPS_PER_MILLISECOND = 2_000_000;
+
+  private static final ThreadLocal<World> RUNNING = new ThreadLocal<>();
+
+  private record Event(long at, long order, Runnable task) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return at != other.at ? Long.compare(at, other.at) : Long.compare(order, other.order);
+    }
+  }
+
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final Dice dice;
+  private final SimNetwork network;
+  private Consumer<String> narrator;
+  private Machine acting;
+  private long now;
+  private long scheduled;
+  private long steps;
+  private long stepLimit = STEPS_PER_MILLISECOND;
+  private long trace;
+
+  public World(long seed) {
+    dice = new Dice(seed);
+    network = new SimNetwork(this, dice.fork());
+  }
+
+  /** The world that this thread is running, for loggers, which cannot be handed one. */
+  public static Optional<World> running() {
+    return Optional.ofNullable(RUNNING.get());
+  }
+
+  /** A new machine with an empty disk, on which nothing runs yet. */
+  public Machine machine(String name) {
+    return network.attach(name);
+  }
+
+  public SimNetwork network() {
+    return network;
+  }
+
+  public Dice dice() {
+    return dice;
+  }
+
+  /** True time, in nanoseconds. No machine's clock shows it. */
+  public long now() {
+    return now;
+  }
+
+  public long steps() {
+    return steps;
+  }
+
+  /** A hash of the time of every step so far, and of every byte sent or written. */
+  public long trace() {
+    return trace;
+  }
+
+  /** Runs a task outside every machine, so that no fault stops it. */
+  public void after(long delayNanos, Runnable task) {
+    check(delayNanos >= 0, "a task cannot run in the past");
+    events.add(new Event(now + delayNanos, scheduled++, task));
+  }
+
+  public void runFor(long nanos) {
+    runUntil(() -> false, nanos);
+  }
+
+  /** Tests the condition after every step. False if the time ran out first. */
+  public boolean runUntil(BooleanSupplier condition, long limitNanos) {
+    long end = now + limitNanos;
+    RUNNING.set(this);
+    try {
+      while (!condition.getAsBoolean()) {
+        if (events.isEmpty() || events.peek().at > end) {
+          now = end;
+          return false;
+        }
+        step(events.remove());
+      }
+      return true;
+    } finally {
+      RUNNING.remove();
+    }
+  }
+
+  private void step(Event event) {
+    if (event.at / Clock.MILLISECOND != now / Clock.MILLISECOND) {
+      stepLimit = steps + STEPS_PER_MILLISECOND;
+    }
+    check(steps++ < stepLimit, "time has stopped: some task keeps rescheduling itself");
+    now = event.at;
+    record(now);
+    event.task.run();
+  }
+
+  /** Sends every line that is said from now on to the narrator, with its time and machine. */
+  public void narrateTo(Consumer<String> narrator) {
+    this.narrator = narrator;
+  }
+
+  public boolean isNarrated() {
+    return narrator != null;
+  }
+
+  public void say(String line) {
+    if (narrator != null) {
+      Object who = acting == null ? "*" : acting;
+      narrator.accept(String.format(Locale.ROOT, "%10.6f %-6s %s", now / 1e9, who, line));
+    }
+  }
+
+  void actAs(Machine machine, Runnable task) {
+    Machine outer = acting;
+    acting = machine;
+    try {
+      task.run();
+    } finally {
+      acting = outer;
+    }
+  }
+
+  void record(long value) {
+    trace = Dice.mix(trace + value);
+  }
+}
