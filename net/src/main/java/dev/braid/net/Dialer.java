@@ -1,0 +1,89 @@
+package dev.braid.net;
+
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Dials connections that live on the loop's own thread. */
+final class Dialer implements Network {
+  private static final int CONNECT_MILLIS = 3_000;
+  private static final int LOOKUP_THREADS = 4;
+  private static final int WAITING_LOOKUPS = 32_768;
+
+  /** Looking up a name blocks, which a loop must never do. */
+  private static final Executor LOOKUPS = lookups();
+
+  private final NettyLoop loop;
+  private final Bootstrap sockets;
+
+  Dialer(NettyLoop loop) {
+    this.loop = loop;
+    this.sockets =
+        new Bootstrap()
+            .group(loop.thread)
+            .channelFactory(Transport.sockets())
+            .disableResolver()
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, Transport.READS);
+  }
+
+  @Override
+  public Connection connect(Address address, Connection.Listener listener) {
+    Link link = Link.dialling(loop, listener);
+    Runnable lookUp =
+        () -> {
+          InetSocketAddress found = new InetSocketAddress(address.host(), address.port());
+          if (!loop.thread.isShuttingDown()) {
+            loop.execute(found.isUnresolved() ? link::onClosed : () -> dial(found, link));
+          }
+        };
+    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
+      lookUp.run();
+    } else {
+      try {
+        LOOKUPS.execute(lookUp);
+      } catch (RejectedExecutionException tooMany) {
+        loop.execute(link::onClosed);
+      }
+    }
+    return link;
+  }
+
+  private void dial(InetSocketAddress address, Link link) {
+    ChannelFuture dialled = sockets.clone().handler(new FrameReader(link)).connect(address);
+    dialled.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            link.attach(dialled.channel());
+          } else if (!loop.thread.isShuttingDown()) {
+            loop.execute(link::onClosed);
+          }
+        });
+  }
+
+  private static Executor lookups() {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            LOOKUP_THREADS,
+            LOOKUP_THREADS,
+            10,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(WAITING_LOOKUPS),
+            new DefaultThreadFactory("braid-lookup", true));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+}

@@ -1,0 +1,200 @@
+package dev.braid.net;
+
+import dev.braid.protocol.port.Connection;
+import io.netty.channel.Channel;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.AttributeKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Makes the system calls for a share of a node's clients, so that its loop need not. Frames and
+ * replies cross between the two threads in one batch a turn.
+ */
+final class IoThread {
+  /** With this much waiting for the loop, a socket that delivers more is no longer read. */
+  static final long OUTSTANDING_BYTES = 2 << 20;
+
+  /** What a frame costs beyond its bytes, so that tiny ones are bounded too. */
+  private static final int EVENT_BYTES = 96;
+
+  private static final AttributeKey<Client> CLIENT = AttributeKey.valueOf("braid-client");
+
+  final SingleThreadIoEventLoop thread;
+
+  private final NettyLoop loop;
+  private final Inbox inbox;
+  private final AtomicLong outstandingBytes = new AtomicLong();
+
+  // Owned by this thread.
+  private final Pace pace = new Pace();
+  private final List<Client> paused = new ArrayList<>();
+  private final Runnable endTurn = this::endTurn;
+  private List<Runnable> events = new ArrayList<>();
+  private long eventBytes;
+  private boolean inTurn;
+
+  // Owned by the loop.
+  private List<Runnable> posted = new ArrayList<>();
+
+  IoThread(String name, NettyLoop loop, Inbox inbox) {
+    this.thread = Transport.newThread(name);
+    this.loop = loop;
+    this.inbox = inbox;
+  }
+
+  /** From any thread. Takes on a socket that has just been accepted. */
+  void adopt(Channel socket, Connection.Listener listener) {
+    Client client = new Client(socket, Link.accepted(loop, listener, socket, this));
+    socket.attr(CLIENT).set(client);
+    socket.pipeline().addLast(client.reader);
+    thread.register(socket).addListener(registered -> client.watch());
+  }
+
+  /** From the loop. Runs a task on this thread, in order, with the rest of the loop's turn. */
+  void post(Runnable task) {
+    if (posted.isEmpty()) {
+      loop.atEndOfTurn(this::sendPosted);
+    }
+    posted.add(task);
+  }
+
+  /** From the loop. Passes the socket to the loop's thread, behind the frames already read. */
+  void release(Channel socket) {
+    post(() -> socket.attr(CLIENT).getAndSet(null).leave());
+  }
+
+  private void sendPosted() {
+    List<Runnable> tasks = posted;
+    posted = new ArrayList<>();
+    thread.execute(
+        () -> {
+          beginTurn();
+          pace.count(1);
+          tasks.forEach(Runnable::run);
+        });
+  }
+
+  private void beginTurn() {
+    if (!inTurn) {
+      inTurn = true;
+      pace.beginTurn();
+      thread.executeAfterEventLoopIteration(endTurn);
+    }
+  }
+
+  private void hand(Runnable event, int bytes) {
+    beginTurn();
+    events.add(event);
+    eventBytes += EVENT_BYTES + bytes;
+  }
+
+  private void endTurn() {
+    inTurn = false;
+    if (!events.isEmpty()) {
+      long bytes = eventBytes;
+      boolean anyPaused = !paused.isEmpty();
+      pace.count(events.size());
+      events.add(() -> onHandled(bytes, anyPaused));
+      outstandingBytes.addAndGet(bytes);
+      inbox.add(events);
+      events = new ArrayList<>();
+      eventBytes = 0;
+    }
+    pace.endTurn();
+  }
+
+  /** On the loop. */
+  private void onHandled(long bytes, boolean anyPaused) {
+    outstandingBytes.addAndGet(-bytes);
+    if (anyPaused) {
+      post(this::resume);
+    }
+  }
+
+  private void resume() {
+    for (Client client : paused) {
+      client.isPaused = false;
+      if (!client.isHalted) {
+        client.socket.config().setAutoRead(true);
+      }
+    }
+    paused.clear();
+  }
+
+  /** An accepted socket, as this thread sees it. */
+  private final class Client implements FrameReader.Sink {
+    final Channel socket;
+    final Link link;
+    final FrameReader reader = new FrameReader(this);
+    boolean isPaused;
+    boolean isHalted;
+    volatile boolean hasLeft;
+
+    Client(Channel socket, Link link) {
+      this.socket = socket;
+      this.link = link;
+    }
+
+    void watch() {
+      socket
+          .closeFuture()
+          .addListener(
+              closed -> {
+                if (!hasLeft) {
+                  hand(link::onClosed, 0);
+                }
+              });
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+      hand(() -> link.onFrame(frame), frame.length);
+      if (!isPaused && outstandingBytes.get() + eventBytes > OUTSTANDING_BYTES) {
+        isPaused = true;
+        paused.add(this);
+        socket.config().setAutoRead(false);
+      }
+    }
+
+    /** Only the loop can tell, from the frames before this one, whether a node is sending it. */
+    @Override
+    public void onLarge(long bytes) {
+      halt();
+      hand(() -> link.onLarge(bytes), 0);
+    }
+
+    void leave() {
+      halt();
+      socket
+          .deregister()
+          .addListener(
+              left -> {
+                hasLeft = true;
+                hand(this::arrive, 0);
+              });
+    }
+
+    /** On the loop. */
+    private void arrive() {
+      if (!socket.isOpen()) {
+        link.onClosed();
+        return;
+      }
+      reader.redirect(link);
+      loop.thread
+          .register(socket)
+          .addListener(
+              registered -> {
+                link.attach(socket);
+                socket.config().setAutoRead(true);
+              });
+    }
+
+    private void halt() {
+      isHalted = true;
+      socket.config().setAutoRead(false);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.braid.net;
+
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A {@link Loop} on one Netty thread. What it sends in one turn goes out at that turn's end. */
+final class NettyLoop implements Loop {
+  /** Time starts at a day, so that zero reads as long ago. */
+  private static final long FIRST_NANOS = TimeUnit.DAYS.toNanos(1);
+
+  private static final long ORIGIN_NANOS = System.nanoTime() - FIRST_NANOS;
+  private static final long ORIGIN_MILLIS = System.currentTimeMillis() - FIRST_NANOS / MILLISECOND;
+
+  final SingleThreadIoEventLoop thread;
+
+  private final Consumer<Throwable> onFailure;
+  private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
+  private final Runnable endTurn = this::endTurn;
+  private boolean stopped;
+
+  NettyLoop(String name, Consumer<Throwable> onFailure) {
+    this.thread = Transport.newThread(name);
+    this.onFailure = onFailure;
+  }
+
+  Host newHost() {
+    return new Host(this, new Dialer(this), new WideRandom());
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime() - ORIGIN_NANOS;
+  }
+
+  @Override
+  public long wallMillis() {
+    return ORIGIN_MILLIS + nanos() / MILLISECOND;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(() -> run(task));
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // run() reports failures.
+  public void schedule(long delayNanos, Runnable task) {
+    thread.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** Runs the owner's code here and now. Netty would log what it throws, and carry on. */
+  void run(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      onFailure.accept(failure);
+    }
+  }
+
+  void atEndOfTurn(Runnable task) {
+    if (endOfTurn.isEmpty()) {
+      thread.executeAfterEventLoopIteration(endTurn);
+    }
+    endOfTurn.add(task);
+  }
+
+  private void endTurn() {
+    while (!endOfTurn.isEmpty()) {
+      run(endOfTurn.peek()); // Left in the queue meanwhile, so that what it adds joins this round.
+      endOfTurn.remove();
+    }
+  }
+
+  /** Runs what was submitted before this call, sends what that queued, and runs nothing more. */
+  void stop() {
+    if (thread.isShuttingDown()) {
+      return;
+    }
+    Runnable last =
+        () -> {
+          endTurn();
+          stopped = true;
+        };
+    var done = thread.submit(last);
+    if (!thread.inEventLoop()) {
+      done.awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+    Transport.stop(thread);
+  }
+}

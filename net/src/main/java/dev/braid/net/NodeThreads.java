@@ -1,0 +1,118 @@
+package dev.braid.net;
+
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's threads: one loop for the broker and its peers' sockets, and a few that read and write
+ * its clients' sockets.
+ *
+ * <pre>
+ * clients ── I/O threads ══ batches ══ loop ── peers
+ * </pre>
+ */
+public final class NodeThreads implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeThreads.class);
+
+  /** After a failover, thousands of clients dial at once. The kernel may allow fewer. */
+  private static final int BACKLOG = 16_384;
+
+  private static final int ACCEPTS_PER_TURN = 128;
+
+  private final NettyLoop loop;
+  private final Host host;
+  private final List<IoThread> ioThreads = new ArrayList<>();
+
+  private NodeThreads(int ioThreadCount, Consumer<Throwable> onFailure) {
+    loop = new NettyLoop("braid-loop", onFailure);
+    host = loop.newHost();
+    Inbox inbox = new Inbox(loop);
+    for (int i = 0; i < ioThreadCount; i++) {
+      ioThreads.add(new IoThread("braid-io-" + i, loop, inbox));
+    }
+  }
+
+  /**
+   * Starts the threads, which are daemons.
+   *
+   * @param onFailure given whatever escapes a task or a listener
+   */
+  public static NodeThreads start(int ioThreads, Consumer<Throwable> onFailure) {
+    if (ioThreads < 1) {
+      throw new IllegalArgumentException("at least one I/O thread is needed, not " + ioThreads);
+    }
+    return new NodeThreads(ioThreads, onFailure);
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  /** Accepts connections. The listener first hears of each, on the loop, at its first frame. */
+  public void listen(Address address, Connection.Listener listener) throws IOException {
+    ServerChannel socket = Transport.serverSockets().newChannel();
+    socket.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    socket.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    socket
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
+    socket.pipeline().addLast(new Acceptor(listener));
+    ioThreads.get(0).thread.register(socket).syncUninterruptibly();
+    ChannelFuture bound = socket.bind(new InetSocketAddress(address.host(), address.port()));
+    if (!bound.awaitUninterruptibly().isSuccess()) {
+      socket.close().awaitUninterruptibly();
+      throw new IOException("cannot listen on " + address + ": " + bound.cause(), bound.cause());
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.stop();
+    ioThreads.forEach(ioThread -> Transport.stop(ioThread.thread));
+  }
+
+  private final class Acceptor extends ChannelInboundHandlerAdapter {
+    private final Connection.Listener listener;
+    private int turn;
+
+    Acceptor(Connection.Listener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Channel socket = (Channel) message;
+      socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+      socket.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+      socket.config().setRecvByteBufAllocator(Transport.READS);
+      turn = (turn + 1) % ioThreads.size();
+      ioThreads.get(turn).adopt(socket, listener);
+    }
+
+    /** Most likely the process is out of files, and trying again at once would spin. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOG.warn("cannot accept connections for now: {}", cause.toString());
+      var config = context.channel().config().setAutoRead(false);
+      context.executor().schedule(() -> config.setAutoRead(true), 1, TimeUnit.SECONDS);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.braid.net;
+
+import dev.braid.protocol.port.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A few daemon threads that any number of clients share. Each is a loop, with its own sockets. */
+public final class Threads implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Threads.class);
+
+  private final List<NettyLoop> loops = new ArrayList<>();
+  private final List<Host> hosts = new ArrayList<>();
+  private final AtomicInteger turn = new AtomicInteger();
+
+  private Threads() {}
+
+  /** What a task throws is logged, and its loop goes on, since other clients share it. */
+  public static Threads start(String name, int count) {
+    if (count < 1) {
+      throw new IllegalArgumentException("at least one thread is needed, not " + count);
+    }
+    Threads threads = new Threads();
+    for (int i = 0; i < count; i++) {
+      NettyLoop loop = new NettyLoop(name + "-" + i, e -> LOG.error("a task failed", e));
+      threads.loops.add(loop);
+      threads.hosts.add(loop.newHost());
+    }
+    return threads;
+  }
+
+  /** Each thread in turn. May be called from any thread. */
+  public Host next() {
+    return hosts.get(Math.floorMod(turn.getAndIncrement(), hosts.size()));
+  }
+
+  /**
+   * Runs the tasks already submitted, then closes every socket without telling its listener. Later
+   * tasks are refused with a {@link java.util.concurrent.RejectedExecutionException}.
+   */
+  @Override
+  public void close() {
+    loops.forEach(NettyLoop::stop);
+  }
+}
