@@ -72,7 +72,10 @@ final class SimFile {
     change.accept(durable);
   }
 
-  /** Each unsynced write lands, vanishes or tears, whatever the others did. False if no file is left. */
+  /**
+   * Each unsynced write lands, vanishes or tears, whatever the others did. False if no file is
+   * left.
+   */
   boolean losePageCache(Dice dice, Consumer<byte[]> onDurable) {
     if (!existsDurably && dice.nextBoolean()) {
       return false;

@@ -45,7 +45,9 @@ public final class SimNetwork {
     latencyNanos = nanos;
   }
 
-  /** The chance that a frame is held up for tens or hundreds of milliseconds, as by a lost packet. */
+  /**
+   * The chance that a frame is held up for tens or hundreds of milliseconds, as by a lost packet.
+   */
   public void stallChance(double chance) {
     stallChance = chance;
   }
@@ -99,7 +101,9 @@ public final class SimNetwork {
     cuts.forEach(BitSet::clear);
   }
 
-  /** Breaks every connection between two machines. Both ends hear of it; frames in flight are lost. */
+  /**
+   * Breaks every connection between two machines. Both ends hear of it; frames in flight are lost.
+   */
   public void reset(Machine one, Machine other) {
     world.say("reset " + one + " <-> " + other);
     between(one, other).forEach(SimConnection::reset);

@@ -12,7 +12,9 @@ public final class Violation extends AssertionError {
 
   public static void unless(boolean holds, String invariant, Supplier<String> evidence) {
     if (!holds) {
-      throw new Violation(invariant, evidence.get());
+      Violation violation = new Violation(invariant, evidence.get());
+      World.running().ifPresent(world -> world.fail(violation));
+      throw violation;
     }
   }
 }

@@ -3,9 +3,12 @@ package dev.braid.sim.world;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.protocol.port.Clock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -27,10 +30,12 @@ public final class World {
   }
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final List<BiConsumer<Machine, String>> watchers = new ArrayList<>();
   private final Dice dice;
   private final SimNetwork network;
   private Consumer<String> narrator;
   private Machine acting;
+  private Violation failure;
   private long now;
   private long scheduled;
   private long steps;
@@ -110,6 +115,9 @@ public final class World {
     now = event.at;
     record(now);
     event.task.run();
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** Sends every line that is said from now on to the narrator, with its time and machine. */
@@ -126,6 +134,24 @@ public final class World {
       Object who = acting == null ? "*" : acting;
       narrator.accept(String.format(Locale.ROOT, "%10.6f %-6s %s", now / 1e9, who, line));
     }
+  }
+
+  /** Shows the watcher each line that a program logs, at once, so that it can aim a fault there. */
+  public void watch(BiConsumer<Machine, String> watcher) {
+    watchers.add(watcher);
+  }
+
+  /** Takes a line from the program that is running. A process that has just ended logs nothing. */
+  public void log(String line) {
+    if (acting != null && acting.isUp()) {
+      say(line);
+      List.copyOf(watchers).forEach(watcher -> watcher.accept(acting, line));
+    }
+  }
+
+  /** Ends the run after this step, even if the code in hand would swallow a throwable. */
+  public void fail(Violation violation) {
+    failure = failure == null ? violation : failure;
   }
 
   void actAs(Machine machine, Runnable task) {
