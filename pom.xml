@@ -21,6 +21,7 @@
     <module>client</module>
     <module>log</module>
     <module>broker</module>
+    <module>server</module>
     <module>sim-world</module>
   </modules>
 

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,22 +65,30 @@ public final class NodeThreads implements AutoCloseable {
     return host;
   }
 
-  /** Accepts connections. The listener first hears of each, on the loop, at its first frame. */
-  public void listen(Address address, Connection.Listener listener) throws IOException {
+  /**
+   * Takes the port, then makes the listener on the loop, then accepts connections. The listener
+   * first hears of each at its first frame.
+   */
+  public void listen(Address address, Supplier<Connection.Listener> listener) throws IOException {
     ServerChannel socket = Transport.serverSockets().newChannel();
+    socket.config().setAutoRead(false);
     socket.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
     socket.config().setOption(ChannelOption.SO_REUSEADDR, true);
     socket
         .config()
         .setRecvByteBufAllocator(
             new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
-    socket.pipeline().addLast(new Acceptor(listener));
     ioThreads.get(0).thread.register(socket).syncUninterruptibly();
     ChannelFuture bound = socket.bind(new InetSocketAddress(address.host(), address.port()));
     if (!bound.awaitUninterruptibly().isSuccess()) {
       socket.close().awaitUninterruptibly();
       throw new IOException("cannot listen on " + address + ": " + bound.cause(), bound.cause());
     }
+    loop.execute(
+        () -> {
+          socket.pipeline().addLast(new Acceptor(listener.get()));
+          socket.config().setAutoRead(true);
+        });
   }
 
   @Override

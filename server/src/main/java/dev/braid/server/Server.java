@@ -1,0 +1,112 @@
+package dev.braid.server;
+
+import dev.braid.net.NodeThreads;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.server.disk.FileDisk;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A broker on real sockets and a real disk. A broken invariant or a failed disk halts the whole
+ * process at once, since whatever the node did next could spread the harm.
+ */
+public final class Server implements AutoCloseable {
+  /** How the line ends that a node logs when it begins to serve. */
+  public static final String READY = "is ready";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final int FAILED_STATUS = 70;
+  private static final long READY_POLL_NANOS = 10 * Clock.MILLISECOND;
+  private static final long HAND_OVER_SECONDS = 10;
+
+  private final NodeInfo self;
+  private final NodeThreads threads;
+  private final FileDisk disk;
+  private final Loop loop;
+  private final CompletableFuture<Void> ready = new CompletableFuture<>();
+  private Broker broker;
+
+  private Server(NodeInfo self, NodeThreads threads, FileDisk disk) {
+    this.self = self;
+    this.threads = threads;
+    this.disk = disk;
+    this.loop = threads.host().loop();
+  }
+
+  /** Returns once the node listens, or throws if its folder or its port is not to be had. */
+  public static Server start(ServerSettings settings, Decorators decorators) throws IOException {
+    NodeThreads threads = NodeThreads.start(settings.ioThreads(), Server::halt);
+    FileDisk disk = null;
+    try {
+      disk = FileDisk.open(settings.data(), threads.host().loop(), Server::halt);
+      Server server = new Server(settings.broker().self(), threads, disk);
+      threads.listen(settings.listen(), () -> server.startBroker(settings, decorators));
+      return server;
+    } catch (IOException | RuntimeException e) {
+      if (disk != null) {
+        disk.close();
+      }
+      threads.close();
+      throw e;
+    }
+  }
+
+  /** Completes once the node has found its cluster, and serves. */
+  public CompletableFuture<Void> ready() {
+    return ready;
+  }
+
+  /** Hands what it leads to other nodes, if they take it in time, and then stops. */
+  @Override
+  public void close() throws IOException {
+    CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
+    loop.execute(() -> broker.stop(() -> handedOver.complete(true)));
+    if (!handedOver.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join()) {
+      LOG.warn("node {} could not hand over its logs in time", self.id());
+    }
+    try (threads) {
+      disk.close();
+    }
+    LOG.info("node {} has stopped", self.id());
+  }
+
+  private Connection.Listener startBroker(ServerSettings settings, Decorators decorators) {
+    LOG.info(
+        "node {} is starting: address={} zone={} machine={} data={}",
+        self.id(),
+        self.address(),
+        self.zone(),
+        self.machine(),
+        settings.data().toAbsolutePath());
+    Host real = threads.host();
+    Host host = new Host(loop, decorators.network(real.network(), loop), real.random());
+    broker = new Broker(host, decorators.disk(disk, loop), settings.broker());
+    broker.start();
+    awaitReady();
+    return decorators.listener(broker, loop);
+  }
+
+  private void awaitReady() {
+    if (broker.isReady()) {
+      LOG.info("node {} {}", self.id(), READY);
+      ready.complete(null);
+    } else {
+      loop.schedule(READY_POLL_NANOS, this::awaitReady);
+    }
+  }
+
+  static void halt(Throwable failure) {
+    try {
+      LOG.error("stopping at once: {}", failure.toString(), failure);
+    } finally {
+      Runtime.getRuntime().halt(FAILED_STATUS);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.braid.server;
+
+import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.Tuning;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.server.disk.FileDisk;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** All that a node is told. {@link Setting#ALL} lists the names. */
+public record ServerSettings(BrokerSettings broker, Address listen, Path data, int ioThreads) {
+  private static final Set<String> WILDCARDS = Set.of("0.0.0.0", "::", "[::]");
+  private static final int MOST_IO_THREADS = 64;
+
+  /**
+   * Reads flags, over {@code BRAID_*} variables, over the file that {@code config} names.
+   *
+   * @throws IllegalArgumentException naming the setting that is unknown or wrong, and its source
+   */
+  public static ServerSettings read(List<String> flags, Map<String, String> environment) {
+    Given given = new Given(flags, environment);
+    Address listen =
+        given.get("listen", Address::parse).orElse(Address.parse(Setting.DEFAULT_ADDRESS));
+    NodeInfo self = self(given, listen);
+    Path data = given.get("data", Path::of).orElse(Path.of(".braid", "data"));
+    Optional<List<Address>> seeds = given.get("seeds", Address::parseAll);
+
+    // A node that has no seeds has no peers whose trust it could betray, so it needs no --format.
+    boolean aloneAndNew = seeds.isEmpty() && FileDisk.foldersIn(data).isEmpty();
+    int format = given.integer("format", 0, Ids.LOGS - 1).orElse(aloneAndNew ? 1 : 0);
+    if (format > 1 && seeds.map(List::size).orElse(0) < Math.min(format, 3)) {
+      throw new IllegalArgumentException(
+          "a cluster of " + format + " nodes needs " + Math.min(format, 3) + " seeds or more");
+    }
+    BrokerSettings broker =
+        new BrokerSettings(
+            self,
+            seeds.orElse(List.of(self.address())),
+            format,
+            given.fill(LogSettings.class, LogSettings.DEFAULT),
+            given.fill(Tuning.class, Tuning.DEFAULT));
+    int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    int ioThreads = given.integer("io-threads", 1, MOST_IO_THREADS).orElse(byCores);
+    return new ServerSettings(broker, listen, data, ioThreads);
+  }
+
+  private static NodeInfo self(Given given, Address listen) {
+    Address advertised = given.get("advertised", Address::parse).orElse(listen);
+    if (WILDCARDS.contains(advertised.host())) {
+      throw new IllegalArgumentException(
+          "nobody can dial " + advertised + ": give this node's own address as 'advertised'");
+    }
+    return new NodeInfo(
+        given.integer("id", 1, Integer.MAX_VALUE).orElse(1),
+        advertised,
+        given.get("zone", text -> text).orElse("default"),
+        given.get("machine", text -> text).orElseGet(() -> hostName(advertised)));
+  }
+
+  private static String hostName(Address advertised) {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException nameless) {
+      return advertised.host();
+    }
+  }
+}

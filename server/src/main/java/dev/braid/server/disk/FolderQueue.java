@@ -1,0 +1,168 @@
+package dev.braid.server.disk;
+
+import dev.braid.log.disk.Files;
+import dev.braid.log.disk.Folder;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A queue of changes with a thread of its own. All that gathers during one sync is written together
+ * and shares the next.
+ */
+final class FolderQueue implements Folder {
+  private static final Duration END_WAIT = Duration.ofSeconds(10);
+
+  private sealed interface Change {}
+
+  private record Write(String file, long at, byte[] bytes) implements Change {}
+
+  private record Truncate(String file, long size) implements Change {}
+
+  private record Rename(String from, String to) implements Change {}
+
+  private record Delete(String file) implements Change {}
+
+  private record Sync(Runnable done) implements Change {}
+
+  private record End(boolean remove) implements Change {}
+
+  private final FileDisk disk;
+  private final Directory directory;
+  private final Thread thread;
+
+  /** The loop cannot wait, so the bound is its own: a log limits what it has yet to see synced. */
+  private final BlockingQueue<Change> changes = new LinkedBlockingQueue<>();
+
+  FolderQueue(FileDisk disk, Directory directory) {
+    this.disk = disk;
+    this.directory = directory;
+    String name = "braid-write-" + directory.path.getFileName();
+    this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  boolean awaitEnd() {
+    try {
+      return thread.join(END_WAIT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  @Override
+  public void write(String file, long at, byte[] bytes) {
+    changes.add(new Write(file, at, bytes));
+  }
+
+  @Override
+  public void truncate(String file, long size) {
+    changes.add(new Truncate(file, size));
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    changes.add(new Rename(from, to));
+  }
+
+  @Override
+  public void delete(String file) {
+    changes.add(new Delete(file));
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    changes.add(new Sync(done));
+  }
+
+  @Override
+  public void close(boolean remove) {
+    if (remove) {
+      directory.doom();
+    }
+    changes.add(new End(remove));
+  }
+
+  @Override
+  public <T> void read(Function<Files, T> task, Consumer<T> done) {
+    disk.offLoop(
+        () -> {
+          directory.awaitName();
+          try (FolderReader files = new FolderReader(directory.path, disk)) {
+            T result = task.apply(files);
+            disk.onLoop(() -> done.accept(result));
+          }
+        });
+  }
+
+  private void run() {
+    try (FolderWriter writer = new FolderWriter(directory.path, disk.openFiles)) {
+      directory.create();
+      End end = null;
+      while (end == null) {
+        List<Change> batch = new ArrayList<>();
+        batch.add(changes.take());
+        changes.drainTo(batch);
+        end = carryOut(batch, writer);
+      }
+      if (end.remove()) {
+        directory.remove(disk.openFiles);
+      }
+    } catch (NoSuchFileException missing) {
+      if (!directory.isDoomed()) { // Or else another queue has removed the folder, as it was told.
+        disk.fail(missing);
+      }
+    } catch (Throwable failure) {
+      disk.fail(failure);
+    } finally {
+      disk.ended(this);
+    }
+  }
+
+  /** Returns the end of the queue, if the batch holds it. */
+  private End carryOut(List<Change> batch, FolderWriter writer) throws IOException {
+    long syncs = batch.stream().filter(Sync.class::isInstance).count();
+    List<Runnable> waiting = new ArrayList<>();
+    for (Change change : batch) {
+      if (directory.isGone()) {
+        return new End(false);
+      }
+      if (!(change instanceof Write || change instanceof Sync)) {
+        commit(writer, waiting);
+      }
+      switch (change) {
+        case Write(String file, long at, byte[] bytes) -> writer.write(file, at, bytes);
+        case Truncate(String file, long size) -> writer.truncate(file, size);
+        case Rename(String from, String to) -> writer.rename(from, to);
+        case Delete(String file) -> writer.delete(file);
+        case Sync(Runnable done) -> {
+          waiting.add(done);
+          if (--syncs == 0) {
+            commit(writer, waiting);
+          }
+        }
+        case End end -> {
+          return end;
+        }
+      }
+    }
+    writer.flush();
+    return null;
+  }
+
+  private void commit(FolderWriter writer, List<Runnable> waiting) throws IOException {
+    writer.sync();
+    waiting.forEach(disk::onLoop);
+    waiting.clear();
+  }
+}

@@ -1,0 +1,94 @@
+package dev.braid.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.Tuning;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ServerSettingsTest {
+  @TempDir Path folder;
+
+  @Test
+  void flagsWinOverTheEnvironmentWhichWinsOverTheFile() throws IOException {
+    Path file = file("id = 1\nzone = file\nmachine = file\nsegment-bytes = 8MiB\ntrust-disk=true");
+    BrokerSettings broker =
+        ServerSettings.read(
+                List.of("--id", "3", "--config=" + file, "--merge-quiet-millis=5_000"),
+                Map.of("BRAID_ID", "2", "BRAID_ZONE", "environment", "HOME", "/"))
+            .broker();
+
+    assertThat(broker.self().id()).isEqualTo(3);
+    assertThat(broker.self().zone()).isEqualTo("environment");
+    assertThat(broker.self().machine()).isEqualTo("file");
+    assertThat(broker.log().segmentBytes()).isEqualTo(8 << 20);
+    assertThat(broker.log().trustDisk()).isTrue();
+    assertThat(broker.tuning().mergeQuietMillis()).isEqualTo(5_000);
+    assertThat(broker.tuning().logsPerNode()).isEqualTo(Tuning.DEFAULT.logsPerNode());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --zoen=a | --zoen is not a setting
+          --id=0 | --id: 0 is less than 1
+          --id | --id needs a value
+          --id=1 --id=2 | --id is given twice
+          --segment-bytes=9GiB | --segment-bytes: 9GiB is more than
+          --trust-disk=yes | neither true nor false
+          --seeds=a:1,b | is not of the form host:port
+          --listen=0.0.0.0:7400 | advertised
+          --format=3 --seeds=a:1 | needs 3 seeds
+          --config=/no/such/file | cannot read /no/such/file
+          """)
+  void aBadFlagIsNamed(String flags, String message) {
+    assertThatThrownBy(() -> ServerSettings.read(List.of(flags.split(" ")), Map.of()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void anUnknownSettingIsAnErrorInTheEnvironmentAndTheFile() throws IOException {
+    assertThatThrownBy(() -> ServerSettings.read(List.of(), Map.of("BRAID_ZOEN", "a")))
+        .hasMessageContaining("BRAID_ZOEN is not a setting");
+    Path file = file("zoen = a");
+    assertThatThrownBy(() -> ServerSettings.read(List.of("--config=" + file), Map.of()))
+        .hasMessageContaining("'zoen' in " + file);
+  }
+
+  @Test
+  void formatCannotBeLeftWhereItWouldFormatAWipedDisk() throws IOException {
+    Path file = file("format = 1");
+    assertThatThrownBy(() -> ServerSettings.read(List.of("--config=" + file), Map.of()))
+        .hasMessageContaining("--format");
+    assertThatThrownBy(() -> ServerSettings.read(List.of(), Map.of("BRAID_FORMAT", "1")))
+        .hasMessageContaining("--format");
+  }
+
+  @Test
+  void onlyANewNodeWithoutSeedsFormatsItself() throws IOException {
+    assertThat(formatNodes("--data=" + folder)).isEqualTo(1);
+    assertThat(formatNodes("--data=" + folder, "--seeds=a:1")).isZero();
+    Files.createDirectory(folder.resolve("log-0"));
+    assertThat(formatNodes("--data=" + folder)).isZero();
+  }
+
+  private static int formatNodes(String... flags) {
+    return ServerSettings.read(List.of(flags), Map.of()).broker().formatNodes();
+  }
+
+  private Path file(String text) throws IOException {
+    return Files.writeString(folder.resolve("node.conf"), text);
+  }
+}
