@@ -1,14 +1,16 @@
 package dev.braid.broker;
 
-import dev.braid.protocol.model.Address;
-import java.util.List;
 import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.NodeInfo;
+import java.util.List;
 
 /**
  * All that a broker is told.
  *
  * @param seeds where to find the cluster; the first three (or the first, if fewer) found it
- * @param formatNodes on the first start of a new cluster, how many nodes it starts with; otherwise 0
+ * @param formatNodes on the first start of a new cluster, how many nodes it starts with; otherwise
+ *     0
  */
-public record BrokerSettings(NodeInfo self, List<Address> seeds, int formatNodes, LogSettings log, Tuning tuning) {}
+public record BrokerSettings(
+    NodeInfo self, List<Address> seeds, int formatNodes, LogSettings log, Tuning tuning) {}

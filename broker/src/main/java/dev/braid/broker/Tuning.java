@@ -5,12 +5,22 @@ package dev.braid.broker;
  *
  * @param logsPerNode how many logs each node should lead
  * @param commitPaceNanos the least time between a log's entries, which trades latency for CPU
- * @param laneMessagesPerSecond with {@code laneBytesPerSecond}, the most that one lane may ask of its broker
+ * @param laneMessagesPerSecond with {@code laneBytesPerSecond}, the most that one lane may ask of
+ *     its broker
  * @param mergeQuietMillis how long lanes must be quiet before they merge
  * @param producerWindowMillis how long a lane remembers a silent producer
  * @param replaceAfterMillis how long a node may be down before its replicas are replaced
  * @param diskReserveBytes free space that is kept for progress, seals and votes
  */
-public record Tuning(int logsPerNode, long commitPaceNanos, long laneMessagesPerSecond, long laneBytesPerSecond, long mergeQuietMillis, long producerWindowMillis, long replaceAfterMillis, long diskReserveBytes) {
-  public static final Tuning DEFAULT = new Tuning(1, 2_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, 256 << 20);
+public record Tuning(
+    int logsPerNode,
+    long commitPaceNanos,
+    long laneMessagesPerSecond,
+    long laneBytesPerSecond,
+    long mergeQuietMillis,
+    long producerWindowMillis,
+    long replaceAfterMillis,
+    long diskReserveBytes) {
+  public static final Tuning DEFAULT =
+      new Tuning(1, 2_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, 256 << 20);
 }

@@ -3,21 +3,30 @@ package dev.braid.client;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
-import java.util.List;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
+import java.util.List;
 
-/** Looks at and changes a cluster. Each method blocks, and throws {@link BraidException} if it fails. */
+/**
+ * Looks at and changes a cluster. Each method blocks, and throws {@link BraidException} if it
+ * fails.
+ */
 public interface Admin extends AutoCloseable {
   /** Nodes, logs, topics, groups and lineage, from the controller. */
   ClusterView cluster();
 
-  /** The same from the first node that answers, which works without the controller but may be behind. */
+  /**
+   * The same from the first node that answers, which works without the controller but may be
+   * behind.
+   */
   ClusterView cachedCluster();
 
-  /** What each of the view's nodes is doing now. Those that do not answer within a second are left out. */
+  /**
+   * What each of the view's nodes is doing now. Those that do not answer within a second are left
+   * out.
+   */
   List<NodeReport> inspect(ClusterView view);
 
   void createTopic(String topic, int lanes, TopicSettings settings);
@@ -39,13 +48,19 @@ public interface Admin extends AutoCloseable {
   /** Merges adjacent open lanes, given in range order, after moving them into one log. */
   void mergeLanes(List<Long> lanes);
 
-  /** Reads a page of a lane outside any group. At the lane's end, the page's {@code to} equals its {@code from}. */
+  /**
+   * Reads a page of a lane outside any group. At the lane's end, the page's {@code to} equals its
+   * {@code from}.
+   */
   Page readLane(long lane, Range range, long offset);
 
   /** Starts, or calls off, the moving of every replica off a node. */
   void drainNode(int node, boolean draining);
 
-  /** Swears that the disk of the node at this address is not an old copy. A false oath can lose messages. */
+  /**
+   * Swears that the disk of the node at this address is not an old copy. A false oath can lose
+   * messages.
+   */
   void vouch(Address node, String reason);
 
   @Override

@@ -1,8 +1,8 @@
 package dev.braid.client;
 
-import java.util.concurrent.CompletableFuture;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends messages to one topic, without waiting for each to be saved. Safe to use from any thread.
@@ -22,14 +22,18 @@ public interface Producer extends AutoCloseable {
   /** The first half of the ID of each of its messages. The second half counts its sends from 0. */
   long id();
 
-  /** Completes once the producer has its map, or fails with a {@link BraidException}. Sends need not wait for it. */
+  /**
+   * Completes once the producer has its map, or fails with a {@link BraidException}. Sends need not
+   * wait for it.
+   */
   CompletableFuture<Void> ready();
 
   /**
    * Completes once the message is synced on a majority of its lane's replicas, or fails with a
    * {@link SendException}. Callbacks run on a shared thread, and must not block.
    *
-   * @throws SendException if the buffer stayed full for {@link ProducerOptions#maxBlock}, or the producer is closed
+   * @throws SendException if the buffer stayed full for {@link ProducerOptions#maxBlock}, or the
+   *     producer is closed
    * @throws IllegalArgumentException if the message is over a limit
    */
   CompletableFuture<MessageId> send(Message message);

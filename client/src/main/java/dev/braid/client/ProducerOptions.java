@@ -10,8 +10,10 @@ import java.time.Duration;
  * @param maxBlock how long {@link Producer#send} waits for room in that buffer
  * @param directConnections in a cluster with more nodes than this, it relays through a few of them
  */
-public record ProducerOptions(Duration deadline, long bufferBytes, Duration maxBlock, int directConnections) {
-  public static final ProducerOptions DEFAULT = new ProducerOptions(Duration.ofSeconds(60), 32 << 20, Duration.ofSeconds(60), 32);
+public record ProducerOptions(
+    Duration deadline, long bufferBytes, Duration maxBlock, int directConnections) {
+  public static final ProducerOptions DEFAULT =
+      new ProducerOptions(Duration.ofSeconds(60), 32 << 20, Duration.ofSeconds(60), 32);
 
   public ProducerOptions {
     if (deadline.isNegative() || deadline.isZero() || bufferBytes <= 0 || maxBlock.isNegative()) {

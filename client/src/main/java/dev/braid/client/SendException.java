@@ -9,7 +9,10 @@ public final class SendException extends RuntimeException {
   public enum Outcome {
     /** It is not stored, and never will be. */
     NOT_WRITTEN,
-    /** It may be stored, once, and never after a later message of the same sub-key from this producer. */
+    /**
+     * It may be stored, once, and never after a later message of the same sub-key from this
+     * producer.
+     */
     UNKNOWN
   }
 
@@ -17,7 +20,8 @@ public final class SendException extends RuntimeException {
   private final Outcome outcome;
 
   public SendException(MessageId id, Outcome outcome, String reason) {
-    super((outcome == Outcome.UNKNOWN ? "unknown: " : "not written: ") + reason, null, false, false);
+    super(
+        (outcome == Outcome.UNKNOWN ? "unknown: " : "not written: ") + reason, null, false, false);
     this.id = id;
     this.outcome = outcome;
   }

@@ -1,7 +1,7 @@
 package dev.braid.client;
 
-import java.time.Duration;
 import dev.braid.protocol.model.GroupSettings;
+import java.time.Duration;
 
 /**
  * How a worker behaves.
@@ -11,8 +11,10 @@ import dev.braid.protocol.model.GroupSettings;
  * @param handlerTimeout how long one call may take before the worker's slices go to others
  * @param bufferBytes about how much it holds ahead of its handler
  */
-public record WorkerOptions(String name, GroupSettings group, Duration handlerTimeout, int bufferBytes) {
-  public static final WorkerOptions DEFAULT = new WorkerOptions("", GroupSettings.DEFAULT, Duration.ofSeconds(30), 8 << 20);
+public record WorkerOptions(
+    String name, GroupSettings group, Duration handlerTimeout, int bufferBytes) {
+  public static final WorkerOptions DEFAULT =
+      new WorkerOptions("", GroupSettings.DEFAULT, Duration.ofSeconds(30), 8 << 20);
 
   public WorkerOptions withName(String value) {
     return new WorkerOptions(value, group, handlerTimeout, bufferBytes);

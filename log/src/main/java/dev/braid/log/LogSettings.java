@@ -8,8 +8,16 @@ package dev.braid.log;
  * @param cacheBytes how much of the applied log stays in memory, for workers and slow followers
  * @param copyBytesPerSecond the pace at which a replica copies files from a peer
  * @param scrubBytesPerSecond the pace at which closed segments are reread for damage
- * @param trustDisk skip the wait after a restart; only for disks that are never restored from copies
+ * @param trustDisk skip the wait after a restart; only for disks that are never restored from
+ *     copies
  */
-public record LogSettings(int segmentBytes, int tailEntries, int cacheBytes, long copyBytesPerSecond, long scrubBytesPerSecond, boolean trustDisk) {
-  public static final LogSettings DEFAULT = new LogSettings(64 << 20, 32_768, 4 << 20, 100 << 20, 4 << 20, false);
+public record LogSettings(
+    int segmentBytes,
+    int tailEntries,
+    int cacheBytes,
+    long copyBytesPerSecond,
+    long scrubBytesPerSecond,
+    boolean trustDisk) {
+  public static final LogSettings DEFAULT =
+      new LogSettings(64 << 20, 32_768, 4 << 20, 100 << 20, 4 << 20, false);
 }

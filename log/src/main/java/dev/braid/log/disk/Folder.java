@@ -30,11 +30,13 @@ public interface Folder {
   void sync(Runnable done);
 
   /**
-   * Runs a task off the loop, and hands its result to {@code done} on the loop. It does not wait for
-   * the queue, and reads may finish in any order.
+   * Runs a task off the loop, and hands its result to {@code done} on the loop. It does not wait
+   * for the queue, and reads may finish in any order.
    */
   <T> void read(Function<Files, T> task, Consumer<T> done);
 
-  /** Ends the queue after what is in it. With {@code remove}, then deletes the folder and its files. */
+  /**
+   * Ends the queue after what is in it. With {@code remove}, then deletes the folder and its files.
+   */
   void close(boolean remove);
 }

@@ -1,9 +1,11 @@
 package dev.braid.protocol.codec;
 
-import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
-/** Reads what {@link ByteWriter} wrote, and throws {@link MalformedException} rather than overrun. */
+/**
+ * Reads what {@link ByteWriter} wrote, and throws {@link MalformedException} rather than overrun.
+ */
 public final class ByteReader {
   private final byte[] bytes;
   private final int end;
@@ -69,7 +71,8 @@ public final class ByteReader {
   public int length() {
     long length = varint();
     if (length < 0 || length > remaining()) {
-      throw new MalformedException("a length of " + length + " with " + remaining() + " bytes left");
+      throw new MalformedException(
+          "a length of " + length + " with " + remaining() + " bytes left");
     }
     return (int) length;
   }
@@ -87,7 +90,8 @@ public final class ByteReader {
   /** Passes over bytes, and returns where they start. */
   public int skip(int length) {
     if (length < 0 || length > remaining()) {
-      throw new MalformedException("truncated: " + length + " bytes wanted, " + remaining() + " left");
+      throw new MalformedException(
+          "truncated: " + length + " bytes wanted, " + remaining() + " left");
     }
     at += length;
     return at - length;

@@ -1,7 +1,7 @@
 package dev.braid.protocol.codec;
 
-import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** Appends big-endian and variable-length values to a growing array. */
 public final class ByteWriter {

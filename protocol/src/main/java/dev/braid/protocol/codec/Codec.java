@@ -1,15 +1,5 @@
 package dev.braid.protocol.codec;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.function.BiConsumer;
-import java.util.Collections;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
 import static dev.braid.protocol.Invariant.check;
 
 import java.lang.reflect.Constructor;
@@ -18,6 +8,16 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The binary form of a record, derived from its declaration, so that the declaration is the schema.
@@ -75,7 +75,9 @@ public final class Codec<T> {
     } else if (raw == boolean.class) {
       return new Form((out, value) -> out.int8((Boolean) value ? 1 : 0), in -> in.int8() != 0);
     } else if (raw == double.class) {
-      return new Form((out, value) -> out.int64(Double.doubleToLongBits((Double) value)), in -> Double.longBitsToDouble(in.int64()));
+      return new Form(
+          (out, value) -> out.int64(Double.doubleToLongBits((Double) value)),
+          in -> Double.longBitsToDouble(in.int64()));
     } else if (raw == String.class) {
       return new Form((out, value) -> out.string((String) value), ByteReader::string);
     } else if (raw == byte[].class) {
@@ -142,7 +144,9 @@ public final class Codec<T> {
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(type.getName(), e);
     }
-    return new Form((out, value) -> writeRecord(out, value, fields, forms), in -> readRecord(in, constructor, forms));
+    return new Form(
+        (out, value) -> writeRecord(out, value, fields, forms),
+        in -> readRecord(in, constructor, forms));
   }
 
   private static void writeRecord(ByteWriter out, Object value, Field[] fields, Form[] forms) {
@@ -193,6 +197,8 @@ public final class Codec<T> {
   }
 
   private static Stream<Class<?>> membersOf(Class<?> type) {
-    return type.isRecord() ? Stream.of(type) : Arrays.stream(type.getPermittedSubclasses()).flatMap(Codec::membersOf);
+    return type.isRecord()
+        ? Stream.of(type)
+        : Arrays.stream(type.getPermittedSubclasses()).flatMap(Codec::membersOf);
   }
 }

@@ -16,7 +16,8 @@ public record Address(String host, int port) {
     if (colon < 0 || !text.substring(colon + 1).strip().matches("\\d{1,5}")) {
       throw new IllegalArgumentException("'" + text + "' is not of the form host:port");
     }
-    return new Address(text.substring(0, colon).strip(), Integer.parseInt(text.substring(colon + 1).strip()));
+    return new Address(
+        text.substring(0, colon).strip(), Integer.parseInt(text.substring(colon + 1).strip()));
   }
 
   /** Parses addresses separated by commas. */

@@ -1,10 +1,10 @@
 package dev.braid.protocol.model;
 
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Everything in the controller's directory, at one version.
@@ -12,7 +12,15 @@ import java.util.Set;
  * @param lanes open and sealed, until retention retires them
  * @param seals those that ended any of {@code lanes}, oldest first
  */
-public record ClusterView(long clusterId, long version, List<NodeStatus> nodes, List<LogInfo> logs, List<TopicInfo> topics, List<GroupInfo> groups, List<LaneInfo> lanes, List<Seal> seals) {
+public record ClusterView(
+    long clusterId,
+    long version,
+    List<NodeStatus> nodes,
+    List<LogInfo> logs,
+    List<TopicInfo> topics,
+    List<GroupInfo> groups,
+    List<LaneInfo> lanes,
+    List<Seal> seals) {
   public Optional<TopicInfo> topic(String name) {
     return topics.stream().filter(topic -> topic.name().equals(name)).findFirst();
   }
@@ -23,7 +31,11 @@ public record ClusterView(long clusterId, long version, List<NodeStatus> nodes, 
 
   /** The lanes that own the topic's positions now, in range order. */
   public List<LaneInfo> openLanes(int topic) {
-    Set<Long> sealed = seals.stream().flatMap(seal -> seal.parents().stream()).collect(Collectors.toSet());
-    return lanes.stream().filter(lane -> lane.topic() == topic && !sealed.contains(lane.id())).sorted(Comparator.comparingLong(lane -> lane.range().start())).toList();
+    Set<Long> sealed =
+        seals.stream().flatMap(seal -> seal.parents().stream()).collect(Collectors.toSet());
+    return lanes.stream()
+        .filter(lane -> lane.topic() == topic && !sealed.contains(lane.id()))
+        .sorted(Comparator.comparingLong(lane -> lane.range().start()))
+        .toList();
   }
 }

@@ -1,6 +1,9 @@
 package dev.braid.protocol.model;
 
-/** Lanes and grants are numbered by the log that holds them, and their IDs say which: 170003 is in log 3. */
+/**
+ * Lanes and grants are numbered by the log that holds them, and their IDs say which: 170003 is in
+ * log 3.
+ */
 public final class Ids {
   public static final int LOGS = 10_000;
 

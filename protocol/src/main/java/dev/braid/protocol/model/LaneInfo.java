@@ -3,7 +3,8 @@ package dev.braid.protocol.model;
 import java.util.List;
 
 /** What is fixed about a lane when it is born. */
-public record LaneInfo(long id, int topic, Range range, int epoch, List<Long> parents, Origin origin) {
+public record LaneInfo(
+    long id, int topic, Range range, int epoch, List<Long> parents, Origin origin) {
   /**
    * What a lane inherits, and needs in order to merge back.
    *

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
  * @param voters the replicas that it has, as last reported
  * @param leader the node that led it in {@code term}, which is 0 until the log has formed
  */
-public record LogInfo(int id, List<ReplicaId> wanted, List<ReplicaId> voters, int leader, int term) {
+public record LogInfo(
+    int id, List<ReplicaId> wanted, List<ReplicaId> voters, int leader, int term) {
   /** The replicas that it has or should have. */
   public List<ReplicaId> replicas() {
     return Stream.concat(wanted.stream(), voters.stream()).distinct().toList();

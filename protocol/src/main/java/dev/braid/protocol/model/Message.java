@@ -4,8 +4,8 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * What a producer sends. Messages with the same key and sub-key stay in order; those that share only
- * a key may be spread over several lanes.
+ * What a producer sends. Messages with the same key and sub-key stay in order; those that share
+ * only a key may be spread over several lanes.
  */
 public record Message(String key, String subKey, Map<String, byte[]> headers, byte[] value) {
   public Message {

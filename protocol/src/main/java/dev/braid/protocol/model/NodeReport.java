@@ -3,7 +3,14 @@ package dev.braid.protocol.model;
 import java.util.List;
 
 /** What one node is doing now: its replicas, and the lanes of the logs that it leads. */
-public record NodeReport(int node, long directoryVersion, long freeDiskBytes, List<OfReplica> replicas, List<OfLane> lanes, List<OfWorker> workers, List<Count> counts) {
+public record NodeReport(
+    int node,
+    long directoryVersion,
+    long freeDiskBytes,
+    List<OfReplica> replicas,
+    List<OfLane> lanes,
+    List<OfWorker> workers,
+    List<Count> counts) {
   public enum Role {
     /** Reading its disk. */
     RECOVERING,
@@ -21,14 +28,33 @@ public record NodeReport(int node, long directoryVersion, long freeDiskBytes, Li
    * @param inSync on a leader, the nodes whose replicas are keeping up, itself included
    * @param detail for people: what it is waiting for, if anything
    */
-  public record OfReplica(int log, Role role, int term, int leader, long lastIndex, long appliedIndex, long storedBytes, List<Integer> inSync, String detail) {}
+  public record OfReplica(
+      int log,
+      Role role,
+      int term,
+      int leader,
+      long lastIndex,
+      long appliedIndex,
+      long storedBytes,
+      List<Integer> inSync,
+      String detail) {}
 
   /**
    * One lane.
    *
    * @param heat its load as a share of what its broker or its slowest live group's worker can take
    */
-  public record OfLane(long lane, int topic, boolean sealed, long startOffset, long endOffset, double messagesPerSecond, double bytesPerSecond, double heat, List<HotKey> hotKeys, List<OfCursor> cursors) {}
+  public record OfLane(
+      long lane,
+      int topic,
+      boolean sealed,
+      long startOffset,
+      long endOffset,
+      double messagesPerSecond,
+      double bytesPerSecond,
+      double heat,
+      List<HotKey> hotKeys,
+      List<OfCursor> cursors) {}
 
   public record HotKey(String key, double messagesPerSecond) {}
 
@@ -37,13 +63,15 @@ public record NodeReport(int node, long directoryVersion, long freeDiskBytes, Li
    *
    * @param waitingFor the parents that the group has yet to finish
    */
-  public record OfCursor(int group, long lagMessages, long lagMillis, List<Long> waitingFor, List<OfSlice> slices) {}
+  public record OfCursor(
+      int group, long lagMessages, long lagMillis, List<Long> waitingFor, List<OfSlice> slices) {}
 
   /** One slice. Its {@code worker} is 0 if it has none. */
   public record OfSlice(Range range, long offset, long worker) {}
 
   /** A worker that is connected to this node. */
-  public record OfWorker(int group, long worker, String name, boolean taking, double busy, long costNanos) {}
+  public record OfWorker(
+      int group, long worker, String name, boolean taking, double busy, long costNanos) {}
 
   /** How often something has happened since the node started. */
   public record Count(String name, long value) {}

@@ -1,10 +1,10 @@
 package dev.braid.protocol.model;
 
-import java.util.ArrayList;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.Checksum;
-import java.util.List;
 import dev.braid.protocol.codec.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The messages of a lane, between two offsets, that fall in the reader's range.
@@ -25,7 +25,13 @@ public record Page(long lane, long from, long to, byte[] items) {
       if (!Checksum.isStamped(items, at, length)) {
         throw new MalformedException("the record at offset " + offset + " is damaged");
       }
-      deliveries.add(new Delivery(Records.id(items, at, length), Records.message(items, at, length), lane, offset, timeMillis));
+      deliveries.add(
+          new Delivery(
+              Records.id(items, at, length),
+              Records.message(items, at, length),
+              lane,
+              offset,
+              timeMillis));
     }
     return deliveries;
   }

@@ -1,13 +1,13 @@
 package dev.braid.protocol.model;
 
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
-import dev.braid.protocol.Limits;
-import java.util.LinkedHashMap;
 import dev.braid.protocol.codec.MalformedException;
-import java.util.Map;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * A record is a message with its ID, in the one form that it keeps from producer to disk to worker.

@@ -2,7 +2,10 @@ package dev.braid.protocol.model;
 
 import java.util.List;
 
-/** How to reach some lanes: a whole topic's in a map, a sealed lane's successors in a refusal. All are hints. */
+/**
+ * How to reach some lanes: a whole topic's in a map, a sealed lane's successors in a refusal. All
+ * are hints.
+ */
 public record Routes(List<ToLane> lanes, List<ToLog> logs, List<ToNode> nodes) {
   /** Send the positions in {@code range} to this lane, which may own more than those. */
   public record ToLane(long lane, int epoch, Range range) {}

@@ -1,4 +1,5 @@
 package dev.braid.protocol.model;
 
 /** A topic. Its ID is never reused, even if its name is. */
-public record TopicInfo(int id, String name, int startingLanes, TopicSettings settings, long createdMillis) {}
+public record TopicInfo(
+    int id, String name, int startingLanes, TopicSettings settings, long createdMillis) {}

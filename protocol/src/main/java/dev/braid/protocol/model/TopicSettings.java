@@ -9,7 +9,8 @@ import java.time.Duration;
  * @param splitting whether lanes split and merge by themselves
  */
 public record TopicSettings(long retentionMillis, long retentionBytes, boolean splitting) {
-  public static final TopicSettings DEFAULT = new TopicSettings(24 * 3_600_000L, Long.MAX_VALUE, true);
+  public static final TopicSettings DEFAULT =
+      new TopicSettings(24 * 3_600_000L, Long.MAX_VALUE, true);
 
   public TopicSettings {
     if (retentionMillis <= 0 || retentionBytes <= 0) {

@@ -8,6 +8,8 @@ public interface Clock {
   /** Monotonic and positive. Comparable only with other readings on the same host. */
   long nanos();
 
-  /** Since 1970. Read from the wall at start and then advanced by {@link #nanos}: it never jumps. */
+  /**
+   * Since 1970. Read from the wall at start and then advanced by {@link #nanos}: it never jumps.
+   */
   long wallMillis();
 }

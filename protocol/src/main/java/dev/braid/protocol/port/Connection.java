@@ -11,7 +11,9 @@ public interface Connection {
   /** Declares that a node is at the other end: its frames may be large, and must not wait. */
   void expedite();
 
-  /** Sends what is queued if it can, then closes. The listener hears of it later, as of any close. */
+  /**
+   * Sends what is queued if it can, then closes. The listener hears of it later, as of any close.
+   */
   void close();
 
   /** Never called from within a call to a {@link Connection} or {@link Network}. */

@@ -2,7 +2,10 @@ package dev.braid.protocol.port;
 
 import java.util.concurrent.Executor;
 
-/** One thread, which owns the state machines that it is handed to. Only its clock and {@link #execute} may be used from other threads. */
+/**
+ * One thread, which owns the state machines that it is handed to. Only its clock and {@link
+ * #execute} may be used from other threads.
+ */
 public interface Loop extends Clock, Executor {
   /** Runs the task after the work in hand, in order of submission. */
   @Override

@@ -1,10 +1,10 @@
 package dev.braid.protocol.wire;
 
-import dev.braid.protocol.model.GroupSettings;
-import java.util.List;
-import dev.braid.protocol.model.Range;
 import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
+import java.util.List;
 
 /** What a {@link Request.Call} asks for. A node that cannot answer names one that can. */
 public sealed interface Operation {
@@ -32,7 +32,9 @@ public sealed interface Operation {
   @Tag(3)
   record Inspect() implements Operation {}
 
-  /** Tells the node that is asked that its disk is not an old copy, so its replicas need not wait. */
+  /**
+   * Tells the node that is asked that its disk is not an old copy, so its replicas need not wait.
+   */
   @Tag(4)
   record Vouch(String reason) implements Operation {}
 
@@ -67,11 +69,15 @@ public sealed interface Operation {
   @Tag(21)
   record MoveLane(long lane, int log) implements OnLane {}
 
-  /** Merges a lane with the {@code others}, which must be in its log and follow it in range order. */
+  /**
+   * Merges a lane with the {@code others}, which must be in its log and follow it in range order.
+   */
   @Tag(22)
   record MergeLanes(long lane, List<Long> others) implements OnLane {}
 
-  /** Reads outside any group. Answered by {@link Result.Messages}, whose page is empty at the end. */
+  /**
+   * Reads outside any group. Answered by {@link Result.Messages}, whose page is empty at the end.
+   */
   @Tag(23)
   record ReadLane(long lane, Range range, long offset) implements OnLane {}
 }

@@ -1,9 +1,12 @@
 package dev.braid.protocol.wire;
 
-import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.Routes;
 
-/** Why an append was not acknowledged. All but {@link InDoubt} mean that this attempt was not written. */
+/**
+ * Why an append was not acknowledged. All but {@link InDoubt} mean that this attempt was not
+ * written.
+ */
 public sealed interface Refusal {
   /** Try the node that the routes name. */
   @Tag(1)

@@ -1,11 +1,11 @@
 package dev.braid.protocol.wire;
 
 import dev.braid.protocol.codec.Codec;
-import java.util.List;
+import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Routes;
-import dev.braid.protocol.codec.Tag;
+import java.util.List;
 
 /** What a node sends to a client. */
 public sealed interface Reply {
@@ -54,4 +54,8 @@ public sealed interface Reply {
   /** The cluster's nodes, sent to a worker when it joins and whenever they change. */
   @Tag(11)
   record Nodes(long version, List<Routes.ToNode> nodes) implements Reply {}
+
+  /** The node does not know the group in a worker's status, or not yet. */
+  @Tag(12)
+  record NoSuchGroup() implements Reply {}
 }

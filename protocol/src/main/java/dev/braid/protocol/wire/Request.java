@@ -25,11 +25,20 @@ public sealed interface Request {
    * @param resent whether it has been sent before, to any lane; resends are not heat
    */
   @Tag(2)
-  record Append(int topic, long lane, long sequence, long floor, long stampMillis, int round, boolean resent, byte[] record) implements Request {}
+  record Append(
+      int topic,
+      long lane,
+      long sequence,
+      long floor,
+      long stampMillis,
+      int round,
+      boolean resent,
+      byte[] record)
+      implements Request {}
 
-  /** Passes an append on to another node, and its answer back. */
+  /** Passes an encoded {@link Append} or {@link Locate} on to another node, and its answer back. */
   @Tag(3)
-  record Relay(int node, Append append) implements Request {}
+  record Relay(int node, byte[] request) implements Request {}
 
   /** Asks who leads a log. Answered by {@link Reply.Located}. */
   @Tag(4)
@@ -49,13 +58,29 @@ public sealed interface Request {
    * @param creditBytes how much of each slice may be sent ahead of its progress
    */
   @Tag(6)
-  record Status(int topic, String group, long worker, String name, long stampNanos, boolean taking, long costNanos, double busy, int slices, int creditBytes) implements Request {}
+  record Status(
+      int topic,
+      String group,
+      long worker,
+      String name,
+      long stampNanos,
+      boolean taking,
+      long costNanos,
+      double busy,
+      int slices,
+      int creditBytes)
+      implements Request {}
 
-  /** Everything in the slice below {@code handled} is done with, and below {@code received} has arrived. */
+  /**
+   * Everything in the slice below {@code handled} is done with, and below {@code received} has
+   * arrived.
+   */
   @Tag(7)
   record Progress(long grant, long handled, long received) implements Request {}
 
-  /** The worker has stopped handling the slice, and is done with everything below {@code handled}. */
+  /**
+   * The worker has stopped handling the slice, and is done with everything below {@code handled}.
+   */
   @Tag(8)
   record Return(long grant, long handled) implements Request {}
 }

@@ -1,15 +1,22 @@
 package dev.braid.protocol.wire;
 
+import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
-import java.util.List;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Routes;
-import dev.braid.protocol.codec.Tag;
+import java.util.List;
 
 /** The answer to an {@link Operation}. */
 public sealed interface Result {
+  /** What is wrong with a result that is not the one expected. */
+  static Problem problemOf(Result result) {
+    return result instanceof Failed failed
+        ? failed.problem()
+        : new Problem(Problem.Code.MALFORMED, "an unexpected answer: " + result);
+  }
+
   @Tag(1)
   record Done() implements Result {}
 

@@ -1,0 +1,176 @@
+package dev.braid.client;
+
+import dev.braid.client.core.Call;
+import dev.braid.client.core.Contact;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes each operation a {@link Call}, and waits for it. */
+final class BlockingAdmin implements Admin {
+  private static final Duration INSPECT_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Host host;
+  private final Contact contact;
+  private final Duration timeout;
+
+  BlockingAdmin(Host host, Contact contact, Duration timeout) {
+    this.host = host;
+    this.contact = contact;
+    this.timeout = timeout;
+  }
+
+  @Override
+  public ClusterView cluster() {
+    return call(new Operation.DescribeCluster(true), Result.Cluster.class).view();
+  }
+
+  @Override
+  public ClusterView cachedCluster() {
+    return call(new Operation.DescribeCluster(false), Result.Cluster.class).view();
+  }
+
+  @Override
+  public List<NodeReport> inspect(ClusterView view) {
+    List<CompletableFuture<Result>> answers =
+        view.nodes().stream()
+            .map(
+                node ->
+                    start(only(node.info().address()), new Operation.Inspect(), INSPECT_TIMEOUT))
+            .toList();
+    return answers.stream()
+        .map(CompletableFuture::join)
+        .filter(Result.Report.class::isInstance)
+        .map(result -> ((Result.Report) result).report())
+        .toList();
+  }
+
+  @Override
+  public void createTopic(String topic, int lanes, TopicSettings settings) {
+    call(new Operation.CreateTopic(topic, lanes, settings), Result.Done.class);
+  }
+
+  @Override
+  public void alterTopic(String topic, TopicSettings settings) {
+    call(new Operation.AlterTopic(topic, settings), Result.Done.class);
+  }
+
+  @Override
+  public void deleteTopic(String topic) {
+    call(new Operation.DeleteTopic(topic), Result.Done.class);
+  }
+
+  @Override
+  public void ensureGroup(String topic, String group, GroupSettings settings) {
+    call(new Operation.EnsureGroup(topic, group, settings), Result.Done.class);
+  }
+
+  @Override
+  public void seekGroup(String topic, String group, long startMillis) {
+    call(new Operation.SeekGroup(topic, group, startMillis), Result.Done.class);
+  }
+
+  @Override
+  public void deleteGroup(String topic, String group) {
+    call(new Operation.DeleteGroup(topic, group), Result.Done.class);
+  }
+
+  @Override
+  public void splitLane(long lane, int ways) {
+    call(new Operation.SplitLane(lane, ways), Result.Done.class);
+  }
+
+  @Override
+  public void mergeLanes(List<Long> lanes) {
+    if (lanes.size() < 2 || !areAdjacent(lanes)) {
+      throw new BraidException(
+          new Problem(
+              Problem.Code.INVALID,
+              "a merge needs two or more adjacent open lanes of one starting lane, in range"
+                  + " order"));
+    }
+    int log = Ids.logOf(lanes.get(0));
+    List<Long> others =
+        lanes.stream()
+            .skip(1)
+            .map(
+                lane ->
+                    Ids.logOf(lane) == log
+                        ? lane
+                        : call(new Operation.MoveLane(lane, log), Result.Moved.class).child())
+            .toList();
+    call(new Operation.MergeLanes(lanes.get(0), others), Result.Done.class);
+  }
+
+  /** Checked first, so that a merge that cannot be done moves nothing. */
+  private boolean areAdjacent(List<Long> lanes) {
+    ClusterView view = cluster();
+    return view.lanes().stream()
+        .filter(lane -> lane.id() == lanes.get(0))
+        .anyMatch(
+            first -> {
+              List<Long> family =
+                  view.openLanes(first.topic()).stream()
+                      .filter(lane -> lane.origin().root().equals(first.origin().root()))
+                      .map(LaneInfo::id)
+                      .toList();
+              return Collections.indexOfSubList(family, lanes) >= 0;
+            });
+  }
+
+  @Override
+  public Page readLane(long lane, Range range, long offset) {
+    return call(new Operation.ReadLane(lane, range, offset), Result.Messages.class).page();
+  }
+
+  @Override
+  public void drainNode(int node, boolean draining) {
+    call(new Operation.DrainNode(node, draining), Result.Done.class);
+  }
+
+  @Override
+  public void vouch(Address node, String reason) {
+    expect(start(only(node), new Operation.Vouch(reason), timeout).join(), Result.Done.class);
+  }
+
+  @Override
+  public void close() {
+    // Each call closes its own connection.
+  }
+
+  private Contact only(Address node) {
+    return new Contact(List.of(node), contact.token());
+  }
+
+  private <T extends Result> T call(Operation operation, Class<T> type) {
+    return expect(start(contact, operation, timeout).join(), type);
+  }
+
+  private CompletableFuture<Result> start(Contact nodes, Operation operation, Duration limit) {
+    CompletableFuture<Result> result = new CompletableFuture<>();
+    host.loop()
+        .execute(() -> Call.start(host, nodes, operation, limit.toNanos(), result::complete));
+    return result;
+  }
+
+  private static <T extends Result> T expect(Result result, Class<T> type) {
+    if (!type.isInstance(result)) {
+      throw new BraidException(Result.problemOf(result));
+    }
+    return type.cast(result);
+  }
+}

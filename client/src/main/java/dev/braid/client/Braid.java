@@ -1,0 +1,115 @@
+package dev.braid.client;
+
+import dev.braid.client.core.Contact;
+import dev.braid.client.core.WorkerCore;
+import dev.braid.protocol.model.Address;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The way in to a cluster. It owns a few threads, which any number of producers, workers and admins
+ * share; each of those has its own identity and connections.
+ *
+ * <pre>{@code
+ * try (Braid braid = Braid.connect("localhost:7400");
+ *     Producer producer = braid.producer("payments")) {
+ *   producer.send(Message.of("merchant-1", "order-7", bytes)).join();
+ * }
+ * }</pre>
+ */
+public final class Braid implements AutoCloseable {
+  private final Contact contact;
+  private final Threads threads;
+  private final Duration timeout;
+  private final SecureRandom identities = new SecureRandom();
+  private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
+
+  private Braid(Builder builder) {
+    this.contact = new Contact(builder.seeds, "");
+    this.timeout = builder.timeout;
+    this.threads = Threads.start("braid", builder.threads);
+  }
+
+  /** With default settings, given {@code host:port} of one or more nodes, separated by commas. */
+  public static Braid connect(String seeds) {
+    return builder().seeds(Address.parseAll(seeds)).build();
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  public Producer producer(String topic) {
+    return producer(topic, ProducerOptions.DEFAULT);
+  }
+
+  public Producer producer(String topic, ProducerOptions options) {
+    return new BufferedProducer(threads.next(), contact, topic, newIdentity(), options, closers);
+  }
+
+  public Worker worker(String topic, String group, Handler handler) {
+    return worker(topic, group, WorkerOptions.DEFAULT, handler);
+  }
+
+  public Worker worker(String topic, String group, WorkerOptions options, Handler handler) {
+    var spec =
+        new WorkerCore.Spec(
+            newIdentity(),
+            options.name(),
+            topic,
+            group,
+            options.group(),
+            options.handlerTimeout().toNanos(),
+            options.bufferBytes());
+    return new ThreadedWorker(threads.next(), contact, spec, handler, timeout, closers);
+  }
+
+  public Admin admin() {
+    return new BlockingAdmin(threads.next(), contact, timeout);
+  }
+
+  private long newIdentity() {
+    return identities.nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** Closes the producers and workers that are still open, then ends the threads. */
+  @Override
+  public void close() {
+    List.copyOf(closers).forEach(Runnable::run);
+    threads.close();
+  }
+
+  /** Settings for a {@link Braid}. Only the seeds are required. */
+  public static final class Builder {
+    private List<Address> seeds = List.of();
+    private int threads = 1;
+    private Duration timeout = Duration.ofSeconds(30);
+
+    private Builder() {}
+
+    /** Some of the cluster's nodes. The rest are found from them. */
+    public Builder seeds(List<Address> value) {
+      seeds = List.copyOf(value);
+      return this;
+    }
+
+    /** How many threads do the network's work. One carries about 100,000 messages a second. */
+    public Builder threads(int value) {
+      threads = value;
+      return this;
+    }
+
+    /** How long an admin's operation, or a worker's search for its group, may take. */
+    public Builder timeout(Duration value) {
+      timeout = value;
+      return this;
+    }
+
+    public Braid build() {
+      return new Braid(this);
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.braid.client;
+
+import dev.braid.client.core.Contact;
+import dev.braid.client.core.ProducerCore;
+import dev.braid.client.core.Send;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.wire.Problem;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Hands sends from any thread to a {@link ProducerCore} on its loop, within a bound on their
+ * memory.
+ */
+final class BufferedProducer implements Producer {
+  /** What a send holds beyond its record. */
+  private static final int SEND_OVERHEAD_BYTES = 128;
+
+  private final Loop loop;
+  private final ProducerCore core;
+  private final long id;
+  private final ProducerOptions options;
+  private final Set<Runnable> closers;
+  private final Runnable closer = this::close;
+  private final CompletableFuture<Void> ready = new CompletableFuture<>();
+
+  // Guarded by this.
+  private final Set<Pending> unanswered = new LinkedHashSet<>();
+  private final ArrayDeque<Pending> handing = new ArrayDeque<>();
+  private long counter;
+  private long bufferedBytes;
+  private boolean closed;
+
+  private final class Pending extends Send {
+    final CompletableFuture<MessageId> future = new CompletableFuture<>();
+    final MessageId messageId;
+    final int bytes;
+    boolean behindAFailure;
+
+    Pending(MessageId messageId, byte[] record) {
+      super(record, loop.nanos() + options.deadline().toNanos());
+      this.messageId = messageId;
+      this.bytes = record.length + SEND_OVERHEAD_BYTES;
+    }
+
+    @Override
+    protected void saved() {
+      future.complete(messageId);
+      release(this);
+    }
+
+    @Override
+    protected void failed(boolean mayBeWritten, String reason) {
+      doomThoseBehind(this);
+      future.completeExceptionally(
+          new SendException(
+              messageId,
+              mayBeWritten ? SendException.Outcome.UNKNOWN : SendException.Outcome.NOT_WRITTEN,
+              reason));
+      release(this);
+    }
+  }
+
+  BufferedProducer(
+      Host host,
+      Contact contact,
+      String topic,
+      long id,
+      ProducerOptions options,
+      Set<Runnable> closers) {
+    this.loop = host.loop();
+    this.core = new ProducerCore(host, contact, topic, options.directConnections());
+    this.id = id;
+    this.options = options;
+    this.closers = closers;
+    closers.add(closer);
+    loop.execute(
+        () ->
+            core.start(
+                options.deadline().toNanos(),
+                problem ->
+                    problem.ifPresentOrElse(
+                        it -> ready.completeExceptionally(new BraidException(it)),
+                        () -> ready.complete(null))));
+  }
+
+  @Override
+  public long id() {
+    return id;
+  }
+
+  @Override
+  public CompletableFuture<Void> ready() {
+    return ready;
+  }
+
+  @Override
+  public synchronized CompletableFuture<MessageId> send(Message message) {
+    boolean room =
+        await(() -> closed || bufferedBytes < options.bufferBytes(), options.maxBlock().toNanos());
+    MessageId messageId = new MessageId(id, counter++);
+    if (closed || !room) {
+      throw new SendException(
+          messageId,
+          SendException.Outcome.NOT_WRITTEN,
+          closed ? "the producer is closed" : "the producer's buffer is full");
+    }
+    Pending pending = new Pending(messageId, Records.encode(messageId, message));
+    unanswered.add(pending);
+    bufferedBytes += pending.bytes;
+    handing.add(pending);
+    loop.execute(this::handOverNext);
+    return pending.future;
+  }
+
+  private void handOverNext() {
+    Pending pending;
+    synchronized (this) {
+      pending = handing.remove();
+    }
+    if (pending.behindAFailure) {
+      pending.failed(false, "an earlier send of the same sub-key failed");
+    } else {
+      core.send(pending);
+    }
+  }
+
+  /** The core fails the sends that it has. These are the ones still on their way to it. */
+  private synchronized void doomThoseBehind(Pending failed) {
+    if (!failed.behindAFailure) {
+      handing.forEach(later -> later.behindAFailure |= later.sharesPositionWith(failed));
+    }
+  }
+
+  private synchronized void release(Pending pending) {
+    unanswered.remove(pending);
+    bufferedBytes -= pending.bytes;
+    notifyAll();
+  }
+
+  @Override
+  public synchronized void flush() {
+    long next = counter;
+    if (!await(
+        () -> unanswered.isEmpty() || unanswered.iterator().next().messageId.counter() >= next,
+        Long.MAX_VALUE)) {
+      throw new BraidException(
+          new Problem(Problem.Code.UNAVAILABLE, "interrupted before every send was answered"));
+    }
+  }
+
+  /** False if the time ran out, or the thread was interrupted. */
+  private boolean await(BooleanSupplier condition, long timeoutNanos) {
+    try {
+      for (long start = loop.nanos(); !condition.getAsBoolean(); ) {
+        long left = timeoutNanos - (loop.nanos() - start);
+        if (left <= 0) {
+          return false;
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, left);
+      }
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  @Override
+  public Stats stats() {
+    Supplier<Stats> read = () -> new Stats(0, core.redirects(), core.resends(), core.connections());
+    return closers.contains(closer)
+        ? CompletableFuture.supplyAsync(read, loop).join()
+        : new Stats(0, core.redirects(), core.resends(), 0);
+  }
+
+  @Override
+  public synchronized void abort() {
+    closed = true;
+    notifyAll();
+    if (closers.remove(closer)) {
+      loop.execute(() -> core.stop("the producer was stopped"));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    try {
+      flush();
+    } finally {
+      abort();
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package dev.braid.client.core;
+
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Where a worker's loop leaves pages, and its handler's thread takes turns at them.
+ *
+ * <p>Slices take turns of about a millisecond, so a hot one does not delay a quiet one. The lease
+ * is checked before every call of the handler, which runs outside the lock.
+ */
+public final class Inbox {
+  private static final long TURN_NANOS = Clock.MILLISECOND;
+  private static final long REPORT_NANOS = Clock.MILLISECOND;
+  private static final int REPORT_BYTES = 64 << 10;
+  private static final long FIRST_RETRY_NANOS = 20 * Clock.MILLISECOND;
+  private static final int MAX_DOUBLINGS = 8;
+
+  /** Sends a request to a node, from either thread. */
+  interface Reports {
+    void send(int node, Request request);
+  }
+
+  private final Clock clock;
+  private final Reports reports;
+  private final Map<Long, Slice> slices = new LinkedHashMap<>();
+
+  /** A lease that was asked for before its slice was returned must not revive it. */
+  private final Map<Long, Long> returnedAt = new HashMap<>();
+
+  private final Stopwatch stopwatch = new Stopwatch();
+  private Slice running;
+  private boolean closed;
+  private long turnStartedAt;
+
+  Inbox(Clock clock, Reports reports) {
+    this.clock = clock;
+    this.reports = reports;
+  }
+
+  /**
+   * Gives one slice a turn, on the handler's thread. Returns false if none had anything to do.
+   *
+   * @param handler returns false if the message must be offered again
+   * @param threadClock the time as that thread sees it, which the simulator advances in the handler
+   */
+  public boolean takeTurn(Predicate<Delivery> handler, Clock threadClock) {
+    Slice slice;
+    Page page;
+    synchronized (this) {
+      slice = closed ? null : nextRunnable(threadClock.nanos());
+      if (slice == null) {
+        return false;
+      }
+      page = slice.page().page();
+    }
+    try {
+      slice.decoded = slice.decoded == null ? new ArrayDeque<>(page.deliveries()) : slice.decoded;
+    } catch (MalformedException damaged) {
+      slice.revoked = true; // Whoever holds it next reads it afresh.
+    }
+    long start = threadClock.nanos();
+    long now = start;
+    int handled = 0;
+    boolean failed = false;
+    while (!slice.revoked
+        && !slice.decoded.isEmpty()
+        && now < slice.leaseUntil
+        && now - start < TURN_NANOS
+        && !failed) {
+      Delivery delivery = slice.decoded.peek();
+      if (delivery.offset() < slice.handled) {
+        slice.decoded.poll();
+      } else if (handler.test(delivery)) {
+        slice.handled = slice.decoded.poll().offset() + 1;
+        handled++;
+      } else {
+        failed = true;
+      }
+      now = threadClock.nanos();
+    }
+    endTurn(slice, now, now - start, handled, failed);
+    return true;
+  }
+
+  private Slice nextRunnable(long now) {
+    for (Slice slice : slices.values()) {
+      if (slice.isRunnable(now)) {
+        slices.put(slice.grant, slices.remove(slice.grant)); // To the back of the queue.
+        turnStartedAt = now;
+        running = slice;
+        return slice;
+      }
+    }
+    return null;
+  }
+
+  private synchronized void endTurn(
+      Slice slice, long now, long nanos, int handled, boolean failed) {
+    running = null;
+    stopwatch.add(nanos, failed ? 0 : handled);
+    slice.failures = handled > 0 ? 0 : slice.failures;
+    if (failed) {
+      slice.retryAt = now + (FIRST_RETRY_NANOS << Math.min(slice.failures++, MAX_DOUBLINGS));
+    }
+    if (slice.revoked) {
+      giveBack(slice);
+      return;
+    }
+    boolean urgent = false;
+    if (slice.decoded.isEmpty()) {
+      urgent = slice.page().urgent();
+      slice.finishPage();
+    }
+    slice.unreportedNanos += nanos;
+    if (urgent || slice.unreportedNanos >= REPORT_NANOS || slice.unreportedBytes >= REPORT_BYTES) {
+      reports.send(slice.node, slice.report());
+    }
+  }
+
+  synchronized void assign(int node, Reply.Assign assign) {
+    Slice slice =
+        slices.computeIfAbsent(
+            assign.grant(), grant -> new Slice(grant, assign.offset(), clock.nanos()));
+    slice.node = node;
+    reports.send(node, slice.report());
+  }
+
+  synchronized void lease(int node, Reply.Lease lease) {
+    for (long grant : lease.grants()) {
+      Slice slice = slices.get(grant);
+      if (slice == null) {
+        reports.send(node, new Request.Return(grant, 0));
+      } else if (lease.stampNanos() > returnedAt.getOrDefault(grant, 0L)) {
+        slice.leaseUntil = Math.max(slice.leaseUntil, lease.stampNanos() + Limits.LEASE_NANOS);
+        slice.leasedAt = clock.nanos();
+      }
+    }
+  }
+
+  synchronized void deliver(Reply.Deliver deliver) {
+    Slice slice = slices.get(deliver.grant());
+    if (slice != null) {
+      slice.receive(deliver);
+    }
+  }
+
+  synchronized void revoke(int node, long grant) {
+    Slice slice = slices.get(grant);
+    if (slice == null) {
+      returnedAt.put(grant, clock.nanos());
+      reports.send(node, new Request.Return(grant, 0));
+    } else {
+      slice.node = node;
+      revoke(slice);
+    }
+  }
+
+  /**
+   * Takes no more turns. From any thread, so that a handler that closes its worker is not called
+   * again.
+   */
+  public synchronized void close() {
+    closed = true;
+    revokeAll();
+  }
+
+  /** Gives every slice back, each as soon as its message in hand is done. From any thread. */
+  public synchronized void revokeAll() {
+    List.copyOf(slices.values()).forEach(this::revoke);
+  }
+
+  private void revoke(Slice slice) {
+    slice.revoked = true;
+    if (slice != running) {
+      giveBack(slice);
+    }
+  }
+
+  private void giveBack(Slice slice) {
+    slices.remove(slice.grant);
+    returnedAt.put(slice.grant, clock.nanos());
+    reports.send(slice.node, new Request.Return(slice.grant, slice.handled));
+  }
+
+  /**
+   * Reports what is unreported, and lets go of slices that no leader has leased for a long time.
+   */
+  synchronized void tidy() {
+    long now = clock.nanos();
+    returnedAt.values().removeIf(at -> now - at > Limits.LEASE_NANOS);
+    for (Slice slice : List.copyOf(slices.values())) {
+      if (now - slice.leasedAt > 3 * Limits.LEASE_NANOS) {
+        revoke(slice);
+      } else if (slice.mark() != slice.reportedMark) {
+        reports.send(slice.node, slice.report());
+      }
+    }
+  }
+
+  synchronized int size() {
+    return slices.size();
+  }
+
+  synchronized boolean holdsFrom(int node) {
+    return slices.values().stream().anyMatch(slice -> slice.node == node);
+  }
+
+  synchronized long costNanos() {
+    return stopwatch.costNanos();
+  }
+
+  synchronized long busyNanos() {
+    return stopwatch.busyNanos() + turnNanos();
+  }
+
+  /** How long the present turn has lasted. */
+  synchronized long turnNanos() {
+    return running == null ? 0 : Math.max(0, clock.nanos() - turnStartedAt);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.braid.client.core;
+
+import dev.braid.protocol.model.Ids;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * A producer's unanswered sends to one lane, numbered densely. It exists only while it has some.
+ *
+ * <p>After any trouble it goes back to its first send and starts a new round, with that send alone
+ * in flight until the lane answers: a lane that is down is probed, not flooded.
+ */
+final class Outbox {
+  private static final int WINDOW_SENDS = 1024;
+  private static final int WINDOW_BYTES = 2 << 20;
+
+  final long lane;
+  private final ArrayDeque<Send> flying = new ArrayDeque<>();
+  private final ArrayDeque<Send> waiting = new ArrayDeque<>();
+  private long nextSequence;
+  private long flyingBytes;
+  private boolean probing;
+
+  /** Where this round is going; null until its first send leaves. */
+  Link link;
+
+  int node;
+  int round;
+  int setbacks;
+  boolean paused;
+
+  /** When this round began, or last had an answer. */
+  long progressAt;
+
+  long askedAroundAt;
+  String trouble = "no answer";
+
+  Outbox(long lane, long firstSequence) {
+    this.lane = lane;
+    this.nextSequence = firstSequence;
+  }
+
+  int log() {
+    return Ids.logOf(lane);
+  }
+
+  void add(Send send) {
+    send.sequence = nextSequence++;
+    send.doubts = 0;
+    waiting.add(send);
+  }
+
+  /** Null if there is none. */
+  Send first() {
+    return flying.isEmpty() ? waiting.peek() : flying.peek();
+  }
+
+  /** The next send that the window lets out, now counted as in flight; or null. */
+  Send launch() {
+    boolean full = probing || flying.size() >= WINDOW_SENDS || flyingBytes >= WINDOW_BYTES;
+    if (waiting.isEmpty() || (full && !flying.isEmpty())) {
+      return null;
+    }
+    Send send = waiting.poll();
+    flying.add(send);
+    flyingBytes += send.record.length;
+    return send;
+  }
+
+  /** Completes the sends numbered below {@code next}, and says whether there were any. */
+  boolean saveBelow(long next) {
+    boolean any = false;
+    while (first() != null && first().sequence < next) {
+      Send send = flying.isEmpty() ? waiting.poll() : flying.poll();
+      flyingBytes = flying.isEmpty() ? 0 : flyingBytes - send.record.length;
+      send.saved();
+      any = true;
+    }
+    if (any) {
+      probing = false;
+      setbacks = 0;
+    }
+    return any;
+  }
+
+  /** One attempt at this send is known not to have been written. */
+  void acquit(long sequence) {
+    for (ArrayDeque<Send> queue : List.of(flying, waiting)) {
+      for (Send send : queue) {
+        if (send.sequence >= sequence) {
+          send.doubts -= send.sequence == sequence && send.doubts > 0 ? 1 : 0;
+          return;
+        }
+      }
+    }
+  }
+
+  void rewind(boolean probe) {
+    while (!flying.isEmpty()) {
+      waiting.addFirst(flying.pollLast());
+    }
+    flyingBytes = 0;
+    probing = probe;
+    link = null;
+    round++;
+  }
+
+  /** Empties it, and returns what it held in order. */
+  List<Send> drain() {
+    rewind(false);
+    List<Send> sends = List.copyOf(waiting);
+    waiting.clear();
+    return sends;
+  }
+
+  /**
+   * Fails every send, since a later one must not be stored after a gap. The floor of the producer's
+   * next append to this lane voids their numbers.
+   */
+  void fail(String reason) {
+    for (Send send : drain()) {
+      send.failed(send.doubts > 0, reason);
+    }
+  }
+}

@@ -1,0 +1,373 @@
+package dev.braid.client.core;
+
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Refusal;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Routes sends to lanes, and sees each through to one answer.
+ *
+ * <p>A send stays in its lane's outbox, and is resent only to that lane, until the lane says that
+ * it is saved or that the lane is sealed without it. Only then does it move to a successor.
+ */
+public final class ProducerCore implements Link.Listener {
+  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
+  private static final long RELAY_TICK_NANOS = 5 * Clock.MILLISECOND;
+  private static final long RELAY_PATIENCE_NANOS = 20 * Clock.MILLISECOND;
+  private static final long ASK_AROUND_NANOS = 150 * Clock.MILLISECOND;
+  private static final long RESEND_NANOS = 2 * Clock.SECOND;
+  private static final long DEAD_LINK_NANOS = 3 * Clock.SECOND;
+  private static final long FIRST_PAUSE_NANOS = Clock.MILLISECOND;
+  private static final int MAX_DOUBLINGS = 6;
+
+  private final Host host;
+  private final Loop loop;
+  private final Contact contact;
+  private final String topic;
+  private final Links links;
+  private final Courier courier;
+  private final Leaders leaders = new Leaders();
+  private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
+  private final List<Send> unrouted = new ArrayList<>();
+  private LaneMap map;
+  private int topicId;
+  private long clockOffsetMillis;
+
+  /** Above every sequence number used so far, so that any lane can be started afresh. */
+  private long sequences;
+
+  private long typicalAnswerNanos;
+  private boolean ticking;
+  private String stoppedBecause;
+  private long redirects;
+  private long resends;
+
+  public ProducerCore(Host host, Contact contact, String topic, int directConnections) {
+    this.host = host;
+    this.loop = host.loop();
+    this.contact = contact;
+    this.topic = topic;
+    this.links = new Links(host, contact, this);
+    this.courier = new Courier(links, host.random(), directConnections);
+  }
+
+  /**
+   * Fetches the only map that this producer will ever ask for. Calls back with the problem, if any.
+   */
+  public void start(long timeoutNanos, Consumer<Optional<Problem>> done) {
+    Call.start(
+        host,
+        contact,
+        new Operation.FetchMap(topic),
+        timeoutNanos,
+        result -> {
+          if (result instanceof Result.TopicMap fetched
+              && LaneMap.covers(fetched.routes().lanes(), Range.ALL)) {
+            if (stoppedBecause == null) {
+              adopt(fetched);
+            }
+            done.accept(Optional.empty());
+          } else {
+            Problem problem = Result.problemOf(result);
+            stop(problem.message());
+            done.accept(Optional.of(problem));
+          }
+        });
+  }
+
+  private void adopt(Result.TopicMap fetched) {
+    topicId = fetched.topic();
+    map = new LaneMap(fetched.routes().lanes());
+    learn(fetched.routes());
+    courier.start();
+    unrouted.forEach(this::send);
+    unrouted.clear();
+  }
+
+  public void send(Send send) {
+    if (stoppedBecause != null) {
+      send.failed(false, stoppedBecause);
+    } else if (map == null) {
+      unrouted.add(send);
+    } else {
+      pump(enqueue(send));
+    }
+  }
+
+  /** Fails whatever is unanswered, and every later send. */
+  public void stop(String reason) {
+    stoppedBecause = stoppedBecause == null ? reason : stoppedBecause;
+    links.close();
+    List.copyOf(outboxes.values()).forEach(outbox -> fail(outbox, reason));
+    unrouted.forEach(send -> send.failed(false, reason));
+    unrouted.clear();
+  }
+
+  public long redirects() {
+    return redirects;
+  }
+
+  public long resends() {
+    return resends;
+  }
+
+  public int connections() {
+    return links.openCount();
+  }
+
+  private Outbox enqueue(Send send) {
+    Outbox outbox =
+        outboxes.computeIfAbsent(map.laneOf(send.position), lane -> new Outbox(lane, sequences));
+    outbox.add(send);
+    sequences++;
+    keepTicking();
+    return outbox;
+  }
+
+  private void pump(Outbox outbox) {
+    if (outbox.paused || outbox.first() == null || (outbox.link == null && !aim(outbox))) {
+      return;
+    }
+    for (Send send = outbox.launch(); send != null; send = outbox.launch()) {
+      if (send.doubts++ == 0) {
+        send.stampMillis =
+            loop.wallMillis() + clockOffsetMillis + leaders.clockOffsetMillis(outbox.log());
+      }
+      Courier.send(
+          outbox.link,
+          outbox.node,
+          new Request.Append(
+              topicId,
+              outbox.lane,
+              send.sequence,
+              outbox.first().sequence,
+              send.stampMillis,
+              outbox.round,
+              send.resent,
+              send.record));
+      resends += send.resent ? 1 : 0;
+      send.resent = true;
+    }
+  }
+
+  private boolean aim(Outbox outbox) {
+    outbox.node = leaders.of(outbox.log());
+    outbox.link = courier.linkFor(outbox.node);
+    outbox.progressAt = loop.nanos();
+    if (outbox.link == null) {
+      askAround(outbox);
+      retryLater(outbox, "cannot reach node " + outbox.node);
+    }
+    return outbox.link != null;
+  }
+
+  @Override
+  public void onReply(Link link, Reply reply) {
+    if (reply instanceof Reply.Saved saved) {
+      onSaved(outboxes.get(saved.lane()), saved.sequence());
+    } else if (reply instanceof Reply.Refused refused) {
+      onRefused(outboxes.get(refused.lane()), refused);
+    } else if (reply instanceof Reply.Located located) {
+      learn(located.routes());
+      followLeaders();
+    } else if (reply instanceof Reply.Welcome welcome && sequences == 0) {
+      clockOffsetMillis = welcome.wallMillis() - loop.wallMillis();
+    } else if (reply instanceof Reply.Goodbye goodbye
+        && goodbye.problem().code() != Problem.Code.UNAVAILABLE) {
+      stop(goodbye.problem().message());
+    }
+  }
+
+  private void onSaved(Outbox outbox, long sequence) {
+    if (outbox == null || !outbox.saveBelow(sequence + 1)) {
+      return;
+    }
+    long now = loop.nanos();
+    typicalAnswerNanos +=
+        (Math.min(now - outbox.progressAt, ASK_AROUND_NANOS) - typicalAnswerNanos) / 16;
+    outbox.progressAt = now;
+    if (outbox.first() == null) {
+      outboxes.remove(outbox.lane);
+    } else {
+      pump(outbox);
+    }
+  }
+
+  private void onRefused(Outbox outbox, Reply.Refused refused) {
+    if (outbox == null || refused.sequence() < outbox.first().sequence) {
+      return;
+    }
+    Refusal refusal = refused.refusal();
+    if (!(refusal instanceof Refusal.InDoubt)) {
+      outbox.acquit(refused.sequence());
+    }
+    if (refusal instanceof Refusal.Sealed sealed) {
+      onSealed(outbox, sealed);
+    } else if (refused.round() != outbox.round) {
+      return;
+    } else if (refusal instanceof Refusal.NotLeader notLeader) {
+      onNotLeader(outbox, notLeader.routes());
+    } else if (refusal instanceof Refusal.InDoubt inDoubt) {
+      onNotLeader(outbox, inDoubt.routes());
+    } else if (refusal instanceof Refusal.TooOld tooOld) {
+      onTooOld(outbox, refused.sequence(), tooOld);
+    } else if (refusal instanceof Refusal.Rejected rejected) {
+      fail(outbox, rejected.problem().message());
+    } else {
+      retryLater(
+          outbox,
+          refusal instanceof Refusal.Busy busy ? busy.reason() : "an earlier send was lost");
+    }
+  }
+
+  private void onSealed(Outbox outbox, Refusal.Sealed sealed) {
+    outbox.saveBelow(sealed.next());
+    if (!map.replace(outbox.lane, sealed.successors().lanes())) {
+      stop("a node named successors that do not cover lane " + outbox.lane);
+      return;
+    }
+    redirects++;
+    learn(sealed.successors());
+    // Numbers are dense, so if the first is known to be unwritten, all are.
+    Send first = outbox.first();
+    if (first != null && first.doubts > 0 && first.stampMillis < sealed.forgottenBeforeMillis()) {
+      fail(outbox, "its lane was sealed, and no longer remembers it");
+      return;
+    }
+    outboxes.remove(outbox.lane);
+    outbox.drain().stream().map(this::enqueue).distinct().toList().forEach(this::pump);
+  }
+
+  private void onNotLeader(Outbox outbox, Routes routes) {
+    links.learn(routes.nodes());
+    leaders.correct(outbox.node, routes.logs());
+    retryLater(outbox, "log " + outbox.log() + " has no leader");
+  }
+
+  private void onTooOld(Outbox outbox, long sequence, Refusal.TooOld tooOld) {
+    leaders.setClockOffsetMillis(
+        outbox.log(), tooOld.logMillis() - loop.wallMillis() - clockOffsetMillis);
+    if (outbox.first().sequence == sequence && outbox.first().doubts > 0) {
+      fail(outbox, "its lane no longer remembers it");
+    } else {
+      retryLater(outbox, "its lane's clock is ahead");
+    }
+  }
+
+  @Override
+  public void onLost(Link link) {
+    courier.onLost(link);
+    for (Outbox outbox : List.copyOf(outboxes.values())) {
+      if (outbox.link == link) {
+        retryLater(outbox, "lost the connection to node " + link.node());
+      }
+    }
+  }
+
+  private void learn(Routes routes) {
+    links.learn(routes.nodes());
+    leaders.learn(routes.logs());
+  }
+
+  private void followLeaders() {
+    for (Outbox outbox : List.copyOf(outboxes.values())) {
+      if (outbox.node != leaders.of(outbox.log())) {
+        outbox.rewind(true);
+        outbox.paused = false;
+        pump(outbox);
+      }
+    }
+  }
+
+  private void retryLater(Outbox outbox, String trouble) {
+    outbox.trouble = trouble;
+    outbox.rewind(true);
+    outbox.paused = true;
+    int round = outbox.round;
+    long pause = FIRST_PAUSE_NANOS << Math.min(outbox.setbacks++, MAX_DOUBLINGS);
+    loop.schedule(
+        pause / 2 + host.random().nextLong(pause),
+        () -> {
+          if (outbox.round == round) {
+            outbox.paused = false;
+            pump(outbox);
+          }
+        });
+  }
+
+  private void askAround(Outbox outbox) {
+    outbox.askedAroundAt = loop.nanos();
+    // A log's replicas can all be replaced while a producer sleeps, so now and then ask any node.
+    List<Integer> nodes = links.nodes();
+    int node =
+        outbox.setbacks % 4 == 3
+            ? nodes.get(host.random().nextInt(nodes.size()))
+            : leaders.another(outbox.log());
+    Link link = courier.linkFor(node);
+    if (link != null) {
+      Courier.send(link, node, new Request.Locate(outbox.log()));
+    }
+  }
+
+  private void fail(Outbox outbox, String reason) {
+    outboxes.remove(outbox.lane);
+    outbox.fail(reason);
+  }
+
+  private void keepTicking() {
+    if (!ticking) {
+      ticking = true;
+      loop.schedule(courier.relays() ? RELAY_TICK_NANOS : TICK_NANOS, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    for (Outbox outbox : List.copyOf(outboxes.values())) {
+      if (outbox.first() != null && loop.nanos() >= outbox.first().deadlineNanos) {
+        fail(outbox, "the deadline passed: " + outbox.trouble);
+      } else if (outbox.link != null) {
+        chase(outbox);
+      }
+    }
+    if (!outboxes.isEmpty()) {
+      keepTicking();
+    }
+  }
+
+  /** Silence is not a reason to resend to a busy leader, but to ask whether it still leads. */
+  private void chase(Outbox outbox) {
+    long now = loop.nanos();
+    long silence = now - outbox.progressAt;
+    Link link = outbox.link;
+    long patience =
+        Math.max(RELAY_PATIENCE_NANOS, 3 * typicalAnswerNanos)
+            << Math.min(2 * outbox.setbacks, MAX_DOUBLINGS);
+    if (silence >= ASK_AROUND_NANOS && now - outbox.askedAroundAt >= ASK_AROUND_NANOS) {
+      askAround(outbox);
+    }
+    if (silence >= RESEND_NANOS && now - link.heardAt() >= DEAD_LINK_NANOS) {
+      link.abandon();
+    } else if (silence >= RESEND_NANOS) {
+      retryLater(outbox, "no answer from node " + outbox.node);
+    } else if (link.node() != outbox.node && silence >= patience) {
+      courier.distrust(link);
+      outbox.rewind(outbox.setbacks++ > 0);
+      pump(outbox);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.braid.client.core;
+
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.TreeMap;
+
+/**
+ * A slice that a worker holds. Guarded by its {@link Inbox}, but for what the handler's thread
+ * reads between calls.
+ */
+final class Slice {
+  /** Pages that may wait for an earlier one. More are dropped, and sent again. */
+  private static final int EARLY_PAGES = 32;
+
+  final long grant;
+  private final ArrayDeque<Reply.Deliver> pages = new ArrayDeque<>();
+  private final TreeMap<Long, Reply.Deliver> early = new TreeMap<>();
+
+  /** The node that leads its lane, as far as this worker knows. */
+  int node;
+
+  long received;
+  volatile long handled;
+  volatile long leaseUntil;
+  volatile boolean revoked;
+  long leasedAt;
+  long retryAt;
+  int failures;
+
+  // What the leader has yet to hear of.
+  long unreportedNanos;
+  long unreportedBytes;
+  long reportedMark = -1;
+
+  /** The first page's messages, once decoded. Touched only by the handler's thread. */
+  ArrayDeque<Delivery> decoded;
+
+  Slice(long grant, long offset, long now) {
+    this.grant = grant;
+    this.received = offset;
+    this.handled = offset;
+    this.leasedAt = now;
+  }
+
+  void receive(Reply.Deliver deliver) {
+    if (deliver.page().from() > received) {
+      if (early.size() < EARLY_PAGES) {
+        early.put(deliver.page().from(), deliver);
+      }
+      return;
+    }
+    if (deliver.page().to() > received || deliver.urgent()) {
+      pages.add(deliver);
+      received = Math.max(received, deliver.page().to());
+    }
+    while (!early.isEmpty() && early.firstKey() <= received) {
+      receive(early.pollFirstEntry().getValue());
+    }
+  }
+
+  boolean isRunnable(long now) {
+    return !pages.isEmpty() && !revoked && now < leaseUntil && now >= retryAt;
+  }
+
+  Reply.Deliver page() {
+    return pages.peek();
+  }
+
+  void finishPage() {
+    Page page = pages.poll().page();
+    handled = Math.max(handled, page.to());
+    unreportedBytes += page.items().length;
+    decoded = null;
+  }
+
+  /** Changes whenever there is progress to report. */
+  long mark() {
+    return handled + received;
+  }
+
+  Request.Progress report() {
+    unreportedNanos = 0;
+    unreportedBytes = 0;
+    reportedMark = mark();
+    return new Request.Progress(grant, handled, received);
+  }
+}

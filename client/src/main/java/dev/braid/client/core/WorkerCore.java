@@ -1,0 +1,303 @@
+package dev.braid.client.core;
+
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A worker's side of its group. It tells every node that it is alive and how busy it is; whichever
+ * nodes lead lanes then give it slices, which go to its {@link Inbox}.
+ */
+public final class WorkerCore implements Link.Listener {
+  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
+  private static final long STATUS_NANOS = 250 * Clock.MILLISECOND;
+  private static final long IDLE_STATUS_NANOS = Clock.SECOND;
+
+  /** News goes to every node, so the larger the cluster, the less often. */
+  private static final long NEWS_NANOS_PER_NODE = 3 * Clock.MILLISECOND;
+
+  private static final double NEWSWORTHY_BUSY = 0.2;
+  private static final long DEAD_LINK_NANOS = 2 * Limits.LEASE_NANOS;
+  private static final int MIN_CREDIT_BYTES = 256 << 10;
+  private static final int MAX_CREDIT_BYTES = 1 << 20;
+
+  /** Who a worker is, and its limits. */
+  public record Spec(
+      long id,
+      String name,
+      String topic,
+      String group,
+      GroupSettings settings,
+      long handlerTimeoutNanos,
+      int bufferBytes) {}
+
+  /** What a worker asks of whoever runs its handler. */
+  public interface Owner {
+    /** The inbox may have a turn to take. */
+    void wake();
+
+    /** The worker has stopped, for this reason if it was not asked to. */
+    void onStopped(Optional<Problem> problem);
+  }
+
+  private final Host host;
+  private final Loop loop;
+  private final Contact contact;
+  private final Spec spec;
+  private final Owner owner;
+  private final Links links;
+  private final Inbox inbox;
+  private final Map<Integer, Long> toldAt = new HashMap<>();
+  private List<Integer> nodes = List.of();
+  private long nodesVersion;
+  private int topicId;
+  private boolean paused;
+  private boolean leaving;
+  private boolean stopped;
+  private double busy;
+  private long busyNanos;
+  private long sampledAt;
+  private Request.Status broadcast;
+  private long checkGroupAt;
+
+  public WorkerCore(Host host, Contact contact, Spec spec, Owner owner) {
+    this.host = host;
+    this.loop = host.loop();
+    this.contact = contact;
+    this.spec = spec;
+    this.owner = owner;
+    this.links = new Links(host, contact, this);
+    this.inbox = new Inbox(loop, (node, request) -> loop.execute(() -> report(node, request)));
+  }
+
+  public Inbox inbox() {
+    return inbox;
+  }
+
+  /** Finds the topic, creates the group if need be, and joins it. */
+  public void start(long timeoutNanos, Runnable joined) {
+    Call.start(
+        host,
+        contact,
+        new Operation.FetchMap(spec.topic()),
+        timeoutNanos,
+        result -> {
+          if (!(result instanceof Result.TopicMap map)) {
+            stop(Optional.of(Result.problemOf(result)));
+          } else if (map.groups().contains(spec.group())) {
+            join(map, joined);
+          } else {
+            Call.start(
+                host,
+                contact,
+                new Operation.EnsureGroup(spec.topic(), spec.group(), spec.settings()),
+                timeoutNanos,
+                ensured -> {
+                  if (ensured instanceof Result.Done) {
+                    join(map, joined);
+                  } else {
+                    stop(Optional.of(Result.problemOf(ensured)));
+                  }
+                });
+          }
+        });
+  }
+
+  private void join(Result.TopicMap map, Runnable joined) {
+    if (!stopped) {
+      topicId = map.topic();
+      links.learn(map.routes().nodes());
+      nodes = links.nodes();
+      sampledAt = loop.nanos();
+      checkGroupAt = sampledAt + Limits.LEASE_NANOS;
+      tick();
+      joined.run();
+    }
+  }
+
+  public void setPaused(boolean value) {
+    paused = value;
+    tellAll();
+    if (paused) {
+      inbox.revokeAll();
+    }
+  }
+
+  /** Returns every slice, and stops once the message in hand is done. */
+  public void leave() {
+    leaving = true;
+    setPaused(true);
+    if (nodes.isEmpty()) {
+      abort();
+    }
+  }
+
+  public void abort() {
+    stop(Optional.empty());
+  }
+
+  private void stop(Optional<Problem> problem) {
+    if (!stopped) {
+      stopped = true;
+      links.close();
+      inbox.close();
+      owner.onStopped(problem);
+    }
+  }
+
+  @Override
+  public void onReply(Link link, Reply reply) {
+    if (reply instanceof Reply.Deliver deliver) {
+      inbox.deliver(deliver);
+      owner.wake();
+    } else if (reply instanceof Reply.Lease lease) {
+      inbox.lease(link.node(), lease);
+      owner.wake();
+    } else if (reply instanceof Reply.Assign assign) {
+      inbox.assign(link.node(), assign);
+      if (paused) {
+        inbox.revokeAll();
+      }
+      tell(link.node(), status());
+    } else if (reply instanceof Reply.Revoke revoke) {
+      inbox.revoke(link.node(), revoke.grant());
+    } else if (reply instanceof Reply.Nodes news && news.version() > nodesVersion) {
+      nodesVersion = news.version();
+      links.learn(news.nodes());
+      nodes = news.nodes().stream().map(Routes.ToNode::node).toList();
+    } else if (reply instanceof Reply.NoSuchGroup) {
+      toldAt.remove(link.node());
+      checkGroup();
+    } else if (reply instanceof Reply.Goodbye goodbye
+        && goodbye.problem().code() != Problem.Code.UNAVAILABLE) {
+      stop(Optional.of(goodbye.problem()));
+    }
+  }
+
+  /** A node may only be behind, so it takes the controller's word to stop. */
+  private void checkGroup() {
+    if (loop.nanos() < checkGroupAt) {
+      return;
+    }
+    checkGroupAt = loop.nanos() + Limits.LEASE_NANOS;
+    Contact anyNode = new Contact(links.addresses(), contact.token());
+    Call.start(
+        host,
+        anyNode,
+        new Operation.DescribeCluster(true),
+        Limits.LEASE_NANOS,
+        result -> {
+          if (result instanceof Result.Cluster cluster
+              && cluster.view().groups().stream()
+                  .noneMatch(
+                      group -> group.topic() == topicId && group.name().equals(spec.group()))) {
+            stop(
+                Optional.of(
+                    new Problem(
+                        Problem.Code.UNKNOWN_GROUP,
+                        "group " + spec.group() + " or its topic was deleted")));
+          }
+        });
+  }
+
+  @Override
+  public void onLost(Link link) {
+    toldAt.remove(link.node());
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    } else if (leaving && inbox.size() == 0) {
+      loop.execute(this::abort); // Behind the last of the returns.
+      return;
+    }
+    long now = loop.nanos();
+    sampleBusy(now);
+    inbox.tidy();
+    Request.Status status = status();
+    if (broadcast == null
+        || (isNews(status) && now - broadcast.stampNanos() >= NEWS_NANOS_PER_NODE * nodes.size())) {
+      tellAll();
+    }
+    for (int node : nodes) {
+      long since = now - toldAt.getOrDefault(node, now - IDLE_STATUS_NANOS);
+      if (since >= IDLE_STATUS_NANOS || (since >= STATUS_NANOS && inbox.holdsFrom(node))) {
+        tell(node, status);
+      }
+    }
+    owner.wake();
+    loop.schedule(TICK_NANOS, this::tick);
+  }
+
+  private void sampleBusy(long now) {
+    long total = inbox.busyNanos();
+    if (now > sampledAt) {
+      busy =
+          (busy + Math.max(0, Math.min(1, (double) (total - busyNanos) / (now - sampledAt)))) / 2;
+    }
+    busyNanos = total;
+    sampledAt = now;
+  }
+
+  private boolean isNews(Request.Status status) {
+    return status.taking() != broadcast.taking()
+        || status.slices() != broadcast.slices()
+        || Math.abs(status.busy() - broadcast.busy()) >= NEWSWORTHY_BUSY;
+  }
+
+  private Request.Status status() {
+    int slices = inbox.size();
+    int credit =
+        Math.max(MIN_CREDIT_BYTES, Math.min(MAX_CREDIT_BYTES, spec.bufferBytes() / (slices + 1)));
+    boolean taking = !paused && inbox.turnNanos() < spec.handlerTimeoutNanos();
+    return new Request.Status(
+        topicId,
+        spec.group(),
+        spec.id(),
+        spec.name(),
+        loop.nanos(),
+        taking,
+        inbox.costNanos(),
+        busy,
+        slices,
+        credit);
+  }
+
+  private void tellAll() {
+    broadcast = status();
+    nodes.forEach(node -> tell(node, broadcast));
+  }
+
+  private void tell(int node, Request.Status status) {
+    Link link = links.to(node);
+    if (link != null && status.stampNanos() - link.heardAt() > DEAD_LINK_NANOS) {
+      link.abandon();
+    } else if (link != null) {
+      toldAt.put(node, status.stampNanos());
+      link.send(status);
+    }
+  }
+
+  private void report(int node, Request request) {
+    Link link = links.to(node);
+    if (link != null) {
+      if (!toldAt.containsKey(node)) {
+        tell(node, status()); // A new connection must say whose it is.
+      }
+      link.send(request);
+    }
+  }
+}
