@@ -1,0 +1,178 @@
+/*
+ * The rule for restarted replicas: promise 1, when a disk comes back old or empty.
+ *
+ * Three replicas run Raft. Any may restart, and replica 0 may come back with any earlier state of
+ * its disk. Messages may be late, repeated or lost, and outlive the process that sent them.
+ *
+ * A leader writes one entry, so a log is a set of terms, one bit each. Comparing two logs as
+ * numbers is then Raft's own comparison of their last entries.
+ *
+ * Always: a term has one leader, whose log holds all that was committed in earlier terms.
+ */
+#define TERMS       3
+#define CANDIDACIES 3
+#define RESTARTS    1
+
+#define NOBODY 3
+#define entry(t) (1 << (t))
+
+mtype = { WAITING, FOLLOWER, CANDIDATE, LEADER };
+
+typedef Replica {
+  mtype role = FOLLOWER;
+  byte term, votedFor = NOBODY, log; /* On disk. */
+  bit unsynced;                      /* A leader sends its entry while it is still syncing it. */
+  byte heard;                        /* Which of the others have answered since the restart. */
+  byte heardTerm, floor              /* The highest term and last entry in their answers. */
+}
+
+/* Every message ever sent in a term. */
+typedef Term {
+  byte asking[3]; /* For each candidate, 1 + the log that it stands on. */
+  byte granted;   /* The candidates that another replica has voted for. */
+  byte appended;  /* The leader's log. */
+  bit acknowledged;
+  bit inBackup    /* Whether replica 0 has ever held that log. */
+}
+
+Replica replica[3];
+Term sent[TERMS + 1];
+byte committed; /* A set of terms, like a log. */
+byte latest;    /* The highest term that anyone has stood in. */
+byte candidacies, restarts;
+hidden byte i;
+
+#define me       replica[_pid]
+#define other(n) ((_pid + n) % 3)
+#define synced(r) (r.unsynced -> r.log & ~entry(r.term) : r.log)
+
+inline checkCommitted() {
+  for (i : 1 .. TERMS) {
+    assert(sent[i].appended == 0 || (committed & (entry(i) - 1) & ~sent[i].appended) == 0)
+  }
+  skip /* A d_step may not end in a loop. */
+}
+
+inline enter(newer) {
+  if
+  :: newer > me.term -> me.term = newer; me.votedFor = NOBODY; me.role = FOLLOWER; me.unsynced = 0
+  :: else
+  fi
+}
+
+#ifdef BROKEN_STANDS_BEHIND_FLOOR
+#define mayStand true
+#else
+#define mayStand (me.log >= me.floor)
+#endif
+
+#ifdef BROKEN_VOTES_BEHIND_FLOOR
+#define fit(theirs) (theirs >= me.log)
+#else
+#define fit(theirs) (theirs >= me.log && theirs >= me.floor)
+#endif
+
+#ifdef BROKEN_ONE_ANSWER_IS_ENOUGH
+#define heardEnough (me.heard != 0)
+#else
+#define heardEnough (me.heard == 3)
+#endif
+
+/*
+ * A leader may hold an acknowledgement from before the restart for an entry that it has yet to
+ * sync. Its answer must cover that entry, so it is sent only after the sync.
+ */
+#ifdef BROKEN_ANSWER_OMITS_UNSYNCED
+#define mayAnswer(r) true
+#else
+#define mayAnswer(r) (!r.unsynced)
+#endif
+
+#define higher(a, b) (a > b -> a : b)
+
+inline hear(n) {
+  d_step { me.role == WAITING && (me.heard & n) == 0 && mayAnswer(replica[other(n)]) ->
+    me.heard = me.heard | n;
+    me.heardTerm = higher(me.heardTerm, replica[other(n)].term);
+    me.floor = higher(me.floor, synced(replica[other(n)]));
+    printf("%d hears from %d: term %d, floor %d\n", _pid, other(n), me.heardTerm, me.floor) }
+}
+
+inline vote(t, c) {
+  d_step { me.role != WAITING && sent[t].asking[c] && fit(sent[t].asking[c] - 1) &&
+           (t > me.term || t == me.term && me.votedFor == NOBODY) ->
+    enter(t); me.votedFor = c; sent[t].granted = sent[t].granted | 1 << c;
+    printf("%d votes for %d in term %d\n", _pid, c, t) }
+}
+
+inline restart() {
+  restarts++;
+  me.log = synced(me); me.unsynced = 0;
+  me.role = WAITING; me.heard = 0; me.heardTerm = 0; me.floor = 0;
+  printf("%d restarts\n", _pid)
+}
+
+inline rollBack(t, oldLog) {
+  me.term = t; me.votedFor = NOBODY; me.log = oldLog;
+  printf("  with its disk of term %d\n", t)
+}
+
+inline inTerm(t) {
+  if
+  :: d_step { me.role != WAITING && t > me.term && t <= latest + 1 && mayStand &&
+              candidacies < CANDIDACIES ->
+       candidacies++; latest = higher(latest, t);
+       enter(t); me.role = CANDIDATE; me.votedFor = _pid;
+       sent[t].asking[_pid] = 1 + me.log;
+       printf("%d stands in term %d\n", _pid, t) }
+  :: vote(t, other(1))
+  :: vote(t, other(2))
+  :: d_step { me.role != WAITING && t >= me.term && sent[t].appended && me.log != sent[t].appended ->
+       enter(t); me.role = FOLLOWER; me.log = sent[t].appended;
+       sent[t].acknowledged = 1; sent[t].inBackup = sent[t].inBackup || _pid == 0;
+       if :: me.log >= me.floor -> me.floor = 0 :: else fi;
+       printf("%d acknowledges the entry of term %d\n", _pid, t) }
+  :: d_step { _pid == 0 && restarts < RESTARTS && t <= me.term && sent[t].inBackup ->
+       restart(); rollBack(t, sent[t].appended) }
+  fi
+}
+
+active [3] proctype Run() {
+end:
+  do
+  /* Raft. A vote request waits for the sync, and so does the leader before it counts a reply. */
+  :: d_step { me.role == CANDIDATE && sent[me.term].granted & 1 << _pid ->
+       printf("%d leads term %d\n", _pid, me.term);
+       assert(sent[me.term].appended == 0);
+       me.role = LEADER; me.log = me.log | entry(me.term); me.unsynced = 1;
+       sent[me.term].appended = me.log; sent[me.term].inBackup = _pid == 0;
+       checkCommitted() }
+  :: d_step { me.unsynced -> me.unsynced = 0 }
+  :: d_step { me.role == LEADER && !me.unsynced && sent[me.term].acknowledged &&
+              (committed & entry(me.term)) == 0 ->
+       printf("%d commits the entry of term %d\n", _pid, me.term);
+       committed = committed | entry(me.term); checkCommitted() }
+  :: inTerm(1)
+  :: inTerm(2)
+  :: inTerm(3)
+
+  /* Faults. Rolling back to a later state than the empty one is in inTerm. */
+  :: d_step { restarts < RESTARTS -> restart() }
+  :: d_step { restarts < RESTARTS && _pid == 0 -> restart(); rollBack(0, 0) }
+
+  /* The rule. A replica that is itself waiting still answers, or a full restart would never end. */
+  :: hear(1)
+  :: hear(2)
+  :: d_step { me.role == WAITING && heardEnough ->
+#ifndef BROKEN_KEEPS_OWN_TERM
+       me.term = higher(me.term, me.heardTerm);
+#endif
+#ifdef BROKEN_VOTES_AGAIN_IN_TERM
+       me.votedFor = NOBODY;
+#else
+       me.votedFor = _pid;
+#endif
+       if :: me.log >= me.floor -> me.floor = 0 :: else fi;
+       me.role = FOLLOWER; me.heard = 0; me.heardTerm = 0 }
+  od
+}
