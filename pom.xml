@@ -23,6 +23,7 @@
     <module>broker</module>
     <module>server</module>
     <module>sim-world</module>
+    <module>architecture</module>
   </modules>
 
   <properties>

@@ -1,0 +1,59 @@
+package dev.braid.architecture;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Dependencies point one way. */
+class DependenciesTest {
+  @ParameterizedTest(name = "{0} uses only [{1}]")
+  @CsvSource(
+      textBlock =
+          """
+          protocol,  ''
+          net,       protocol
+          client,    protocol net
+          log,       protocol
+          broker,    protocol log
+          server,    protocol net log broker client
+          sim.world, protocol log.disk
+          """)
+  void aModuleUsesOnlyThoseBeneathIt(String module, String beneath) {
+    String[] allowed = packages(module + " " + beneath);
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages(module))
+        .should()
+        .dependOnClassesThat(resideInAPackage("dev.braid..").and(resideOutsideOfPackages(allowed)))
+        .check(Project.CLASSES);
+  }
+
+  @Test
+  void packagesFormNoCycles() {
+    slices().matching("dev.braid.(**)").should().beFreeOfCycles().check(Project.CLASSES);
+  }
+
+  @ParameterizedTest(name = "{0} is used only in {1}")
+  @CsvSource({"io.microraft.., log sim", "io.netty.., net"})
+  void aLibraryStaysBehindItsAdapter(String library, String modules) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(packages(modules))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(library)
+        .check(Project.CLASSES);
+  }
+
+  private static String[] packages(String modules) {
+    return Stream.of(modules.split(" "))
+        .map(name -> "dev.braid." + name + "..")
+        .toArray(String[]::new);
+  }
+}

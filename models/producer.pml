@@ -1,0 +1,191 @@
+/*
+ * The producer's resend rules: promises 2 and 4.
+ *
+ *        /- 1 -\            One producer pipelines messages to two positions, while their lane is
+ *     0 <       > 3 - 4     split, merged and moved. Any append or answer may be late, repeated,
+ *        \- 2 -/            overtaken or lost, and a deadline may pass.
+ *
+ * Always:     a message is stored at most once, in its position's send order, after no gap that the
+ *             application had not been told of. "Saved" and "not written" are true.
+ * In the end: every message has its answer.
+ *
+ * Left out: the expiry of producer state, and the counting of refused attempts.
+ */
+#define MESSAGES  3
+#define DEADLINES 1
+#define LANES     5
+
+#define only(n) (1 << (n))
+#define higher(a, b) (a > b -> a : b)
+
+mtype = { UNSENT, QUEUED, SAVED, NOT_WRITTEN, UNKNOWN };
+
+/* Every append ever sent for one message to one lane. */
+typedef Appends { byte sequence; short floors }
+
+typedef Message {
+  mtype state = UNSENT;
+  bit position, stored;
+  byte lane, sequence;
+  byte excused; /* The messages that had failed before this one was sent. */
+  Appends to[LANES]
+}
+
+Message message[MESSAGES];
+byte sent, failed, deadlines;
+
+/* The producer. A lane's outbox is the queued messages that name it. */
+byte map[2];
+byte sequences;
+byte nextSequence[LANES];
+
+/* The lanes. */
+byte seals;
+byte epoch[LANES] = { 0, 1, 1, 2, 3 };
+byte next[LANES];
+#define isOpen(l)   (epoch[l] == seals)
+#define owner(p, e) (e == 1 -> 1 + p : e + 1)
+
+hidden byte i, j, from, lowest;
+
+#define queued(m, l) (message[m].state == QUEUED && message[m].lane == l)
+#define isEmpty(l)   (!queued(0, l) && !queued(1, l) && !queued(2, l))
+#define ahead(k, m)  (queued(k, message[m].lane) && message[k].sequence < message[m].sequence)
+#define isFirst(m)   (message[m].state == QUEUED && !ahead(0, m) && !ahead(1, m) && !ahead(2, m))
+
+inline enqueue(m) {
+  j = map[message[m].position];
+  if
+#ifdef BROKEN_OUTBOX_FORGETS_SEQUENCE
+  :: isEmpty(j) -> nextSequence[j] = 0
+#else
+  :: isEmpty(j) -> nextSequence[j] = sequences
+#endif
+  :: else
+  fi;
+  message[m].state = QUEUED; message[m].lane = j; message[m].sequence = nextSequence[j];
+  printf("message %d is number %d for lane %d\n", m, nextSequence[j], j);
+  nextSequence[j]++; sequences++
+}
+
+inline send(p) {
+  d_step { sent < MESSAGES ->
+    message[sent].position = p; message[sent].excused = failed; enqueue(sent); sent++ }
+}
+
+inline saveBelow(inLane, limit) {
+  for (i : 0 .. MESSAGES - 1) {
+    if
+    :: queued(i, inLane) && message[i].sequence < limit ->
+         printf("message %d is reported saved\n", i);
+         assert(message[i].stored);
+         message[i].state = SAVED
+    :: else
+    fi
+  }
+}
+
+/* The refusal may skip generations, as far as its sender knows them, for each position apart. */
+inline redirect(p, e) {
+  if
+#ifdef BROKEN_MAP_TAKES_WHOLE_SUCCESSOR
+  :: map[p] == from || epoch[map[p]] < e && e == 2 && epoch[from] == 1 -> map[p] = owner(p, e)
+#else
+  :: map[p] == from -> map[p] = owner(p, e)
+#endif
+  :: else
+  fi
+}
+
+#define me message[_pid]
+#define follows(e) (e > epoch[me.lane] && e <= seals)
+
+inline onSealed(epoch0, epoch1) {
+  d_step { isFirst(_pid) && me.to[me.lane].floors && follows(epoch0) && follows(epoch1) ->
+    from = me.lane;
+    printf("lane %d says: sealed, next %d\n", from, next[from]);
+#ifndef BROKEN_RESENDS_WITHOUT_SETTLING
+    saveBelow(from, next[from]);
+#endif
+    redirect(0, epoch0); redirect(1, epoch1);
+    for (lowest : 0 .. MESSAGES * LANES) {
+      for (i : 0 .. MESSAGES - 1) {
+        if
+        :: queued(i, from) && message[i].sequence == lowest -> enqueue(i)
+        :: else
+        fi
+      }
+    }
+    skip /* A d_step may not end in a loop. */ }
+}
+
+inline transmit(m) {
+  d_step { isFirst(_pid) && queued(m, me.lane) &&
+           (message[m].to[me.lane].floors & only(me.sequence)) == 0 ->
+    message[m].to[me.lane].sequence = message[m].sequence;
+    message[m].to[me.lane].floors = message[m].to[me.lane].floors | only(me.sequence) }
+}
+
+/* Accepted if its sequence is max(next, floor), for the floor of any copy that was sent. */
+#if defined(BROKEN_ACCEPTS_ANY_HIGHER_SEQUENCE)
+#define fits(a, l) (a.floors && a.sequence >= next[l])
+#elif defined(BROKEN_FLOOR_IGNORED)
+#define fits(a, l) (a.floors && a.sequence == next[l])
+#else
+#define fits(a, l) (a.floors && (a.sequence == next[l] || \
+                                 a.sequence > next[l] && a.floors & only(a.sequence)))
+#endif
+
+inline store(l) {
+  d_step { isOpen(l) && fits(me.to[l], l) ->
+    printf("lane %d stores message %d\n", l, _pid);
+    assert(!me.stored && me.state != NOT_WRITTEN);
+    for (i : 0 .. MESSAGES - 1) {
+      if
+      :: i < _pid && message[i].position == me.position ->
+           assert(message[i].stored || me.excused & only(i))
+      :: i > _pid && message[i].position == me.position -> assert(!message[i].stored)
+      :: else
+      fi
+    }
+    me.stored = 1; next[l] = me.to[l].sequence + 1 }
+}
+
+#ifdef BROKEN_DEADLINE_FAILS_ONLY_ONE
+#define failsToo(m) (m == _pid)
+#else
+#define failsToo(m) queued(m, me.lane)
+#endif
+
+active [MESSAGES] proctype OfMessage() {
+end:
+  do
+  :: transmit(0) :: transmit(1) :: transmit(2)
+  :: store(0) :: store(1) :: store(2) :: store(3) :: store(4)
+  :: d_step { isFirst(_pid) && me.sequence < next[me.lane] -> saveBelow(me.lane, me.sequence + 1); skip }
+  :: onSealed(1, 1) :: onSealed(1, 2) :: onSealed(1, 3)
+  :: onSealed(2, 1) :: onSealed(2, 2) :: onSealed(2, 3)
+  :: onSealed(3, 1) :: onSealed(3, 2) :: onSealed(3, 3)
+  :: d_step { isFirst(_pid) && deadlines < DEADLINES ->
+       printf("the deadline of message %d passes\n", _pid);
+       for (i : 0 .. MESSAGES - 1) {
+         if
+         :: failsToo(i) ->
+              message[i].state = (message[i].to[me.lane].floors -> UNKNOWN : NOT_WRITTEN);
+              failed = failed | only(i)
+         :: else
+         fi
+       }
+       deadlines++ }
+  od
+}
+
+active proctype World() {
+  do
+  :: send(0)
+  :: send(1)
+  :: d_step { seals < 3 -> seals++; printf("the lanes of epoch %d open\n", seals) }
+  :: timeout -> break
+  od;
+  assert(message[0].state != QUEUED && message[1].state != QUEUED && message[2].state != QUEUED)
+}
