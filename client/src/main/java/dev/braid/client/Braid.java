@@ -2,6 +2,7 @@ package dev.braid.client;
 
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.WorkerCore;
+import dev.braid.net.Threads;
 import dev.braid.protocol.model.Address;
 import java.security.SecureRandom;
 import java.time.Duration;
