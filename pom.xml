@@ -23,6 +23,8 @@
     <module>broker</module>
     <module>server</module>
     <module>sim-world</module>
+    <module>bench</module>
+    <module>bench-kafka</module>
     <module>architecture</module>
   </modules>
 

@@ -1,0 +1,222 @@
+package dev.braid.bench.kafka;
+
+import dev.braid.bench.history.Positions;
+import dev.braid.bench.history.Send;
+import dev.braid.bench.history.Time;
+import dev.braid.bench.load.Payloads;
+import dev.braid.bench.target.Clients;
+import dev.braid.bench.target.Target;
+import dev.braid.bench.workload.Workload;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.BufferExhaustedException;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** Stock Kafka producers and group consumers. A message's ID is its partition and offset. */
+final class KafkaClients implements Clients {
+  /** Below this rate for each producer, lingering gathers nothing and only adds to the wait. */
+  private static final int LINGER_FROM_RATE = 250;
+
+  private final String seeds;
+  private final boolean salts;
+  private final int partitions;
+  private final int lingerMillis;
+
+  KafkaClients(Workload workload, String seeds, boolean salts) {
+    this.seeds = seeds;
+    this.salts = salts;
+    this.partitions = workload.cluster().lanes();
+    this.lingerMillis =
+        workload.peakRate() / workload.producers().count() < LINGER_FROM_RATE ? 0 : salts ? 20 : 5;
+  }
+
+  private Map<String, Object> settings(Map<String, Object> own) {
+    Map<String, Object> all =
+        new HashMap<>(
+            Map.of(
+                "bootstrap.servers",
+                seeds,
+                "enable.metrics.push",
+                false,
+                "metric.reporters",
+                "",
+                "send.buffer.bytes",
+                -1,
+                "receive.buffer.bytes",
+                -1));
+    all.putAll(own);
+    return all;
+  }
+
+  @Override
+  public Sender sender() {
+    return new KafkaSender();
+  }
+
+  @Override
+  public Reader reader(String group, String name, boolean freezable, Sink sink) {
+    KafkaReader reader = new KafkaReader(group, name, sink);
+    Thread.ofPlatform().name(name).daemon().start(reader::run);
+    return reader;
+  }
+
+  private final class KafkaSender implements Sender {
+    private final KafkaProducer<String, byte[]> producer =
+        new KafkaProducer<>(
+            settings(
+                Map.of(
+                    "acks",
+                    "all",
+                    "enable.idempotence",
+                    true,
+                    "max.in.flight.requests.per.connection",
+                    1,
+                    "linger.ms",
+                    lingerMillis,
+                    "batch.size",
+                    64 << 10,
+                    "max.request.size",
+                    2 << 20,
+                    "max.block.ms",
+                    0)),
+            new StringSerializer(),
+            new ByteArraySerializer());
+
+    @Override
+    public void awaitReady() {
+      while (true) {
+        try {
+          producer.partitionsFor(Target.TOPIC);
+          return;
+        } catch (KafkaException noMapYet) {
+          Time.sleep(20 * Time.MILLISECOND);
+        }
+      }
+    }
+
+    @Override
+    public void send(String key, String subKey, byte[] payload, Receipt receipt) {
+      int partition =
+          KafkaControl.partition(
+              salts ? Positions.salted(key, subKey) : Positions.of(key, subKey), partitions);
+      try {
+        var _ =
+            producer.send(
+                new ProducerRecord<>(Target.TOPIC, partition, key, payload),
+                (stored, failure) -> {
+                  if (failure == null) {
+                    receipt.settle(
+                        Send.Outcome.ACKED, Clients.fingerprint(partition, stored.offset()));
+                  } else {
+                    receipt.settle(
+                        failure instanceof BufferExhaustedException
+                            ? Send.Outcome.NOT_WRITTEN
+                            : Send.Outcome.UNKNOWN,
+                        0);
+                  }
+                });
+      } catch (KafkaException | IllegalStateException closed) {
+        receipt.settle(Send.Outcome.NOT_WRITTEN, 0);
+      }
+    }
+
+    @Override
+    public Routing routing() {
+      return null;
+    }
+
+    @Override
+    public void abort() {
+      producer.close(Duration.ZERO);
+    }
+
+    @Override
+    public void close() {
+      producer.close();
+    }
+  }
+
+  private final class KafkaReader implements Reader {
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    private final KafkaConsumer<String, byte[]> consumer;
+    private final Sink sink;
+    private volatile boolean paused;
+    private volatile boolean aborted;
+
+    KafkaReader(String group, String name, Sink sink) {
+      this.sink = sink;
+      consumer =
+          new KafkaConsumer<>(
+              settings(
+                  Map.of(
+                      "group.id",
+                      group,
+                      "client.id",
+                      name,
+                      "group.protocol",
+                      "consumer",
+                      "auto.offset.reset",
+                      "earliest",
+                      "auto.commit.interval.ms",
+                      1_000,
+                      "max.partition.fetch.bytes",
+                      4 << 20)),
+              new StringDeserializer(),
+              new ByteArrayDeserializer());
+    }
+
+    void run() {
+      consumer.subscribe(List.of(Target.TOPIC));
+      while (!aborted) {
+        if (paused) {
+          consumer.pause(consumer.assignment());
+        } else if (!consumer.paused().isEmpty()) {
+          consumer.resume(consumer.paused());
+        }
+        for (ConsumerRecord<String, byte[]> record : consumer.poll(POLL)) {
+          sink.handle(
+              record.key(),
+              Send.subKey(Payloads.order(record.value())),
+              record.value(),
+              record.partition(),
+              record.offset(),
+              Clients.fingerprint(record.partition(), record.offset()));
+        }
+      }
+      // Kafka's client cannot be made to crash. This leaves the group at once, which flatters it.
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+
+    @Override
+    public void awaitReady() {
+      // The group settles during the warm-up.
+    }
+
+    @Override
+    public void setPaused(boolean value) {
+      paused = value;
+    }
+
+    @Override
+    public void freeze(Runnable wait) {
+      throw new UnsupportedOperationException("Kafka's network thread is out of reach");
+    }
+
+    @Override
+    public void abort() {
+      aborted = true;
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.braid.bench.kafka;
+
+import dev.braid.bench.target.Ports;
+import dev.braid.bench.target.Servers;
+import dev.braid.bench.workload.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+
+/** KRaft brokers, the first three of which are also controllers, tuned as the trials found best. */
+final class KafkaServers implements Servers {
+  private final String clusterId = Uuid.randomUuid().toString();
+  private final Map<String, Integer> ports = new ConcurrentHashMap<>();
+  private final Workload.Layout layout;
+  private final Path folder;
+  private final boolean syncs;
+  private final int controllers;
+
+  KafkaServers(Workload.Layout layout, Path folder, boolean syncs) {
+    this.layout = layout;
+    this.folder = folder;
+    this.syncs = syncs;
+    this.controllers = Math.min(3, layout.brokers());
+  }
+
+  private String address(String listener, int node) {
+    return "127.0.0.1:" + ports.computeIfAbsent(listener + node, _ -> Ports.free());
+  }
+
+  @Override
+  public String seeds() {
+    return IntStream.rangeClosed(1, layout.brokers())
+        .mapToObj(node -> address("broker", node))
+        .collect(Collectors.joining(","));
+  }
+
+  @Override
+  public Path disk(int node) {
+    return folder.resolve("node-" + node);
+  }
+
+  @Override
+  public List<String> launch(int node, boolean founding) {
+    try {
+      Path settings =
+          Files.writeString(folder.resolve("node-" + node + ".properties"), settings(node));
+      return List.of(
+          "-Xms1g",
+          "-Xmx1g",
+          "-XX:+AlwaysPreTouch",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:ParallelGCThreads=4",
+          "-XX:InitiatingHeapOccupancyPercent=35",
+          "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+          KafkaNode.class.getName(),
+          settings.toString(),
+          clusterId);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String settings(int node) {
+    boolean controls = node <= controllers;
+    return """
+    node.id=%d
+    process.roles=%s
+    listeners=PLAINTEXT://%s
+    controller.quorum.voters=%s
+    broker.rack=zone-%d
+    log.dirs=%s
+    num.io.threads=%d
+    num.replica.fetchers=%d
+    offsets.topic.replication.factor=%d
+    offsets.topic.num.partitions=3
+    controller.listener.names=CONTROLLER
+    listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT
+    auto.create.topics.enable=false
+    socket.send.buffer.bytes=-1
+    socket.receive.buffer.bytes=-1
+    replica.socket.receive.buffer.bytes=-1
+    replica.fetch.max.bytes=8388608
+    message.max.bytes=2097152
+    socket.listen.backlog.size=1024
+    queued.max.requests=1000
+    # Sparse index files would otherwise count as 20 MB of disk for each partition.
+    log.index.size.max.bytes=1048576
+    # The defaults take 9 s to notice a dead broker, and 45 s a dead consumer.
+    broker.heartbeat.interval.ms=500
+    broker.session.timeout.ms=2000
+    group.consumer.min.heartbeat.interval.ms=500
+    group.consumer.heartbeat.interval.ms=500
+    group.consumer.min.session.timeout.ms=3000
+    group.consumer.session.timeout.ms=3000
+    """
+        .formatted(
+            node,
+            controls ? "broker,controller" : "broker",
+            address("broker", node)
+                + (controls ? ",CONTROLLER://" + address("controller", node) : ""),
+            IntStream.rangeClosed(1, controllers)
+                .mapToObj(voter -> voter + "@" + address("controller", voter))
+                .collect(Collectors.joining(",")),
+            layout.zoneOf(node),
+            disk(node),
+            syncs ? 32 : 8,
+            syncs ? 7 : 1,
+            controllers);
+  }
+}

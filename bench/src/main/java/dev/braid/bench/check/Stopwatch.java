@@ -1,0 +1,107 @@
+package dev.braid.bench.check;
+
+import dev.braid.bench.check.Tally.Cell;
+import dev.braid.bench.history.Lineage.Lane;
+import dev.braid.bench.history.Send;
+import dev.braid.bench.history.Span;
+import dev.braid.bench.history.Time;
+import dev.braid.bench.history.Timeline;
+import java.util.Arrays;
+import java.util.List;
+
+/** Sorts each message's waits into the cells of a {@link Tally}, for promises 5 and 6. */
+final class Stopwatch {
+  private final Timeline timeline;
+  private final Tally tally;
+  private final Excuses excuses;
+  private final List<Backlog> backlogs;
+  private final KeyClass[] classes;
+
+  Stopwatch(Timeline timeline, Tally tally) {
+    this.timeline = timeline;
+    this.tally = tally;
+    this.excuses = new Excuses(timeline);
+    this.backlogs = Backlog.of(timeline.workload());
+    this.classes = classify(timeline);
+  }
+
+  private static KeyClass[] classify(Timeline timeline) {
+    List<Span> keys = timeline.keys().stream().map(Span::ofKey).toList();
+    List<Span> hot = keys.subList(0, timeline.workload().hotKeys().size());
+    List<Span> shared =
+        timeline.lineage().roots().stream()
+            .map(Lane::range)
+            .filter(range -> hot.stream().anyMatch(range::overlaps))
+            .toList();
+    KeyClass[] classes = new KeyClass[keys.size()];
+    Arrays.parallelSetAll(
+        classes,
+        key -> {
+          if (key < hot.size()) {
+            return KeyClass.HOT;
+          } else if (shared.stream().anyMatch(keys.get(key)::overlaps)) {
+            return KeyClass.LANE_MATES;
+          }
+          return timeline.neighbours().stream().anyMatch(keys.get(key)::overlaps)
+              ? KeyClass.NEW_NEIGHBOURS
+              : KeyClass.OTHERS;
+        });
+    return classes;
+  }
+
+  void acknowledgement(Send send, long position) {
+    if (send.scheduled() < 0) {
+      return;
+    }
+    tally.add(Tally.Count.SENT_AFTER_WARM_UP, 1);
+    if (send.outcome() == Send.Outcome.KILLED) {
+      return;
+    }
+    long acked = send.isAcked() ? send.settled() : Time.NEVER;
+    boolean excused = excuses.cover(position, send.scheduled(), send.settled());
+    tally
+        .cell(cell(send, Cell.ACK, excused, Cell.TICKS_PER_SECOND))
+        .record(send.scheduled(), acked);
+
+    long down = 0;
+    for (Span outage : timeline.majorityDown()) {
+      down += outage.overlap(send.scheduled(), send.settled());
+    }
+    // A send may fairly fail while there is no majority. Any other failure is an endless wait.
+    boolean ended = send.isAcked() || down > 0;
+    tally.ackWaited(ended ? send.settled() - send.scheduled() - down : Time.NEVER);
+  }
+
+  /** Times a first delivery, which may have been at {@link Time#NEVER}. */
+  void delivery(Send send, long position, int group, long at) {
+    boolean excused = false;
+    int ticks = Cell.TICKS_PER_SECOND;
+    for (Backlog backlog : backlogs) {
+      if (backlog.group() != group) {
+        continue;
+      }
+      // The excuse ends 5 s after a time that only the whole history shows, so keep finer bins.
+      ticks = 1;
+      if (send.scheduled() < backlog.until() && at >= backlog.from()) {
+        excused = true;
+        if (send.isAcked() || at != Time.NEVER) {
+          tally.backlogRead(backlog.index(), at);
+        }
+      }
+    }
+    if (send.scheduled() < 0 || (at == Time.NEVER && send.outcome() == Send.Outcome.KILLED)) {
+      return;
+    }
+    excused |= excuses.cover(position, send.scheduled(), at == Time.NEVER ? send.settled() : at);
+    tally.cell(cell(send, group, excused, ticks)).record(send.scheduled(), at);
+  }
+
+  private Cell cell(Send send, int group, boolean excused, int ticks) {
+    KeyClass keyClass = excused ? KeyClass.EXCUSED : classes[send.key()];
+    return new Cell(
+        keyClass,
+        keyClass == KeyClass.HOT ? send.key() : 0,
+        group,
+        (int) (send.scheduled() / Cell.TICK) / ticks * ticks);
+  }
+}

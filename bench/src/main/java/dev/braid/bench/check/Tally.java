@@ -1,0 +1,184 @@
+package dev.braid.bench.check;
+
+import dev.braid.bench.history.Sighting;
+import dev.braid.bench.history.Time;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What checking has found so far. Many threads add to one, and those of several machines merge. */
+public final class Tally {
+  /** How many violations of each kind are explained. */
+  private static final int EXAMPLES = 5;
+
+  /** What is counted beside violations. All but the last include the warm-up. */
+  public enum Count {
+    SENT,
+    ACKED,
+    FAILED,
+    DELIVERED,
+    REDELIVERED,
+    SENT_AFTER_WARM_UP
+  }
+
+  /**
+   * A set of like waits.
+   *
+   * @param hotKey the key's index in class {@code HOT}, and otherwise 0
+   * @param group {@link #ACK}, or the group that they were delivered to
+   * @param tick the tenth of a second that they were sent in, or the first of their second
+   */
+  public record Cell(KeyClass keyClass, int hotKey, int group, int tick) {
+    public static final int ACK = -1;
+    public static final int TICKS_PER_SECOND = 10;
+    public static final long TICK = Time.SECOND / TICKS_PER_SECOND;
+
+    public int second() {
+      return tick / TICKS_PER_SECOND;
+    }
+  }
+
+  /** The earliest and the latest of the first deliveries that a group had from a lane. */
+  record Reading(Sighting first, Sighting last) {
+    Reading with(Reading other) {
+      return new Reading(
+          other.first.at() < first.at() ? other.first : first,
+          other.last.at() > last.at() ? other.last : last);
+    }
+  }
+
+  record GroupLane(int group, long lane) {}
+
+  record Filled(Cell cell, Latencies latencies) {}
+
+  /** A tally in the form in which it travels. */
+  public record Part(
+      Map<Violation, Long> violations,
+      Map<Violation, List<String>> examples,
+      Map<Count, Long> counts,
+      List<Filled> cells,
+      List<Reading> readings,
+      Map<Integer, Long> drainedAt,
+      Latencies lag,
+      long longestAckWait) {}
+
+  private final Map<Violation, Long> violations = new EnumMap<>(Violation.class);
+  private final Map<Violation, List<String>> examples = new EnumMap<>(Violation.class);
+  private final Map<Count, LongAdder> counts = new EnumMap<>(Count.class);
+  private final Map<Cell, Latencies> cells = new ConcurrentHashMap<>();
+  private final Map<GroupLane, Reading> readings = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> drainedAt = new ConcurrentHashMap<>();
+  private final Latencies lag = new Latencies();
+  private final AtomicLong longestAckWait = new AtomicLong();
+
+  public Tally() {
+    for (Count count : Count.values()) {
+      counts.put(count, new LongAdder());
+    }
+  }
+
+  synchronized void violated(Violation kind, Supplier<String> explanation) {
+    violations.merge(kind, 1L, Long::sum);
+    explain(kind, explanation);
+  }
+
+  private void explain(Violation kind, Supplier<String> explanation) {
+    List<String> known = examples.computeIfAbsent(kind, _ -> new ArrayList<>());
+    if (known.size() < EXAMPLES) {
+      known.add(explanation.get());
+    }
+  }
+
+  void add(Count count, long amount) {
+    counts.get(count).add(amount);
+  }
+
+  Latencies cell(Cell cell) {
+    Latencies known = cells.get(cell);
+    return known != null ? known : cells.computeIfAbsent(cell, _ -> new Latencies());
+  }
+
+  void read(Reading reading) {
+    readings.merge(
+        new GroupLane(reading.first().group(), reading.first().lane()), reading, Reading::with);
+  }
+
+  void backlogRead(int backlog, long at) {
+    if (at > drainedAt.getOrDefault(backlog, Long.MIN_VALUE)) {
+      drainedAt.merge(backlog, at, Math::max);
+    }
+  }
+
+  void ackWaited(long nanos) {
+    if (nanos > longestAckWait.get()) {
+      longestAckWait.accumulateAndGet(nanos, Math::max);
+    }
+  }
+
+  Map<GroupLane, Reading> readings() {
+    return readings;
+  }
+
+  public synchronized long violations(Violation kind) {
+    return violations.getOrDefault(kind, 0L);
+  }
+
+  public synchronized List<String> examples(Violation kind) {
+    return examples.getOrDefault(kind, List.of());
+  }
+
+  public long count(Count count) {
+    return counts.get(count).sum();
+  }
+
+  public Map<Cell, Latencies> cells() {
+    return cells;
+  }
+
+  /** When a backlog had all been read, which may be {@link Time#NEVER}. */
+  public long drainedAt(Backlog backlog) {
+    return Math.max(backlog.until(), drainedAt.getOrDefault(backlog.index(), Long.MIN_VALUE));
+  }
+
+  /** How late the generator ran. */
+  public Latencies lag() {
+    return lag;
+  }
+
+  /** May be {@link Time#NEVER}. */
+  public long longestAckWait() {
+    return longestAckWait.get();
+  }
+
+  public synchronized Part part() {
+    return new Part(
+        violations,
+        examples,
+        Stream.of(Count.values()).collect(Collectors.toMap(count -> count, this::count)),
+        cells.entrySet().stream()
+            .map(entry -> new Filled(entry.getKey(), entry.getValue()))
+            .toList(),
+        List.copyOf(readings.values()),
+        drainedAt,
+        lag,
+        longestAckWait());
+  }
+
+  public synchronized void add(Part part) {
+    part.violations().forEach((kind, count) -> violations.merge(kind, count, Long::sum));
+    part.examples().forEach((kind, texts) -> texts.forEach(text -> explain(kind, () -> text)));
+    part.counts().forEach(this::add);
+    part.cells().forEach(filled -> cell(filled.cell()).add(filled.latencies()));
+    part.readings().forEach(this::read);
+    part.drainedAt().forEach(this::backlogRead);
+    lag.add(part.lag());
+    ackWaited(part.longestAckWait());
+  }
+}

@@ -1,0 +1,97 @@
+package dev.braid.bench.history;
+
+import dev.braid.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * All of a history but the messages: what was run, and what the cluster did and suffered.
+ *
+ * @param salted whether the target places messages by {@link Positions#salted}
+ * @param keys every key, the workload's hot keys first and in its order
+ * @param neighbours the ranges that shared a broker or a worker with a hot key's children
+ * @param majorityDown the times in which some log had no majority
+ * @param drainedAt when the groups had finished; the reread came after
+ * @param clockError the most by which any machine's clock differed from the first's
+ * @param notes what a reader of the report should know
+ * @param problems whatever fails the run, beyond what the messages show
+ */
+public record Timeline(
+    Workload workload,
+    String target,
+    boolean salted,
+    List<String> keys,
+    Lineage lineage,
+    Set<Span> neighbours,
+    List<Strike> strikes,
+    List<Span> majorityDown,
+    long drainedAt,
+    long rereadEndedAt,
+    long clockError,
+    Totals totals,
+    List<String> notes,
+    List<String> problems) {
+  private static final String FILE = "timeline.json";
+
+  /**
+   * A fault, as it happened.
+   *
+   * @param everything whether it was a fault on {@code all}
+   * @param logs those that its victims led
+   * @param lanes those, open or undrained, that its victims led or worked on
+   */
+  public record Strike(
+      String what, long at, long undoneAt, boolean everything, Set<Integer> logs, Set<Long> lanes) {
+    public Strike undone(long now) {
+      return new Strike(what, at, now, everything, logs, lanes);
+    }
+  }
+
+  /**
+   * What the processes counted. Null stands for what this target or this kind of run cannot tell.
+   *
+   * @param brokerCpuSeconds like {@code clientCpuSeconds}, from the end of the warm-up until the
+   *     producers stop
+   * @param diskBytes of one replica
+   */
+  public record Totals(
+      long sent,
+      long ackedBytes,
+      Long mapFetches,
+      Long redirects,
+      Double brokerCpuSeconds,
+      double clientCpuSeconds,
+      Long diskBytes,
+      Long brokerPeakBytes) {}
+
+  /** The index that the final reread has among the groups. */
+  public int rereadGroup() {
+    return workload.groups().size();
+  }
+
+  /** Whether one sighting came before another for certain, given how far clocks may differ. */
+  public boolean isSurelyBefore(Sighting earlier, Sighting later) {
+    return earlier.at() + (earlier.worker() == later.worker() ? 0 : 2 * clockError) < later.at();
+  }
+
+  public void save(Path folder) throws IOException {
+    Files.writeString(folder.resolve(FILE), Json.write(this));
+  }
+
+  public static Timeline load(List<Path> folders) throws IOException {
+    for (Path folder : folders) {
+      try (Stream<Path> found = Files.find(folder, 3, (path, _) -> path.endsWith(FILE))) {
+        Optional<Path> file = found.findFirst();
+        if (file.isPresent()) {
+          return Json.read(Files.readString(file.get()), Timeline.class);
+        }
+      }
+    }
+    throw new IOException("no " + FILE + " in " + folders + ": not the history of a finished run");
+  }
+}

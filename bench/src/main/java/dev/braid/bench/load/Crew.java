@@ -1,0 +1,219 @@
+package dev.braid.bench.load;
+
+import dev.braid.bench.history.HistoryWriter;
+import dev.braid.bench.history.Sighting;
+import dev.braid.bench.history.Time;
+import dev.braid.bench.target.Clients;
+import dev.braid.bench.target.Clients.Reader;
+import dev.braid.bench.workload.Fault;
+import dev.braid.bench.workload.Workload;
+import dev.braid.bench.workload.Workload.Group;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Recorder;
+
+/** One process's share of every group's workers. Workers are numbered through the whole run. */
+final class Crew implements Role {
+  private static final String REREAD_GROUP = "final-reread";
+  private static final int REREADERS = 4;
+
+  private final Plan plan;
+  private final Clients clients;
+  private final HistoryWriter history;
+  private final List<Group> groups;
+  private final Set<String> hotKeys;
+  private final Map<Integer, Hand> hands = new ConcurrentHashMap<>();
+  private final Recorder hotMicros = new Recorder(2);
+  private final Recorder quietMicros = new Recorder(2);
+  private volatile RunClock clock = new RunClock(0);
+
+  Crew(Plan plan, int index, Clients clients, HistoryWriter history) {
+    this.plan = plan;
+    this.clients = clients;
+    this.history = history;
+    groups = new ArrayList<>(plan.workload().groups());
+    groups.add(
+        new Group(REREAD_GROUP, REREADERS * plan.crews(), 0, Double.POSITIVE_INFINITY, List.of()));
+    int numbered = 0;
+    for (int group = 0; group < groups.size(); group++) {
+      for (int i = 0; i < groups.get(group).workers(); i++, numbered++) {
+        if (numbered % plan.crews() == index) {
+          hands.put(numbered, new Hand(numbered, group));
+        }
+      }
+    }
+    hotKeys = Set.copyOf(plan.hotKeys());
+    List<Hand> onTime =
+        hands.values().stream()
+            .filter(hand -> groups.get(hand.group).startAtSeconds() == null)
+            .toList();
+    onTime.forEach(Hand::join);
+    onTime.forEach(Hand::awaitReady);
+  }
+
+  @Override
+  public void start(RunClock started) {
+    clock = started;
+    for (int number = 0; number < plan.workload().groups().size(); number++) {
+      Group group = groups.get(number);
+      List<Hand> members = handsOf(number);
+      if (group.startAtSeconds() != null) {
+        at(Time.ofSeconds(group.startAtSeconds()), () -> members.forEach(Hand::join));
+      }
+      for (Workload.Pause pause : group.pauses()) {
+        at(Time.ofSeconds(pause.atSeconds()), () -> members.forEach(hand -> hand.addPauses(1)));
+        at(Time.ofSeconds(pause.endSeconds()), () -> members.forEach(hand -> hand.addPauses(-1)));
+      }
+    }
+  }
+
+  private List<Hand> handsOf(int group) {
+    return hands.values().stream().filter(hand -> hand.group == group).toList();
+  }
+
+  private void at(long time, Runnable task) {
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              clock.sleepUntil(time);
+              task.run();
+            });
+  }
+
+  @Override
+  public void obey(Instruction instruction) {
+    Hand victim = hands.get(instruction.worker());
+    long until = instruction.nanos() == Time.NEVER ? Time.NEVER : clock.now() + instruction.nanos();
+    if (instruction.verb() == Instruction.Verb.REREAD) {
+      handsOf(groups.size() - 1).forEach(Hand::join);
+    } else if (victim != null && instruction.verb() == Instruction.Verb.KILL_WORKER) {
+      victim.kill();
+      at(until, victim::join);
+    } else if (victim != null && instruction.verb() == Instruction.Verb.FREEZE_WORKER) {
+      at(clock.now(), () -> victim.freeze(until));
+    }
+  }
+
+  @Override
+  public synchronized Status status() {
+    Map<Integer, Long> delivered = new HashMap<>();
+    Map<Integer, Status.Busy> busiest = new HashMap<>();
+    for (Hand hand : hands.values()) {
+      long handled = hand.handled.get();
+      delivered.merge(hand.group, handled, Long::sum);
+      if (hand.reader != null) {
+        busiest.merge(
+            hand.group,
+            new Status.Busy(hand.number, handled - hand.reported),
+            Status.Busy::orBusier);
+      }
+      hand.reported = handled;
+    }
+    return new Status(0, 0, 0, 0, 0, 0, delivered, busiest, p99(hotMicros), p99(quietMicros), null);
+  }
+
+  private static double p99(Recorder micros) {
+    return micros.getIntervalHistogram().getValueAtPercentile(99) / 1e3;
+  }
+
+  @Override
+  public void finish() {
+    // Their process is about to end, and nothing that they might still commit matters.
+  }
+
+  /** A place in a group, which one worker after another may fill. */
+  private final class Hand {
+    private final int number;
+    private final int group;
+    private final AtomicLong handled = new AtomicLong();
+    private volatile Reader reader;
+    private volatile long frozenUntil = -Time.NEVER;
+    private long reported;
+    private int pauses;
+
+    Hand(int number, int group) {
+      this.number = number;
+      this.group = group;
+    }
+
+    synchronized void join() {
+      if (reader != null) {
+        return;
+      }
+      Group settings = groups.get(group);
+      Pace pace = new Pace(settings.costMicros());
+      boolean freezable =
+          plan.workload().faults().stream()
+              .anyMatch(
+                  fault ->
+                      fault.action() == Fault.Action.PAUSE
+                          && fault
+                              .aim()
+                              .equals(new Fault.Aim(Fault.Victim.WORKER, settings.name())));
+      reader =
+          clients.reader(
+              settings.name(),
+              Plan.workerName(number),
+              freezable,
+              (key, subKey, payload, lane, offset, id) -> {
+                long began = System.nanoTime();
+                long now = began - clock.origin();
+                history.record(
+                    new Sighting(
+                        Payloads.order(payload),
+                        Payloads.serial(payload),
+                        group,
+                        number,
+                        now,
+                        lane,
+                        offset,
+                        id,
+                        Payloads.digest(key, subKey, payload)));
+                handled.incrementAndGet();
+                if (group < groups.size() - 1) {
+                  (hotKeys.contains(key) ? hotMicros : quietMicros)
+                      .recordValue(Math.max(0, now - Payloads.scheduled(payload)) / 1_000);
+                }
+                if (now < frozenUntil) {
+                  clock.sleepUntil(frozenUntil);
+                }
+                pace.spend(began);
+              });
+      if (pauses > 0) {
+        reader.setPaused(true);
+      }
+    }
+
+    void awaitReady() {
+      reader.awaitReady();
+    }
+
+    synchronized void addPauses(int change) {
+      pauses += change;
+      if (reader != null) {
+        reader.setPaused(pauses > 0);
+      }
+    }
+
+    synchronized void kill() {
+      if (reader != null) {
+        reader.abort();
+        reader = null;
+      }
+    }
+
+    void freeze(long until) {
+      Reader frozen = reader;
+      if (frozen != null) {
+        frozenUntil = until;
+        frozen.freeze(() -> clock.sleepUntil(until));
+      }
+    }
+  }
+}

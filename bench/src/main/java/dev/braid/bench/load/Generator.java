@@ -1,0 +1,151 @@
+package dev.braid.bench.load;
+
+import dev.braid.bench.history.HistoryWriter;
+import dev.braid.bench.history.Send;
+import dev.braid.bench.history.Time;
+import dev.braid.bench.load.ProducerPool.Member;
+import dev.braid.bench.target.Clients;
+import dev.braid.bench.target.Clients.Routing;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Sends a share of the traffic in an open loop: on schedule, whatever became of earlier sends. */
+final class Generator implements Role {
+  private final Plan plan;
+  private final HistoryWriter history;
+  private final ProducerPool producers;
+  private final Schedule schedule;
+  private final Payloads payloads;
+  private final Queue<Instruction> kills = new ConcurrentLinkedQueue<>();
+  private final AtomicLong sent = new AtomicLong();
+  private final LongAdder settled = new LongAdder();
+  private final LongAdder acked = new LongAdder();
+  private final LongAdder ackedBytes = new LongAdder();
+  private final Schedule.Event first;
+  private long serial;
+  private long reported;
+  private long reportedAt;
+  private volatile boolean sending = true;
+  private volatile Routing routing;
+
+  Generator(Plan plan, int index, Clients clients, HistoryWriter history) {
+    this.plan = plan;
+    this.history = history;
+    SplittableRandom random =
+        new SplittableRandom(plan.workload().seed() * 1_000_003 + index).split();
+    serial = index;
+    producers = new ProducerPool(plan, index, clients, random.split());
+    payloads = new Payloads(plan.workload().traffic(), random.split());
+    schedule = new Schedule(plan, index, random.split());
+    producers.sleepers().forEach(schedule::addFor);
+    first = schedule.next();
+  }
+
+  @Override
+  public void start(RunClock clock) {
+    Thread.ofPlatform()
+        .name("generator")
+        .daemon()
+        .start(
+            () -> {
+              for (Schedule.Event event = first;
+                  event != null && sending;
+                  event = schedule.next()) {
+                clock.sleepUntil(event.at());
+                send(event, clock);
+              }
+              sending = false;
+            });
+  }
+
+  private void send(Schedule.Event event, RunClock clock) {
+    Schedule.Order order = event.order();
+    if (order.producer == null) {
+      order.producer = producers.next(event.at());
+    }
+    Member producer = order.producer;
+    if (producer == null || producer.killed) {
+      return;
+    }
+    long number = serial += plan.generators();
+    String key = plan.keys().get(order.key);
+    String subKey = Send.subKey(order.id);
+    byte[] payload = payloads.make(order.id, number, event.at());
+    int digest = Payloads.digest(key, subKey, payload);
+    int size = payload.length;
+    sent.incrementAndGet();
+    long sentAt = clock.now();
+    producer.sender.send(
+        key,
+        subKey,
+        payload,
+        (outcome, id) -> {
+          boolean inDoubtAtKill = producer.killed && outcome != Send.Outcome.ACKED;
+          history.record(
+              new Send(
+                  order.id,
+                  number,
+                  order.key,
+                  producer.id,
+                  event.at(),
+                  sentAt,
+                  clock.now(),
+                  inDoubtAtKill ? Send.Outcome.KILLED : outcome,
+                  id,
+                  digest));
+          if (outcome == Send.Outcome.ACKED) {
+            acked.increment();
+            ackedBytes.add(size);
+          }
+          settled.increment();
+        });
+    // The victim is whoever has just sent, so that it dies with a write in flight.
+    Instruction kill = kills.poll();
+    if (kill != null) {
+      producers.kill(producer, kill.nanos());
+    }
+  }
+
+  @Override
+  public void obey(Instruction instruction) {
+    if (instruction.verb() == Instruction.Verb.KILL_PRODUCER) {
+      kills.add(instruction);
+    }
+  }
+
+  @Override
+  public Status status() {
+    int more = sending ? 1 : 0;
+    long answered = settled.sum();
+    long saved = acked.sum();
+    long now = System.nanoTime();
+    double rate = (saved - reported) / Time.seconds(now - reportedAt);
+    reported = saved;
+    reportedAt = now;
+    return new Status(
+        more,
+        sent.get(),
+        answered,
+        saved,
+        ackedBytes.sum(),
+        rate,
+        Map.of(),
+        Map.of(),
+        0,
+        0,
+        routing);
+  }
+
+  @Override
+  public void finish() {
+    sending = false;
+    routing = producers.abortAll();
+    for (int tries = 0; tries < 500 && settled.sum() < sent.get(); tries++) {
+      Time.sleep(10 * Time.MILLISECOND);
+    }
+  }
+}

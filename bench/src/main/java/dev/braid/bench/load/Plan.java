@@ -1,0 +1,118 @@
+package dev.braid.bench.load;
+
+import dev.braid.bench.history.Positions;
+import dev.braid.bench.history.Span;
+import dev.braid.bench.workload.Workload;
+import dev.braid.bench.workload.WorkloadException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * What every process of a run is told. The work is divided by the workload alone, and never by the
+ * machine, so that a seed gives the same traffic everywhere.
+ *
+ * @param keys every key, the hot ones first
+ */
+public record Plan(
+    Workload workload, String target, String seeds, List<String> keys, int generators, int crews) {
+  /** Of the 20,000 files that a process may open. */
+  private static final int SOCKETS_PER_PROCESS = 16_000;
+
+  /** A producer in a larger cluster relays, and so holds fewer. */
+  private static final int SOCKETS_PER_PRODUCER = 32;
+
+  private static final int SENDS_PER_PROCESS = 70_000;
+  private static final int DELIVERIES_PER_PROCESS = 150_000;
+  private static final int WORKERS_PER_PROCESS = 200;
+
+  /** Plans for a topic that starts with these lanes, and for this many machines. */
+  public static Plan of(
+      Workload workload, String target, String seeds, List<Span> lanes, int machines) {
+    long brokers = workload.cluster().brokers() + 2L;
+    int workers = workload.groups().stream().mapToInt(Workload.Group::workers).sum();
+    double generators =
+        Math.max(
+            workload.peakRate() / SENDS_PER_PROCESS,
+            (double) workload.producers().count()
+                * Math.min(brokers, SOCKETS_PER_PRODUCER)
+                / SOCKETS_PER_PROCESS);
+    double crews =
+        Math.max(
+            workload.peakRate() * workload.groups().size() / DELIVERIES_PER_PROCESS,
+            Math.max(
+                (double) workers / WORKERS_PER_PROCESS,
+                (double) workers * brokers / SOCKETS_PER_PROCESS));
+    int awake = workload.producers().count() - workload.producers().sleepers();
+    return new Plan(
+        workload,
+        target,
+        seeds,
+        keys(workload, lanes),
+        Math.min(awake, roundUp(generators, machines)),
+        roundUp(crews, machines));
+  }
+
+  private static int roundUp(double processes, int machines) {
+    return machines * Math.max(1, (int) Math.ceil(processes / machines));
+  }
+
+  private static List<String> keys(Workload workload, List<Span> lanes) {
+    List<String> keys = new ArrayList<>();
+    workload.hotKeys().forEach(key -> keys.add(rename(workload, key, lanes, new HashSet<>())));
+    for (int rank = 0;
+        keys.size() < workload.hotKeys().size() + workload.traffic().keys();
+        rank++) {
+      if (!workload.hotKeys().contains("merchant-" + rank)) {
+        keys.add("merchant-" + rank);
+      }
+    }
+    return keys;
+  }
+
+  /** Tries suffixes until the key starts in the lane of the one that it should be beside. */
+  private static String rename(
+      Workload workload, String key, List<Span> lanes, Set<String> followed) {
+    Optional<String> beside =
+        workload.surges().stream()
+            .filter(surge -> surge.key().equals(key))
+            .map(Workload.Surge::beside)
+            .filter(Objects::nonNull)
+            .findFirst();
+    if (beside.isEmpty()) {
+      return key;
+    } else if (!followed.add(key)) {
+      throw new WorkloadException("the 'beside' fields of " + followed + " go round in a circle");
+    }
+    long position = Positions.startOf(rename(workload, beside.get(), lanes, followed));
+    Span lane = lanes.stream().filter(range -> range.contains(position)).findFirst().orElseThrow();
+    return IntStream.iterate(0, suffix -> suffix + 1)
+        .mapToObj(suffix -> key + "-" + suffix)
+        .filter(name -> lane.contains(Positions.startOf(name)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** What a key of the workload file is called in this run. */
+  public String keyFor(String name) {
+    int index = workload.hotKeys().indexOf(name);
+    return index < 0 ? name : keys.get(index);
+  }
+
+  public List<String> hotKeys() {
+    return keys.subList(0, workload.hotKeys().size());
+  }
+
+  /** How many of a total fall to one generator. */
+  int shareOf(int total, int generator) {
+    return (total + generators - 1 - generator) / generators;
+  }
+
+  public static String workerName(int worker) {
+    return "worker-" + worker;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.braid.bench.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.bench.check.KeyClass;
+import dev.braid.bench.check.Violation;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A report as a short table, for a terminal. */
+public final class Summary {
+  private static final String ROW = "%-25s %10s %8s %8s %8s %8s %10s%n";
+
+  private Summary() {}
+
+  public static String of(Report report) {
+    StringBuilder text =
+        new StringBuilder(
+            fill(
+                report,
+                "{workload} on {target}, seed {seed}: {sent} sent, {acked} acknowledged,"
+                    + " {delivered} delivered, {redelivered} again\n\n"));
+    text.append(ROW.formatted("latency, ms", "count", "p50", "p99", "p99.9", "max", "worst p99"));
+    for (KeyClass keyClass : KeyClass.values()) {
+      for (String measure : List.of("ack", "delivery")) {
+        String prefix = "classes." + keyClass.field() + "." + measure + ".";
+        if (report.figure(prefix + "count").longValue() > 0) {
+          text.append(
+              ROW.formatted(
+                  Stream.concat(
+                          Stream.of(keyClass.field() + " " + measure),
+                          Stream.of(
+                                  "count",
+                                  "p50_ms",
+                                  "p99_ms",
+                                  "p999_ms",
+                                  "max_ms",
+                                  "worst_second_p99_ms")
+                              .map(field -> show(report.figure(prefix + field))))
+                      .toArray()));
+        }
+      }
+    }
+    text.append(
+        fill(
+            report,
+            """
+
+            quiet worst-second p99 {quiet_worst_second_p99_ms} ms; longest wait for an ack {longest_ack_wait_ms} ms; generator lag p99 {generator_lag_p99_ms} ms
+            hot key recovered in {hot_recovered_s} s; backlog drained in {backlog_drain_s} s; clock error {clock_error_ms} ms
+            lanes {lanes.start} -> {lanes.peak} -> {lanes.end}: {lanes.splits} splits, {lanes.deepest} deep, {lanes.merges} merges; {redirects} redirects, {map_fetches} map fetches
+            CPU s per million: brokers {broker_cpu_s_per_million}, clients {client_cpu_s_per_million}; disk per payload byte {disk_bytes_per_payload_byte}; broker RSS {broker_rss_peak_mb} MB
+
+            """));
+    for (String list : List.of("notes", "misses", "problems", "explanations")) {
+      report.figure(list).forEach(line -> text.append("  ").append(line.asText()).append('\n'));
+    }
+    return text.append(verdict(report)).append('\n').toString();
+  }
+
+  static String verdict(Report report) {
+    String violations =
+        Stream.of(Violation.values())
+            .map(Violation::field)
+            .filter(field -> report.figure("violations." + field).longValue() > 0)
+            .map(field -> report.figure("violations." + field) + " " + field)
+            .collect(Collectors.joining(", "));
+    return (violations.isEmpty() ? "safe" : "NOT SAFE (" + violations + ")")
+        + ", "
+        + (report.figure("timely").booleanValue() ? "timely" : "not timely")
+        + ", "
+        + report.figure("faults").size()
+        + " faults"
+        + (report.figure("problems").isEmpty() ? "" : ", WITH PROBLEMS");
+  }
+
+  private static String fill(Report report, String template) {
+    return Pattern.compile("\\{(.+?)}")
+        .matcher(template)
+        .replaceAll(field -> Matcher.quoteReplacement(show(report.figure(field.group(1)))));
+  }
+
+  private static String show(JsonNode value) {
+    if (value.isDouble()) {
+      double number = value.doubleValue();
+      return Double.isInfinite(number)
+          ? "never"
+          : String.format(
+              Locale.ROOT, number < 10 ? "%.2f" : number < 1_000 ? "%.1f" : "%,.0f", number);
+    }
+    return value.isNull()
+        ? "-"
+        : value.isNumber() ? String.format(Locale.ROOT, "%,d", value.longValue()) : value.asText();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.braid.bench.run;
+
+import dev.braid.bench.history.Json;
+import dev.braid.bench.history.Time;
+import dev.braid.bench.load.Agent;
+import dev.braid.bench.load.Instruction;
+import dev.braid.bench.load.Plan;
+import dev.braid.bench.load.Status;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** This machine's share of the generator and worker processes. */
+final class Agents {
+  private static final long CONNECTING = 300 * Time.SECOND;
+  private static final Duration FINISHING = Duration.ofMinutes(2);
+
+  private final List<Child> all = new ArrayList<>();
+  private final List<Child> generators = new ArrayList<>();
+  private final Map<String, Status> latest = new ConcurrentHashMap<>();
+  private final Workspace workspace;
+  private final Plan plan;
+  private final Path planFile;
+
+  Agents(Workspace workspace, Plan plan, int share, int shares) throws IOException {
+    this.workspace = workspace;
+    this.plan = plan;
+    planFile = Files.writeString(workspace.root().resolve("plan.json"), Json.write(plan));
+    for (int index = share; index < plan.generators(); index += shares) {
+      generators.add(start(Agent.GENERATOR, index, plan.generators()));
+    }
+    all.addAll(generators);
+    for (int index = share; index < plan.crews(); index += shares) {
+      all.add(start(Agent.CREW, index, plan.crews()));
+    }
+  }
+
+  /**
+   * A pause of an agent would count against the broker, so each has ZGC and a heap touched in
+   * advance.
+   */
+  private Child start(String role, int index, int count) {
+    double rate = plan.workload().peakRate() / count;
+    int threads = Math.clamp((long) Math.ceil(rate / 20_000), 1, 4);
+    int heapMegabytes = Math.clamp((long) rate / 50, 128, 1024);
+    String name = role + "-" + index;
+    List<String> arguments =
+        List.of(
+            "-XX:+UseZGC",
+            "-Xms" + heapMegabytes + "m",
+            "-XX:MaxRAMPercentage=40",
+            "-XX:+AlwaysPreTouch",
+            "-XX:-ZUncommit",
+            "-XX:+ExitOnOutOfMemoryError",
+            Agent.class.getName(),
+            planFile.toString(),
+            workspace.history().toString(),
+            role,
+            Integer.toString(index),
+            Integer.toString(threads));
+    return workspace.java(
+        name,
+        arguments,
+        line -> {
+          boolean isStatus = line.startsWith(Agent.STATUS_PREFIX);
+          if (isStatus) {
+            latest.put(name, Json.read(line.substring(Agent.STATUS_PREFIX.length()), Status.class));
+          }
+          return isStatus;
+        });
+  }
+
+  void awaitConnected() {
+    for (long until = System.nanoTime() + CONNECTING;
+        latest.size() < all.size();
+        Time.sleep(50 * Time.MILLISECOND)) {
+      requireAlive();
+      if (System.nanoTime() > until) {
+        throw new IllegalStateException(
+            "the clients could not all connect; only those of " + latest.keySet() + " did");
+      }
+    }
+  }
+
+  void requireAlive() {
+    for (Child agent : all) {
+      agent
+          .crash()
+          .ifPresent(
+              words -> {
+                throw new IllegalStateException(words);
+              });
+    }
+  }
+
+  void tell(Instruction instruction) {
+    all.forEach(agent -> agent.tell(Json.write(instruction)));
+  }
+
+  void tellOneGenerator(Instruction instruction, Random random) {
+    generators.get(random.nextInt(generators.size())).tell(Json.write(instruction));
+  }
+
+  Status status() {
+    return latest.values().stream().reduce(Status.NONE, Status::plus);
+  }
+
+  double cpuSeconds() {
+    return all.stream().mapToDouble(Child::cpuSeconds).sum();
+  }
+
+  /** Returns once the history is written. */
+  Status finish() {
+    tell(Instruction.of(Instruction.Verb.FINISH, 0));
+    for (Child agent : all) {
+      if (!agent.awaitSuccess(FINISHING)) {
+        throw new IllegalStateException(agent.crash().orElse("an agent did not finish"));
+      }
+    }
+    return status();
+  }
+}

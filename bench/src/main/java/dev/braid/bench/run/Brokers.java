@@ -1,0 +1,35 @@
+package dev.braid.bench.run;
+
+import dev.braid.bench.workload.Fault.Action;
+import java.util.List;
+
+/** The brokers of a run, as things to do harm to and to take measurements of. */
+interface Brokers {
+  String seeds();
+
+  /** Faults may overlap: a broker is well again once each that has begun has ended. */
+  void begin(Action action, List<Integer> nodes);
+
+  void end(Action action, List<Integer> nodes);
+
+  /** Takes the copies that a rollback restores. */
+  default void backUp() {}
+
+  /** Restarts any that has stopped by itself, and returns its last words. */
+  default List<String> reviveCrashed() {
+    return List.of();
+  }
+
+  /** Null, like the other measurements, if these brokers are not ours to measure. */
+  default Double cpuSeconds() {
+    return null;
+  }
+
+  default Long diskBytes() {
+    return null;
+  }
+
+  default Long peakBytes() {
+    return null;
+  }
+}

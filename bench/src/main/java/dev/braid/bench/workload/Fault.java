@@ -1,0 +1,78 @@
+package dev.braid.bench.workload;
+
+import java.util.Locale;
+
+/**
+ * Something that goes wrong during a run.
+ *
+ * @param atSeconds when, or null if it waits for its {@code trigger}
+ * @param forSeconds how long until it is undone, or null for never
+ */
+public record Fault(Double atSeconds, Trigger trigger, Action action, Aim aim, Double forSeconds) {
+
+  /** What is done. */
+  public enum Action {
+    KILL,
+    PAUSE,
+    ISOLATE,
+    WIPE,
+    ONE_WAY,
+    SLOW_DISK,
+    FULL_DISK,
+    CORRUPT,
+    ADD_BROKER,
+    ROLLBACK;
+
+    /** Whether the victim's disk can no longer be believed. */
+    public boolean destroysData() {
+      return this == WIPE || this == CORRUPT || this == ROLLBACK;
+    }
+
+    /** Whether the victim is of no use to a majority while it lasts. */
+    public boolean takesDown() {
+      return this != SLOW_DISK && this != ADD_BROKER;
+    }
+
+    /** As a workload file spells it. */
+    public String word() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  /** Whom it is done to. */
+  public enum Victim {
+    LEADER,
+    FOLLOWER,
+    CONTROLLER,
+    RANDOM,
+    ZONE,
+    ALL,
+    WORKER,
+    PRODUCER,
+    NOBODY;
+
+    public String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    public boolean isClient() {
+      return this == WORKER || this == PRODUCER;
+    }
+  }
+
+  /** A kind of victim, and the key or group that picks it out (otherwise null). */
+  public record Aim(Victim victim, String name) {
+    @Override
+    public String toString() {
+      return name == null ? victim.word() : victim.word() + ":" + name;
+    }
+  }
+
+  /** The start of a key's {@code nth} split, or of its {@code nth} merge. */
+  public record Trigger(boolean merge, String key, int nth) {
+    @Override
+    public String toString() {
+      return (merge ? "merge " : "split ") + nth + " of " + key;
+    }
+  }
+}

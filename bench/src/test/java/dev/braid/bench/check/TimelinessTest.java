@@ -1,0 +1,132 @@
+package dev.braid.bench.check;
+
+import static dev.braid.bench.check.Story.HOT;
+import static dev.braid.bench.check.Story.MATE;
+import static dev.braid.bench.check.Story.OTHER;
+import static dev.braid.bench.check.Story.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.bench.history.Send.Outcome;
+import dev.braid.bench.history.Span;
+import dev.braid.bench.history.Time;
+import dev.braid.bench.history.Timeline.Strike;
+import dev.braid.bench.report.Page;
+import dev.braid.bench.report.Report;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Promises 5 and 6: which waits count, in which class, and which are excused. */
+class TimelinessTest {
+  private static final String QUIET = "quiet_worst_second_p99_ms";
+
+  private final Story story = new Story();
+  private Report report;
+  @TempDir Path folder;
+
+  private double figure(String field) throws IOException {
+    report = report == null ? story.check(folder) : report;
+    return report.figure(field).asDouble();
+  }
+
+  private void slow(long serial, int key, long lane, long sentMillis, long waitMillis) {
+    story.message(serial, key, lane, sentMillis);
+    story.deliverAt(serial, sentMillis + waitMillis);
+  }
+
+  private void strike(long atMillis, int log) {
+    story.strikes.add(
+        new Strike("kill", millis(atMillis), Time.NEVER, false, Set.of(log), Set.of()));
+  }
+
+  @Test
+  void oneSlowSecondOfALaneMateIsTheNumber() throws IOException {
+    slow(7, MATE, 5, 20_000, 80);
+    slow(8, HOT, 4, 3_500, 900);
+    assertThat(figure(QUIET)).isCloseTo(80, within(1.0));
+    assertThat(figure("classes.lane_mates.delivery.over_50ms_share"))
+        .isCloseTo(1 / 3.0, within(1e-6));
+    assertThat(figure("hot_recovered_s")).isEqualTo(3);
+    assertThat(figure("timely")).isZero();
+  }
+
+  @Test
+  void aKeyBesideTheChildrenIsANewNeighbour() throws IOException {
+    story.neighbours.add(Span.EVERY_POSITION);
+    assertThat(figure("classes.new_neighbours.ack.count")).isEqualTo(1);
+    assertThat(figure("classes.lane_mates.ack.count")).isEqualTo(2);
+    assertThat(figure("classes.others.ack.count")).isZero();
+  }
+
+  @Test
+  void theWarmUpIsLeftOut() throws IOException {
+    slow(0, OTHER, 2, -900, 800);
+    assertThat(figure("passed")).isEqualTo(1);
+  }
+
+  @Test
+  void aFailedSendIsAnEndlessWait() throws IOException {
+    story.settle(6, OTHER, Outcome.NOT_WRITTEN, 401);
+    story.neverStored(6);
+    assertThat(figure(QUIET)).isInfinite();
+    assertThat(figure("longest_ack_wait_ms")).isInfinite();
+    assertThat(new ObjectMapper().readTree(report.toJson()).get(QUIET).doubleValue()).isInfinite();
+  }
+
+  @Test
+  void aSendThatDiesWithItsProducerIsNoWaitAtAll() throws IOException {
+    story.settle(6, OTHER, Outcome.KILLED, 401);
+    story.neverStored(6);
+    assertThat(figure("passed")).isEqualTo(1);
+  }
+
+  @Test
+  void aFaultExcusesItsVictimsLanesInFlightAndForFiveSeconds() throws IOException {
+    strike(10_000, 2);
+    slow(7, OTHER, 2, 9_990, 1_000);
+    slow(8, OTHER, 2, 14_900, 200);
+    slow(9, OTHER, 2, 15_100, 70);
+    assertThat(figure("classes.excused.delivery.count")).isEqualTo(2);
+    assertThat(figure(QUIET)).isCloseTo(70, within(1.0));
+  }
+
+  @Test
+  void aFaultOnTheLeaderOfALongDrainedParentExcusesNobody() throws IOException {
+    strike(10_000, 1);
+    slow(7, MATE, 5, 10_100, 300);
+    assertThat(figure("classes.excused.delivery.count")).isZero();
+  }
+
+  @Test
+  void timeWithAMajorityDownIsNotPartOfAWait() throws IOException {
+    story.settle(6, OTHER, Outcome.ACKED, 9_400);
+    story.majorityDown.add(new Span(millis(1_000), millis(7_000)));
+    assertThat(figure("longest_ack_wait_ms")).isEqualTo(3_000);
+  }
+
+  @Test
+  void aPausedGroupIsExcusedUntilFiveSecondsAfterItsBacklogIsRead() throws IOException {
+    story.pauses = "[{ at_s: 10, for_s: 10 }]";
+    slow(7, OTHER, 2, 12_000, 10_000);
+    slow(8, OTHER, 2, 26_800, 100);
+    slow(9, OTHER, 2, 27_100, 60);
+    assertThat(figure("backlog_drain_s")).isEqualTo(2);
+    assertThat(figure(QUIET)).isCloseTo(60, within(1.0));
+    assertThat(figure("classes.excused.ack.count")).isZero();
+  }
+
+  @Test
+  void aSafeAndTimelyRunStillFailsWhatItsWorkloadExpects() throws IOException {
+    story.more = "expect: { lanes.end: 2, lanes.splits: 1 }";
+    assertThat(figure("timely")).isEqualTo(1);
+    assertThat(figure("passed")).isZero();
+    assertThat(report.figure("misses")).singleElement().asString().contains("lanes.end is 3");
+    assertThat(Page.of(report))
+        .contains("<svg", "[3] became [4, 5]: hot")
+        .doesNotContain("NaN", "http");
+  }
+}
