@@ -22,6 +22,8 @@
     <module>log</module>
     <module>broker</module>
     <module>server</module>
+    <module>cli</module>
+    <module>examples</module>
     <module>sim-world</module>
     <module>bench</module>
     <module>bench-kafka</module>
@@ -57,6 +59,22 @@
   </dependencies>
 
   <build>
+    <!-- Sources and Javadoc, for the modules whose types an application sees. -->
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-source-plugin</artifactId>
+          <version>3.4.0</version>
+          <executions><execution><goals><goal>jar-no-fork</goal></goals></execution></executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-javadoc-plugin</artifactId>
+          <version>3.12.0</version>
+          <configuration><doclint>all,-missing</doclint><quiet>true</quiet><detectOfflineLinks>false</detectOfflineLinks><excludePackageNames>dev.braid.client.core</excludePackageNames></configuration>
+          <executions><execution><goals><goal>jar</goal></goals></execution></executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <!-- Finds JDK 25 among the installed ones, whichever JDK Maven itself runs on. -->
       <plugin>

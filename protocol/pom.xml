@@ -7,4 +7,17 @@
   <properties><maven.compiler.release>17</maven.compiler.release></properties>
   <dependencies>
   </dependencies>
+
+  <profiles>
+    <profile>
+      <id>release</id>
+      <activation><property><name>!quick</name></property></activation>
+      <build>
+        <plugins>
+          <plugin><artifactId>maven-source-plugin</artifactId></plugin>
+          <plugin><artifactId>maven-javadoc-plugin</artifactId></plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

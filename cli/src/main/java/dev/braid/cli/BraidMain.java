@@ -1,0 +1,21 @@
+package dev.braid.cli;
+
+import dev.braid.cli.command.Commands;
+import dev.braid.server.Decorators;
+import dev.braid.server.ServerMain;
+import java.util.List;
+
+/** The {@code braid} command. It ends with 0 if all went well, 1 if not, and 2 if misused. */
+public final class BraidMain {
+  private BraidMain() {}
+
+  public static void main(String[] arguments) {
+    List<String> words = List.of(arguments);
+    if (words.indexOf("server") == 0 && !words.contains("--help") && !words.contains("-h")) {
+      // A node reads its own flags, and has no use for the other commands in its memory.
+      ServerMain.run(words.subList(1, words.size()), Decorators.NONE);
+    } else {
+      System.exit(Commands.all().execute(arguments));
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.braid.cli.command;
+
+import dev.braid.cli.view.Health;
+import dev.braid.protocol.model.Address;
+import dev.braid.server.Setting;
+import dev.braid.server.local.Launch;
+import dev.braid.server.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "cluster", description = "Starts and stops a local cluster; checks any cluster.")
+final class ClusterCommand {
+  private static final int DEFAULT_NODES = 3;
+  private static final int MOST_NODES = 100;
+  private static final Launch LAUNCH =
+      Launch.DEFAULT
+          .withDetached(true)
+          .withFirstPort(Address.parse(Setting.DEFAULT_ADDRESS).port())
+          .withJvmFlags(_ -> extraJvmFlags());
+
+  record Started(String dir, int nodes, String seeds) {}
+
+  static final class Place extends Output {
+    @Option(
+        names = "--dir",
+        paramLabel = "FOLDER",
+        defaultValue = ".braid/cluster",
+        description = "Where its data and logs are. Default: ${DEFAULT-VALUE}")
+    Path folder;
+  }
+
+  @Command(
+      description = {
+        "Starts nodes on this machine, and returns when they serve.",
+        "A cluster that is in the folder already is restarted, and grown if need be."
+      })
+  void up(
+      @Option(names = "--nodes", paramLabel = "N", description = "Default: " + DEFAULT_NODES)
+          Integer nodes,
+      @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for new nodes.")
+          Map<String, String> settings,
+      @Mixin Place place)
+      throws IOException {
+    if (nodes != null && (nodes < 1 || nodes > MOST_NODES)) {
+      throw new IllegalArgumentException("a local cluster has 1 to " + MOST_NODES + " nodes");
+    }
+    Launch launch = LAUNCH.withSettings(settings == null ? Map.of() : settings);
+    LocalCluster cluster =
+        LocalCluster.exists(place.folder)
+            ? grow(LocalCluster.find(place.folder, launch), nodes)
+            : LocalCluster.found(place.folder, nodes == null ? DEFAULT_NODES : nodes, launch);
+    String seeds = seedsOf(cluster);
+    Files.createDirectories(Session.LOCAL_SEEDS.getParent());
+    Files.writeString(Session.LOCAL_SEEDS, seeds + "\n");
+    int count = cluster.nodes().size();
+    String text =
+        count == 1
+            ? "1 node serves at %s. It is unreplicated: for development only.".formatted(seeds)
+            : "%d nodes serve at %s.".formatted(count, seeds);
+    place.print(
+        new Started(place.folder.toString(), count, seeds),
+        text + "\nData and logs are in " + place.folder + ".");
+  }
+
+  @Command(description = "Stops the nodes that 'cluster up' started.")
+  void down(
+      @Option(names = "--delete", description = "Also deletes their data.") boolean delete,
+      @Mixin Place place)
+      throws IOException {
+    LocalCluster cluster = LocalCluster.find(place.folder, LAUNCH);
+    cluster.stop();
+    if (delete) {
+      cluster.delete();
+    }
+    if (Files.exists(Session.LOCAL_SEEDS)
+        && Files.readString(Session.LOCAL_SEEDS).strip().equals(seedsOf(cluster))) {
+      Files.delete(Session.LOCAL_SEEDS);
+    }
+    place.done((delete ? "Deleted" : "Stopped") + " the cluster in " + place.folder + ".");
+  }
+
+  @Command(description = "Shows nodes, logs and whatever is wrong. Ends with 1 unless healthy.")
+  int health(@Mixin Session session) {
+    Health health = Health.of(session.snapshot());
+    session.print(health, health.text());
+    return health.status() == Health.Status.HEALTHY ? 0 : 1;
+  }
+
+  private static LocalCluster grow(LocalCluster cluster, Integer nodes) {
+    if (nodes != null && nodes < cluster.nodes().size()) {
+      throw new IllegalArgumentException(
+          "that folder holds a cluster of %d nodes; 'cluster down --delete' removes it"
+              .formatted(cluster.nodes().size()));
+    }
+    cluster.start();
+    while (nodes != null && cluster.nodes().size() < nodes) {
+      cluster.add();
+    }
+    cluster.awaitReady();
+    return cluster;
+  }
+
+  private static String seedsOf(LocalCluster cluster) {
+    return String.join(",", cluster.seeds().stream().map(Address::toString).toList());
+  }
+
+  private static List<String> extraJvmFlags() {
+    String flags = System.getenv().getOrDefault("JAVA_OPTS", "").strip();
+    return flags.isEmpty() ? List.of() : List.of(flags.split("\\s+"));
+  }
+}

@@ -1,0 +1,27 @@
+package dev.braid.cli.command;
+
+import dev.braid.cli.view.HotKey;
+import dev.braid.cli.view.Snapshot;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "key", description = "Finds the busiest keys.")
+final class KeyCommand {
+  @Command(
+      description = "Lists the busiest keys of one topic or of all, from the leaders' samples.")
+  void hot(
+      @Parameters(paramLabel = "TOPIC", arity = "0..1") String topic,
+      @Option(names = "--limit", paramLabel = "N", defaultValue = "10", description = "Default: 10")
+          int limit,
+      @Mixin Session session) {
+    if (limit < 1) {
+      throw new IllegalArgumentException("--limit must be 1 or more");
+    }
+    Snapshot now = session.snapshot();
+    List<HotKey> keys = HotKey.hottest(now, now.topics(topic), limit);
+    session.print(keys, HotKey.table(keys));
+  }
+}

@@ -1,0 +1,36 @@
+package dev.braid.cli.command;
+
+import dev.braid.cli.view.LaneTree;
+import dev.braid.cli.view.Snapshot;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "lane", description = "Shows lineage; splits and merges lanes by hand.")
+final class LaneCommand {
+  @Command(description = "Shows a topic's lineage: ranges, rates, and why each lane was sealed.")
+  void tree(@Parameters(paramLabel = "TOPIC") String topic, @Mixin Session session) {
+    Snapshot now = session.snapshot();
+    LaneTree tree = LaneTree.of(now, now.topic(topic));
+    session.print(tree, tree.text());
+  }
+
+  @Command(description = "Seals an open lane, and shares its range among new ones.")
+  void split(
+      @Parameters(paramLabel = "LANE") long lane,
+      @Option(names = "--ways", paramLabel = "N", defaultValue = "2", description = "Default: 2")
+          int ways,
+      @Mixin Session session) {
+    session.change(admin -> admin.splitLane(lane, ways), "Split lane " + lane + ".");
+  }
+
+  @Command(description = "Seals adjacent open lanes, and gives their ranges to one new lane.")
+  void merge(
+      @Parameters(paramLabel = "LANE", arity = "2..*") List<Long> lanes, @Mixin Session session) {
+    session.change(
+        admin -> admin.mergeLanes(new Snapshot(admin.cluster(), List.of()).inRangeOrder(lanes)),
+        "Merged lanes " + lanes + ".");
+  }
+}

@@ -1,0 +1,85 @@
+package dev.braid.cli.command;
+
+import dev.braid.cli.view.Snapshot;
+import dev.braid.client.Admin;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.ClusterView;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "node", description = "Drains a node, or vouches for its disk.")
+final class NodeCommand {
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  @Command(description = "Moves every replica off a node, so that it can be retired.")
+  void drain(
+      @Parameters(paramLabel = "NODE", description = "Its ID.") int node,
+      @Option(names = "--cancel", description = "Lets it hold replicas again.") boolean cancel,
+      @Option(names = "--wait", paramLabel = "TIME", description = "Waits this long for the end.")
+          Duration wait,
+      @Mixin Session session) {
+    if (cancel) {
+      session.change(admin -> admin.drainNode(node, false), "Node " + node + " is in service.");
+    } else if (wait == null) {
+      session.change(
+          admin -> admin.drainNode(node, true),
+          "Node " + node + " is draining. 'braid cluster health' shows what it still holds.");
+    } else {
+      session.change(admin -> drainWithin(admin, node, wait), "Node " + node + " is drained.");
+    }
+  }
+
+  @Command(
+      description = {
+        "Swears that a node's disk is not an old copy, so that its replicas stop waiting.",
+        "If the disk was restored from a backup or a snapshot, this can lose acknowledged messages."
+      })
+  void vouch(
+      @Parameters(paramLabel = "NODE", description = "Its ID, or its address.") String node,
+      @Option(
+              names = "--reason",
+              required = true,
+              paramLabel = "TEXT",
+              description = "For the node's log.")
+          String reason,
+      @Mixin Session session) {
+    String signed = reason + " (by " + System.getProperty("user.name") + ")";
+    session.change(
+        admin -> admin.vouch(addressOf(node, admin), signed), "Vouched for node " + node + ".");
+  }
+
+  private static void drainWithin(Admin admin, int node, Duration limit) {
+    long deadline = System.nanoTime() + limit.toNanos();
+    admin.drainNode(node, true);
+    for (List<Integer> logs = logsOn(admin, node); !logs.isEmpty(); logs = logsOn(admin, node)) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IllegalStateException(
+            "node %d is still draining, and holds logs %s. Each needs another machine to go to."
+                .formatted(node, logs));
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  private static List<Integer> logsOn(Admin admin, int node) {
+    return new Snapshot(admin.cluster(), List.of()).logsOn(node);
+  }
+
+  private static Address addressOf(String node, Admin admin) {
+    if (!node.matches("\\d{1,9}")) {
+      return Address.parse(node);
+    }
+    ClusterView view = admin.cachedCluster();
+    return view.nodes().stream()
+        .filter(status -> status.id() == Integer.parseInt(node))
+        .map(status -> status.info().address())
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("node " + node + " is not known; give its address"));
+  }
+}

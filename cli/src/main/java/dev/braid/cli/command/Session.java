@@ -1,0 +1,71 @@
+package dev.braid.cli.command;
+
+import dev.braid.cli.view.Snapshot;
+import dev.braid.client.Admin;
+import dev.braid.client.Braid;
+import dev.braid.protocol.model.Address;
+import dev.braid.server.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import picocli.CommandLine.Option;
+
+/** The options of a command that talks to a cluster. */
+final class Session extends Output {
+  /** Left by {@code cluster up}, for the commands that follow it. */
+  static final Path LOCAL_SEEDS = Path.of(".braid", "seeds");
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST:PORT,...",
+      defaultValue = "${env:BRAID_SEEDS}",
+      description =
+          "Any of the cluster's nodes. Default: BRAID_SEEDS, or the cluster last started from this"
+              + " folder, or "
+              + Setting.DEFAULT_ADDRESS)
+  private String seeds;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "10s",
+      description = "How long to wait for an answer. Default: 10s")
+  private Duration timeout;
+
+  List<Address> seeds() {
+    try {
+      return Address.parseAll(seeds != null ? seeds : Files.readString(LOCAL_SEEDS));
+    } catch (IOException noLocalCluster) {
+      return Address.parseAll(Setting.DEFAULT_ADDRESS);
+    }
+  }
+
+  Braid connect() {
+    return Braid.builder().seeds(seeds()).timeout(timeout).build();
+  }
+
+  <T> T ask(Function<Admin, T> question) {
+    try (Braid braid = connect();
+        Admin admin = braid.admin()) {
+      return question.apply(admin);
+    }
+  }
+
+  /** Makes a change, and says so. */
+  void change(Consumer<Admin> change, String what) {
+    done(
+        ask(
+            admin -> {
+              change.accept(admin);
+              return what;
+            }));
+  }
+
+  Snapshot snapshot() {
+    return ask(admin -> Snapshot.take(admin, seeds()));
+  }
+}

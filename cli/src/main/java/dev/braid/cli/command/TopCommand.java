@@ -1,0 +1,54 @@
+package dev.braid.cli.command;
+
+import dev.braid.cli.view.Overview;
+import dev.braid.cli.view.Snapshot;
+import dev.braid.client.Admin;
+import dev.braid.client.Braid;
+import dev.braid.client.BraidException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Ansi;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "top", description = "Shows nodes, hot lanes, hot keys and lag, live.")
+final class TopCommand implements Callable<Integer> {
+  private static final String CLEAR_SCREEN = "\u001b[H\u001b[J";
+
+  @Parameters(paramLabel = "TOPIC", arity = "0..1", description = "Default: all")
+  String topic;
+
+  @Option(names = "--every", paramLabel = "TIME", defaultValue = "1s", description = "Default: 1s")
+  Duration every;
+
+  @Option(names = "--count", paramLabel = "N", description = "Stops after this many screens.")
+  long count = Long.MAX_VALUE;
+
+  @Mixin Session session;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try (Braid braid = session.connect();
+        Admin admin = braid.admin()) {
+      show(admin);
+      for (long shown = 1; shown < count && !System.out.checkError(); shown++) {
+        Thread.sleep(every);
+        try {
+          show(admin);
+        } catch (BraidException outage) { // Which is just when somebody is watching.
+          session.print(Map.of("error", outage.getMessage()), outage.getMessage());
+        }
+      }
+    }
+    return 0;
+  }
+
+  private void show(Admin admin) {
+    Snapshot now = Snapshot.take(admin, session.seeds());
+    Overview overview = Overview.of(now, now.topics(topic));
+    session.print(overview, (Ansi.AUTO.enabled() ? CLEAR_SCREEN : "") + overview.text());
+  }
+}

@@ -1,0 +1,150 @@
+package dev.braid.cli.view;
+
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport.OfCursor;
+import dev.braid.protocol.model.NodeReport.OfLane;
+import dev.braid.protocol.model.NodeReport.OfSlice;
+import dev.braid.protocol.model.NodeReport.OfWorker;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** How far behind a group is, lane by lane. Sealed lanes that it has finished are left out. */
+public record GroupLag(Total group, List<InLane> lanes, List<WorkerRow> workers) {
+  /** The lag is at least this much, and may be more if any lane's leader did not answer. */
+  public record Total(
+      String topic,
+      String name,
+      boolean strict,
+      int workers,
+      long lagMessages,
+      double lagSeconds,
+      int unansweredLanes) {
+
+    public static String table(List<Total> groups) {
+      return new Table<>(groups)
+          .left("GROUP", Total::name)
+          .left("TOPIC", Total::topic)
+          .left("ORDER", group -> group.strict ? "strict" : "relaxed")
+          .right("WORKERS", Total::workers)
+          .right(
+              "LAG",
+              group ->
+                  Units.number(group.lagMessages) + (group.unansweredLanes > 0 ? " or more" : ""))
+          .right("BEHIND", group -> Units.seconds(group.lagSeconds))
+          .toString();
+    }
+  }
+
+  /** The group's place in one lane. */
+  public record InLane(
+      long lane,
+      boolean sealed,
+      long lagMessages,
+      double lagSeconds,
+      List<Long> waitingFor,
+      int slices,
+      List<String> workers) {}
+
+  /** One worker. */
+  public record WorkerRow(String id, String name, boolean taking, double busy, long slices) {}
+
+  public static GroupLag of(Snapshot now, TopicInfo topic, GroupInfo group) {
+    List<InLane> lanes = new ArrayList<>();
+    List<OfSlice> slices = new ArrayList<>();
+    int unanswered = 0;
+    for (LaneInfo info : now.lanesOf(topic)) {
+      Optional<OfLane> lane = now.activity(info.id());
+      unanswered += lane.isEmpty() ? 1 : 0;
+      for (OfCursor cursor : lane.map(OfLane::cursors).orElse(List.of())) {
+        boolean finished =
+            lane.get().sealed() && cursor.lagMessages() == 0 && cursor.waitingFor().isEmpty();
+        if (cursor.group() == group.id() && !finished) {
+          lanes.add(inLane(lane.get(), cursor));
+          slices.addAll(cursor.slices());
+        }
+      }
+    }
+    List<WorkerRow> workers = workers(now, group, slices);
+    Total total =
+        new Total(
+            topic.name(),
+            group.name(),
+            group.settings().strict(),
+            workers.size(),
+            lanes.stream().mapToLong(InLane::lagMessages).sum(),
+            lanes.stream().mapToDouble(InLane::lagSeconds).max().orElse(0),
+            unanswered);
+    return new GroupLag(total, lanes, workers);
+  }
+
+  public static List<Total> totals(Snapshot now, List<TopicInfo> topics) {
+    return topics.stream()
+        .flatMap(topic -> now.groupsOf(topic).map(group -> of(now, topic, group).group))
+        .toList();
+  }
+
+  public String text() {
+    Table<InLane> laneTable =
+        new Table<>(lanes)
+            .right("LANE", InLane::lane)
+            .left("STATE", lane -> lane.sealed ? "sealed" : "open")
+            .right("LAG", lane -> Units.number(lane.lagMessages))
+            .right("BEHIND", lane -> Units.seconds(lane.lagSeconds))
+            .left("WAITS FOR", InLane::waitingFor)
+            .right("SLICES", InLane::slices)
+            .left(
+                "WORKERS",
+                lane -> lane.workers.size() > 2 ? lane.workers.size() + " workers" : lane.workers);
+    Table<WorkerRow> workerTable =
+        new Table<>(workers)
+            .left("WORKER", WorkerRow::id)
+            .left("STATE", worker -> worker.taking ? "taking" : "not taking")
+            .right("BUSY", worker -> Units.percent(worker.busy))
+            .right("SLICES", WorkerRow::slices)
+            .left("NAME", WorkerRow::name);
+    return Total.table(List.of(group))
+        + "\n"
+        + laneTable
+        + (workers.isEmpty() ? "" : "\n" + workerTable);
+  }
+
+  private static InLane inLane(OfLane lane, OfCursor cursor) {
+    return new InLane(
+        lane.lane(),
+        lane.sealed(),
+        cursor.lagMessages(),
+        cursor.lagMillis() / 1e3,
+        cursor.waitingFor(),
+        cursor.slices().size(),
+        cursor.slices().stream()
+            .map(OfSlice::worker)
+            .filter(worker -> worker != 0)
+            .distinct()
+            .map(Long::toHexString)
+            .toList());
+  }
+
+  /** A worker is connected to every node, and each reports it. */
+  private static List<WorkerRow> workers(Snapshot now, GroupInfo group, List<OfSlice> slices) {
+    Map<Long, OfWorker> byId = new TreeMap<>();
+    now.reports.stream()
+        .flatMap(report -> report.workers().stream())
+        .filter(worker -> worker.group() == group.id())
+        .forEach(worker -> byId.putIfAbsent(worker.worker(), worker));
+    return byId.values().stream()
+        .map(
+            worker ->
+                new WorkerRow(
+                    Long.toHexString(worker.worker()),
+                    worker.name(),
+                    worker.taking(),
+                    worker.busy(),
+                    slices.stream().filter(slice -> slice.worker() == worker.worker()).count()))
+        .toList();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.braid.cli.view;
+
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.NodeReport.OfLane;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicSettings;
+import java.util.List;
+
+/** One topic. Its {@code retentionBytes} is null if it has no such limit. */
+public record TopicRow(
+    String name,
+    int startingLanes,
+    int openLanes,
+    long messages,
+    double messagesPerSecond,
+    long retentionMillis,
+    Long retentionBytes,
+    boolean splitting,
+    List<String> groups) {
+
+  public static TopicRow of(Snapshot now, TopicInfo topic) {
+    List<OfLane> lanes =
+        now.lanesOf(topic).stream().flatMap(lane -> now.activity(lane.id()).stream()).toList();
+    TopicSettings settings = topic.settings();
+    return new TopicRow(
+        topic.name(),
+        topic.startingLanes(),
+        now.view.openLanes(topic.id()).size(),
+        lanes.stream().mapToLong(lane -> lane.endOffset() - lane.startOffset()).sum(),
+        lanes.stream().filter(lane -> !lane.sealed()).mapToDouble(OfLane::messagesPerSecond).sum(),
+        settings.retentionMillis(),
+        settings.retentionBytes() == Long.MAX_VALUE ? null : settings.retentionBytes(),
+        settings.splitting(),
+        now.groupsOf(topic).map(GroupInfo::name).toList());
+  }
+
+  public static List<TopicRow> all(Snapshot now) {
+    return now.topics(null).stream().map(topic -> of(now, topic)).toList();
+  }
+
+  public static String table(List<TopicRow> topics) {
+    return new Table<>(topics)
+        .left("TOPIC", TopicRow::name)
+        .right("LANES", TopicRow::openLanes)
+        .right("AT FIRST", TopicRow::startingLanes)
+        .right("MESSAGES", row -> Units.number(row.messages))
+        .right("MSG/S", row -> Units.number(row.messagesPerSecond))
+        .left("RETENTION", TopicRow::retention)
+        .left("SPLITTING", row -> row.splitting ? "on" : "off")
+        .left("GROUPS", TopicRow::groups)
+        .toString();
+  }
+
+  private String retention() {
+    String age = Units.duration(retentionMillis);
+    return retentionBytes == null ? age : age + " or " + Units.bytes(retentionBytes);
+  }
+}

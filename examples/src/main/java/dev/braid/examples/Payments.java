@@ -1,0 +1,43 @@
+package dev.braid.examples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.client.Braid;
+import dev.braid.client.Producer;
+import dev.braid.protocol.model.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends three events for each order. The key is the merchant and the sub-key is the order, so one
+ * order's events stay in order while a busy merchant's orders spread over many lanes.
+ */
+public final class Payments {
+  private static final int MERCHANTS = 20;
+  private static final List<String> STEPS = List.of("authorized", "captured", "settled");
+
+  private Payments() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length != 2) {
+      System.err.println("usage: Payments SEEDS ORDERS");
+      System.exit(2);
+    }
+    int orders = Integer.parseInt(arguments[1]);
+    try (Braid braid = Braid.connect(arguments[0]);
+        Producer producer = braid.producer("payments")) {
+      List<CompletableFuture<?>> sends = new ArrayList<>();
+      for (int order = 0; order < orders; order++) {
+        String merchant = "merchant-" + order % MERCHANTS;
+        for (String step : STEPS) {
+          // There is no need to wait between steps, and none to retry: the producer does both.
+          sends.add(producer.send(Message.of(merchant, "order-" + order, step.getBytes(UTF_8))));
+        }
+      }
+      // A failure is a SendException, whose outcome says "not written" or "unknown".
+      sends.forEach(CompletableFuture::join);
+      System.out.println("Saved " + sends.size() + " events.");
+    }
+  }
+}
