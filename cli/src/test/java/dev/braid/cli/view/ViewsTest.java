@@ -46,7 +46,8 @@ class ViewsTest {
 
   @Test
   void lagComesFromTheNewestLeaderAndNamesTheParentThatIsAwaited() {
-    Snapshot now = new Snapshot(view(3), List.of(report(2, Role.LEADER, 2), report(1, Role.LEADER, 1)));
+    Snapshot now =
+        new Snapshot(view(3), List.of(report(2, Role.LEADER, 2), report(1, Role.LEADER, 1)));
     GroupLag lag = GroupLag.of(now, TOPIC, GROUP);
     assertThat(lag.group().lagMessages()).isEqualTo(2 * 200);
     assertThat(lag.group().lagSeconds()).isEqualTo(2.5);
@@ -56,7 +57,8 @@ class ViewsTest {
 
   @Test
   void lagThatIsNotKnownIsNotShownAsNone() {
-    assertThat(GroupLag.of(new Snapshot(view(3), List.of()), TOPIC, GROUP).text()).contains("0 or more");
+    assertThat(GroupLag.of(new Snapshot(view(3), List.of()), TOPIC, GROUP).text())
+        .contains("0 or more");
   }
 
   @Test
@@ -69,7 +71,8 @@ class ViewsTest {
   @Test
   void aSilentNodeDegradesAndAWaitingReplicaIsExplained() {
     NodeReport second = report(2, Role.FOLLOWER, 1);
-    Health oneDown = Health.of(new Snapshot(view(3), List.of(report(1, Role.LEADER, 1, 1, 2), second)));
+    Health oneDown =
+        Health.of(new Snapshot(view(3), List.of(report(1, Role.LEADER, 1, 1, 2), second)));
     assertThat(oneDown.status()).isEqualTo(Health.Status.DEGRADED);
     assertThat(oneDown.text()).contains("node 3 does not answer", "in sync only on nodes [1, 2]");
 
@@ -84,26 +87,52 @@ class ViewsTest {
   }
 
   private static LaneInfo lane(long id, Range range, int epoch, Long... parents) {
-    return new LaneInfo(id, 1, range, epoch, List.of(parents), new LaneInfo.Origin(Range.ALL, 1, 0, 0));
+    return new LaneInfo(
+        id, 1, range, epoch, List.of(parents), new LaneInfo.Origin(Range.ALL, 1, 0, 0));
   }
 
   private static ClusterView view(int nodes) {
-    List<ReplicaId> replicas = IntStream.rangeClosed(1, nodes).mapToObj(id -> new ReplicaId(id, 0)).toList();
-    return new ClusterView(1, 1,
-        IntStream.rangeClosed(1, nodes).mapToObj(id -> new NodeStatus(new NodeInfo(id, new Address("n", id), "z", "m"), true, false)).toList(),
-        List.of(new LogInfo(1, replicas, replicas, 1, 1)), List.of(TOPIC), List.of(GROUP), List.of(ROOT, LEFT, RIGHT, MERGED),
-        List.of(new Seal(Seal.Kind.SPLIT, List.of(ROOT.id()), List.of(LEFT, RIGHT), "hot", 0), new Seal(Seal.Kind.MERGE, MERGED.parents(), List.of(MERGED), "quiet", 0)));
+    List<ReplicaId> replicas =
+        IntStream.rangeClosed(1, nodes).mapToObj(id -> new ReplicaId(id, 0)).toList();
+    return new ClusterView(
+        1,
+        1,
+        IntStream.rangeClosed(1, nodes)
+            .mapToObj(
+                id -> new NodeStatus(new NodeInfo(id, new Address("n", id), "z", "m"), true, false))
+            .toList(),
+        List.of(new LogInfo(1, replicas, replicas, 1, 1)),
+        List.of(TOPIC),
+        List.of(GROUP),
+        List.of(ROOT, LEFT, RIGHT, MERGED),
+        List.of(
+            new Seal(Seal.Kind.SPLIT, List.of(ROOT.id()), List.of(LEFT, RIGHT), "hot", 0),
+            new Seal(Seal.Kind.MERGE, MERGED.parents(), List.of(MERGED), "quiet", 0)));
   }
 
   /** A node's lag is 100 messages for each term, so that a test can tell whose it was shown. */
   private static NodeReport report(int node, Role role, int term, Integer... inSync) {
-    List<OfLane> lanes = List.of(activity(ROOT, 0), activity(LEFT, 0), activity(RIGHT, 100L * term), activity(MERGED, 100L * term, RIGHT.id()));
+    List<OfLane> lanes =
+        List.of(
+            activity(ROOT, 0),
+            activity(LEFT, 0),
+            activity(RIGHT, 100L * term),
+            activity(MERGED, 100L * term, RIGHT.id()));
     OfReplica replica = new OfReplica(1, role, term, node, 9, 9, 0, List.of(inSync), "");
-    return new NodeReport(node, 1, 1L << 40, List.of(replica), role == Role.LEADER ? lanes : List.of(), List.of(), List.of());
+    return new NodeReport(
+        node,
+        1,
+        1L << 40,
+        List.of(replica),
+        role == Role.LEADER ? lanes : List.of(),
+        List.of(),
+        List.of());
   }
 
   private static OfLane activity(LaneInfo lane, long lag, Long... waitingFor) {
-    OfCursor cursor = new OfCursor(GROUP.id(), lag, lag == 0 ? 0 : 2_500, List.of(waitingFor), List.of());
-    return new OfLane(lane.id(), 1, !lane.equals(MERGED), 0, 500, 1, 1, 0, List.of(), List.of(cursor));
+    OfCursor cursor =
+        new OfCursor(GROUP.id(), lag, lag == 0 ? 0 : 2_500, List.of(waitingFor), List.of());
+    return new OfLane(
+        lane.id(), 1, !lane.equals(MERGED), 0, 500, 1, 1, 0, List.of(), List.of(cursor));
   }
 }
