@@ -47,6 +47,7 @@ final class Outbox {
   void add(Send send) {
     send.sequence = nextSequence++;
     send.doubts = 0;
+    send.resent |= probing; // Held up by trouble, it will arrive in a burst that is not heat.
     waiting.add(send);
   }
 

@@ -1,0 +1,71 @@
+package dev.braid.log;
+
+import dev.braid.protocol.codec.Tag;
+import java.util.List;
+
+/** What the replicas of one log say to each other. Any of them may be lost. */
+public sealed interface LogMessage {
+  /** Raft's own messages. */
+  sealed interface OfRaft extends LogMessage {}
+
+  /**
+   * Entries, as the frames that every replica stores.
+   *
+   * @param gap the leader no longer has the entries up to {@code previous}: whoever lacks them must
+   *     refill
+   */
+  @Tag(1)
+  record Append(
+      int term, Point previous, long commitIndex, long flow, boolean gap, List<byte[]> frames)
+      implements OfRaft {}
+
+  /**
+   * The entries up to {@code lastIndex} are synced. The replica is {@code fit} if it would accept
+   * the lead.
+   */
+  @Tag(2)
+  record Appended(int term, long lastIndex, long flow, boolean fit) implements OfRaft {}
+
+  /**
+   * The entries did not follow on. It says where the sender's log ends, so that the leader need not
+   * search.
+   */
+  @Tag(3)
+  record Mismatched(int term, long flow, Point last, long commitIndex) implements OfRaft {}
+
+  /** Asks for a vote; or with {@code trial}, whether there would be one. */
+  @Tag(4)
+  record Canvass(boolean trial, int term, Point last, boolean sticky) implements OfRaft {}
+
+  @Tag(5)
+  record Ballot(boolean trial, int term, boolean granted) implements OfRaft {}
+
+  @Tag(6)
+  record TakeOver(int term, Point last) implements OfRaft {}
+
+  /** From a replica that has restarted, and does not trust its disk. */
+  @Tag(10)
+  record Inquire(long nonce) implements LogMessage {}
+
+  /**
+   * What a replica has on disk.
+   *
+   * @param members those known to be committed, then any that follow in its log; none if it is
+   *     empty
+   */
+  @Tag(11)
+  record Testimony(long nonce, int term, Point last, List<Members> members) implements LogMessage {}
+
+  @Tag(20)
+  record FetchCheckpoint() implements LogMessage {}
+
+  @Tag(21)
+  record CheckpointCopy(byte[] bytes) implements LogMessage {}
+
+  @Tag(22)
+  record FetchChunk(String file, long at) implements LogMessage {}
+
+  /** Empty if the sender does not have the file. */
+  @Tag(23)
+  record Chunk(String file, long at, byte[] bytes) implements LogMessage {}
+}

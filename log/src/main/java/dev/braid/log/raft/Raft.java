@@ -1,0 +1,409 @@
+package dev.braid.log.raft;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.log.LogMessage;
+import dev.braid.log.Point;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.store.Archive;
+import dev.braid.log.store.Entry;
+import dev.braid.log.store.MemberChange;
+import dev.braid.log.store.Tail;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftGroupMembersState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/**
+ * One MicroRaft node, behind a narrow interface and its guards.
+ *
+ * <p>Two gates let entries share syncs. Every outgoing message but an append waits until all that
+ * was written before it is synced. And a leader's own copy counts towards a commit only once it is
+ * synced, so any two disks commit: a leader's slow disk delays nothing.
+ */
+public final class Raft {
+  /**
+   * A commit is not worth a message of its own: followers learn of it with the next entry or
+   * heartbeat.
+   */
+  private static final long QUIET_NANOS = 40 * Clock.MILLISECOND;
+
+  /** What Raft asks of, and tells, its replica. */
+  public interface Owner {
+    /** Whether a candidate whose log ends there may have this replica's vote, or stand. */
+    boolean mayElect(ReplicaId candidate, Point last);
+
+    /** Whether this replica would accept the lead. */
+    boolean isFit();
+
+    /** Applied entries are committed, though after a restart MicroRaft does not yet know it. */
+    long appliedIndex();
+
+    /** The role, the leader or the commit index may have changed. */
+    void onChange();
+
+    /** The leader no longer has the entries that this replica lacks. */
+    void onGap(ReplicaId leader);
+
+    void onUnreadable(Entry entry);
+  }
+
+  /** What a leader knows of a follower. */
+  public static final class Follower {
+    private long sentAt;
+    private long heardAt;
+    private boolean fit;
+    private boolean loading;
+
+    public long heardAt() {
+      return heardAt;
+    }
+
+    public boolean isFit() {
+      return fit;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final Tail tail;
+  private final Archive archive;
+  private final Owner owner;
+  private final Timekeeper timekeeper;
+  private final Handles handles;
+  private final RaftNodeImpl node;
+  private final RaftState state;
+  private final Map<ReplicaId, Follower> followers = new HashMap<>();
+  private long syncAskedUpTo;
+  private boolean probedByGap;
+  private boolean stopped;
+
+  public Raft(ReplicaContext context, Tail tail, Archive archive, Owner owner) {
+    this.context = context;
+    this.tail = tail;
+    this.archive = archive;
+    this.owner = owner;
+    this.timekeeper = new Timekeeper(context, this::afterTasks);
+    this.handles = new Handles(tail, this::commitIndex);
+    long restored = tail.last().index() - archive.latest().point().index();
+    check(
+        restored <= context.settings().tailEntries() + Timekeeper.PENDING_ENTRIES,
+        "the tail fits MicroRaft's ring");
+    this.node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(context.log())
+                .setRestoredState(handles.restore(context.self(), archive.latest()))
+                .setConfig(Timekeeper.config(context.settings()))
+                .setClock(timekeeper)
+                .setExecutor(timekeeper)
+                .setRandom(context.host().random())
+                .setStore(handles)
+                .setStateMachine(handles)
+                .setTransport(new Outlet())
+                .build();
+    this.state = node.state();
+  }
+
+  public void start() {
+    var unused = node.start();
+  }
+
+  public void stop() {
+    stopped = true;
+    timekeeper.stop();
+  }
+
+  public boolean isLeader() {
+    return state.role() == RaftRole.LEADER && !hasEnded();
+  }
+
+  /** Stopped, or removed from its log. */
+  public boolean hasEnded() {
+    return stopped || node.getStatus() == RaftNodeStatus.TERMINATED;
+  }
+
+  public Optional<ReplicaId> leader() {
+    return Optional.ofNullable(state.leader()).map(Member::idOf);
+  }
+
+  /** Whom it has voted for in this term, other than itself. */
+  public Optional<ReplicaId> votedFor() {
+    return Optional.ofNullable(state.votedEndpoint())
+        .map(Member::idOf)
+        .filter(id -> !id.equals(context.self()));
+  }
+
+  public long commitIndex() {
+    return Math.max(state.commitIndex(), owner.appliedIndex());
+  }
+
+  /** Only while it leads. */
+  public long matchIndex(ReplicaId id) {
+    FollowerState progress = state.leaderState().getFollowerStateOrNull(new Member(id));
+    return progress == null ? 0 : progress.matchIndex();
+  }
+
+  public Follower follower(ReplicaId id) {
+    return followers.computeIfAbsent(id, unused -> new Follower());
+  }
+
+  /** Whether it leads, with nothing uncommitted and no hand-over under way. */
+  public boolean isAtRest() {
+    return isLeader()
+        && state.commitIndex() == tail.last().index()
+        && state.leadershipTransferState() == null;
+  }
+
+  public void propose(byte[] body) {
+    check(isAtRest(), "one entry is proposed at a time");
+    handles.proposing = body;
+    check(
+        !node.replicate(Entry.Kind.DATA).isCompletedExceptionally(),
+        "a leader at rest takes an entry");
+  }
+
+  /** Does nothing, and returns false, while another change is uncommitted. */
+  public boolean changeMembers(MemberChange.Step step, ReplicaId subject) {
+    RaftGroupMembersState members = state.committedGroupMembers();
+    if (members == state.effectiveGroupMembers() && state.leadershipTransferState() == null) {
+      // Guard: with four voters MicroRaft commits on two copies, which need not meet an election's
+      // three.
+      check(
+          step != MemberChange.Step.PROMOTE || members.votingMemberCount() < 3,
+          "a log never has four voters");
+      return !node.changeMembership(
+              new Member(subject), Handles.modeOf(step), members.getLogIndex())
+          .isCompletedExceptionally();
+    }
+    return false;
+  }
+
+  /**
+   * Guard: unless the target has every entry, a transfer refuses writes for a whole heartbeat
+   * period.
+   */
+  public void tryTransfer(ReplicaId target) {
+    if (isAtRest() && matchIndex(target) == tail.last().index()) {
+      var unused = node.transferLeadership(new Member(target));
+    }
+  }
+
+  public void abandonTransfer() {
+    state.completeLeadershipTransfer(new TimeoutException());
+  }
+
+  public void receive(ReplicaId from, LogMessage.OfRaft message) {
+    if (hasEnded()) {
+      return;
+    }
+    switch (message) {
+      case LogMessage.Append append -> onAppend(from, append);
+      case LogMessage.Appended appended -> onAppended(from, appended);
+      case LogMessage.Mismatched mismatched when isLeader() && mismatched.term() == state.term() ->
+          onMismatched(from, mismatched);
+      case LogMessage.Canvass canvass when !owner.mayElect(from, canvass.last()) ->
+          context.marks().hit("log.vote_withheld");
+      case LogMessage.TakeOver _ when !owner.isFit() -> context.marks().hit("log.lead_declined");
+      default -> hand(from, message, List.of());
+    }
+  }
+
+  private void hand(ReplicaId from, LogMessage.OfRaft message, List<Entry> entries) {
+    RaftMessage translated =
+        Translation.incoming(context.log(), new Member(from), message, entries);
+    timekeeper.execute(
+        () -> {
+          handles.arriving = entries;
+          probedByGap =
+              message instanceof LogMessage.Append append
+                  && append.gap()
+                  && append.term() >= state.term();
+          node.handle(translated);
+          timekeeper.execute(() -> handles.arriving = List.of());
+        });
+  }
+
+  private void onAppend(ReplicaId from, LogMessage.Append append) {
+    List<Entry> entries = new ArrayList<>(append.frames().size());
+    for (byte[] frame : append.frames()) {
+      entries.add(Entry.parse(context.log(), frame));
+      if (entries.getLast().index() != append.previous().index() + entries.size()) {
+        throw new MalformedException("an append's entries are not in order");
+      }
+    }
+    hand(from, append, entries);
+  }
+
+  private void onAppended(ReplicaId from, LogMessage.Appended appended) {
+    if (isLeader() && appended.term() == state.term()) {
+      follower(from).heardAt = context.nanos();
+      follower(from).fit = appended.fit();
+    }
+    hand(from, appended, List.of());
+    if (isLeader() && matchIndex(from) > 0 && matchIndex(from) < tail.last().index()) {
+      // The answer to a resend frees the follower, but MicroRaft would wait for a heartbeat.
+      timekeeper.execute(() -> node.sendAppendEntriesRequest(new Member(from)));
+    }
+  }
+
+  /**
+   * Guard: MicroRaft steps back one entry a round trip, and never below what a follower once had,
+   * though its disk may since have been rolled back. Go straight to a point that must match.
+   */
+  private void onMismatched(ReplicaId from, LogMessage.Mismatched mismatched) {
+    FollowerState progress = state.leaderState().getFollowerStateOrNull(new Member(from));
+    if (progress != null) {
+      long shared =
+          tail.holds(mismatched.last())
+              ? mismatched.last().index()
+              : Math.min(mismatched.commitIndex(), tail.last().index());
+      progress.matchIndex(Math.min(progress.matchIndex(), shared));
+      progress.nextIndex(shared + 1);
+      progress.responseReceived(mismatched.flow(), timekeeper.millis());
+      follower(from).sentAt = 0;
+      timekeeper.execute(() -> node.sendAppendEntriesRequest(new Member(from)));
+    }
+  }
+
+  private void afterTasks() {
+    if (handles.failure != null) {
+      throw new AssertionError(
+          "log " + context.log() + " failed inside MicroRaft", handles.failure);
+    }
+    if (isLeader()
+        && tail.durableIndex() < tail.last().index()
+        && syncAskedUpTo != tail.last().index()) {
+      syncAskedUpTo = tail.last().index();
+      tail.whenDurable(() -> timekeeper.execute(this::countOwnCopy));
+    } else if (!isLeader()) {
+      syncAskedUpTo = 0;
+    }
+    if (!stopped) {
+      owner.onChange();
+    }
+  }
+
+  private void countOwnCopy() {
+    LeaderState leader = state.leaderState();
+    if (leader != null && tail.durableIndex() > leader.flushedLogIndex()) {
+      leader.flushedLogIndex(tail.durableIndex());
+      node.tryAdvanceCommitIndex();
+    }
+  }
+
+  /** Where MicroRaft's messages leave. */
+  private final class Outlet implements Transport {
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+      return true;
+    }
+
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+      handles.guarded(() -> route(Member.idOf(target), message));
+    }
+
+    private void route(ReplicaId to, RaftMessage message) {
+      int term = message.getTerm();
+      switch (message) {
+        case AppendEntriesRequest request -> sendEntries(to, request);
+        case InstallSnapshotRequest request ->
+            sendGap(
+                to,
+                term,
+                new Point(request.getSnapshotTerm(), request.getSnapshotIndex()),
+                request.getFlowControlSequenceNumber());
+        case AppendEntriesSuccessResponse success ->
+            sendOnceDurable(
+                to,
+                new LogMessage.Appended(
+                    term,
+                    success.getLastLogIndex(),
+                    success.getFlowControlSequenceNumber(),
+                    owner.isFit()));
+        case AppendEntriesFailureResponse _ when probedByGap -> owner.onGap(to);
+        case AppendEntriesFailureResponse failure ->
+            sendOnceDurable(
+                to,
+                new LogMessage.Mismatched(
+                    term, failure.getFlowControlSequenceNumber(), tail.last(), commitIndex()));
+        default -> {
+          LogMessage.OfRaft translated = Translation.outgoing(message);
+          if (!(translated instanceof LogMessage.Canvass canvass)
+              || owner.mayElect(context.self(), canvass.last())) {
+            sendOnceDurable(to, translated);
+          }
+        }
+      }
+    }
+
+    private void sendOnceDurable(ReplicaId to, LogMessage message) {
+      tail.whenDurable(() -> context.send(to, message));
+    }
+
+    /**
+     * Guard: MicroRaft is never handed a snapshot. The follower fetches a checkpoint's files, syncs
+     * them, and restarts from them.
+     */
+    private void sendGap(ReplicaId to, int term, Point upTo, long flow) {
+      context.send(to, new LogMessage.Append(term, upTo, upTo.index(), flow, true, List.of()));
+    }
+
+    private void sendEntries(ReplicaId to, AppendEntriesRequest request) {
+      Follower follower = follower(to);
+      Point previous = new Point(request.getPreviousLogTerm(), request.getPreviousLogIndex());
+      long flow = request.getFlowControlSequenceNumber();
+      int count = request.getLogEntries().size();
+      if (count == 0 && flow == 0 && context.nanos() - follower.sentAt < QUIET_NANOS) {
+        return;
+      }
+      follower.sentAt = context.nanos();
+      Consumer<List<byte[]>> send =
+          frames ->
+              context.send(
+                  to,
+                  new LogMessage.Append(
+                      request.getTerm(), previous, request.getCommitIndex(), flow, false, frames));
+      Entry first = tail.entry(previous.index() + 1);
+      if (count == 0 || follower.loading) {
+        send.accept(List.of());
+      } else if (first == null || (first.frame() == null && !archive.keeps(first.segment()))) {
+        sendGap(to, request.getTerm(), archive.latest().point(), flow);
+      } else {
+        follower.loading = true;
+        tail.load(
+            first.index(),
+            previous.index() + count,
+            frames -> {
+              follower.loading = false;
+              if (!frames.isEmpty()) {
+                send.accept(frames);
+              } else if (!stopped && tail.holds(first.point())) {
+                owner.onUnreadable(first);
+              }
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.braid.log.raft;
+
+import dev.braid.log.LogSettings;
+import dev.braid.log.ReplicaContext;
+import dev.braid.protocol.port.Clock;
+import io.microraft.RaftConfig;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.FlushTask;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * MicroRaft's clock and executor, on our loop. Its tasks run at once, one after another.
+ *
+ * <p>Guard: its timeouts are whole seconds, so its time runs ten times as fast as ours.
+ */
+final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
+  private static final int SPEED = 10;
+  private static final long JITTER_SHARE = 4;
+
+  /** The most entries that may be uncommitted. One is usual. */
+  static final int PENDING_ENTRIES = 256;
+
+  private final ReplicaContext context;
+  private final Runnable afterTasks;
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private boolean running;
+  private boolean stopped;
+
+  Timekeeper(ReplicaContext context, Runnable afterTasks) {
+    this.context = context;
+    this.afterTasks = afterTasks;
+  }
+
+  /**
+   * In our time: a heartbeat every 100 ms, an election after 700 ms without one, and 200 ms for
+   * each.
+   */
+  static RaftConfig config(LogSettings settings) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(7)
+        .setLeaderElectionTimeoutMillis(2_000)
+        .setRaftNodeReportPublishPeriodSecs(86_400)
+        .setCommitCountToTakeSnapshot(settings.tailEntries())
+        .setMaxPendingLogEntryCount(PENDING_ENTRIES)
+        .setAppendEntriesRequestBatchSize(256)
+        .setTransferSnapshotsFromFollowersEnabled(false)
+        .build();
+  }
+
+  void stop() {
+    stopped = true;
+    tasks.clear();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    // Guard: this task would count the leader's copy as synced. Raft tells it when that is so.
+    if (stopped || task instanceof FlushTask) {
+      return;
+    }
+    tasks.add(task);
+    if (!running) {
+      running = true;
+      while (!tasks.isEmpty()) {
+        tasks.poll().run();
+      }
+      running = false;
+      afterTasks.run();
+    }
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    execute(task);
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    // Its own jitter shrinks with the scale, to less than a slow disk's sync.
+    long nanos = unit.toNanos(delay) / SPEED;
+    context
+        .loop()
+        .schedule(
+            nanos - context.host().random().nextLong(nanos / JITTER_SHARE + 1),
+            () -> execute(task));
+  }
+
+  @Override
+  public long millis() {
+    return (1L << 40) + context.nanos() / (Clock.MILLISECOND / SPEED);
+  }
+
+  @Override
+  public Instant instant() {
+    return Instant.ofEpochMilli(millis());
+  }
+
+  @Override
+  public ZoneId getZone() {
+    return ZoneOffset.UTC;
+  }
+
+  @Override
+  public java.time.Clock withZone(ZoneId zone) {
+    return this;
+  }
+}

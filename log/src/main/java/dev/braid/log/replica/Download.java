@@ -1,0 +1,101 @@
+package dev.braid.log.replica;
+
+import dev.braid.log.LogMessage;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.disk.Folder;
+import dev.braid.log.store.Segment;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Copies one file from a peer, a chunk at a time and at a pace, and keeps it only if its checksum
+ * is right.
+ */
+final class Download {
+  static final int CHUNK_BYTES = 512 << 10;
+  static final long PATIENCE_NANOS = Clock.SECOND;
+
+  private final ReplicaContext context;
+  private final Folder folder;
+  private final ReplicaId source;
+  private final Segment.Part part;
+  private final String name;
+  private final String draft;
+  private final Consumer<Boolean> done;
+  private final CRC32C checksum = new CRC32C();
+  private long at;
+
+  /** 0 while no answer is due. */
+  private long askedAt;
+
+  private boolean over;
+
+  /** Calls back with true once the file is durable under {@code name}. */
+  Download(
+      ReplicaContext context,
+      Folder folder,
+      ReplicaId source,
+      Segment.Part part,
+      String name,
+      Consumer<Boolean> done) {
+    this.context = context;
+    this.folder = folder;
+    this.source = source;
+    this.part = part;
+    this.name = name;
+    this.draft = name + ".draft";
+    this.done = done;
+    ask();
+  }
+
+  private void ask() {
+    if (!over) {
+      askedAt = context.nanos();
+      context.send(source, new LogMessage.FetchChunk(part.name(), at));
+    }
+  }
+
+  void onChunk(ReplicaId from, LogMessage.Chunk chunk) {
+    if (over
+        || askedAt == 0
+        || !from.equals(source)
+        || !chunk.file().equals(part.name())
+        || chunk.at() != at) {
+      return;
+    }
+    byte[] bytes = chunk.bytes();
+    long nextAt = askedAt + bytes.length * Clock.SECOND / context.settings().copyBytesPerSecond();
+    askedAt = 0;
+    folder.write(draft, at, bytes);
+    checksum.update(bytes);
+    at += bytes.length;
+    if (bytes.length > 0 && at < part.bytes()) {
+      // A sync for each chunk, so that the log's own syncs never queue behind a large one.
+      folder.sync(() -> context.loop().schedule(Math.max(0, nextAt - context.nanos()), this::ask));
+    } else if (at == part.bytes() && (int) checksum.getValue() == part.checksum()) {
+      folder.rename(draft, name);
+      folder.sync(() -> finish(true));
+    } else {
+      finish(false);
+    }
+  }
+
+  void tick() {
+    if (askedAt != 0 && context.nanos() - askedAt > PATIENCE_NANOS) {
+      finish(false);
+    }
+  }
+
+  void cancel() {
+    over = true;
+  }
+
+  private void finish(boolean copied) {
+    if (!over) {
+      over = true;
+      done.accept(copied);
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package dev.braid.log.replica;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.log.LogMessage;
+import dev.braid.log.Point;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.disk.Folder;
+import dev.braid.log.raft.Raft;
+import dev.braid.log.store.Archive;
+import dev.braid.log.store.Checkpoint;
+import dev.braid.log.store.Entry;
+import dev.braid.log.store.Tail;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica from the time that its files have been read until they must be read again. */
+final class OpenLog implements Raft.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenLog.class);
+
+  /** A leader whose disk is further behind than this stops taking entries. */
+  private static final long UNSYNCED_BYTES = 64 << 20;
+
+  /** How long the founders of a log leave its first election to the preferred one. */
+  private static final long HEAD_START_NANOS = Clock.SECOND;
+
+  /** What an open log asks of its replica. */
+  interface Owner {
+    List<ReplicaId> wanted();
+
+    boolean isFit();
+
+    void onGap(ReplicaId leader);
+
+    void onDamage(int segment);
+
+    void onReplayed();
+  }
+
+  final Tail tail;
+  final Archive archive;
+  final Applier applier;
+  final Mender mender;
+  private final ReplicaContext context;
+  private final Inquiry inquiry;
+  private final StateMachine machine;
+  private final Owner owner;
+  private Raft raft;
+  private long joinedAt;
+
+  /** Not null just while this replica serves as leader. */
+  private Steward steward;
+
+  private int servingTerm;
+  private boolean settling;
+  private boolean unsettled;
+
+  OpenLog(
+      ReplicaContext context,
+      Tail tail,
+      Folder bulk,
+      Checkpoint checkpoint,
+      Inquiry inquiry,
+      StateMachine machine,
+      Owner owner) {
+    this.context = context;
+    this.tail = tail;
+    this.archive = new Archive(bulk, tail, checkpoint);
+    this.mender = new Mender(context, bulk, archive);
+    this.applier = new Applier(tail, archive, machine, this::onChange, this::onUnreadable);
+    this.inquiry = inquiry;
+    this.machine = machine;
+    this.owner = owner;
+  }
+
+  /** Applies the entries that the log itself shows to have been committed. */
+  void replay() {
+    applier.applyUpTo(
+        tail.entriesAfter(applier.applied().index()).stream()
+            .mapToLong(Entry::commitIndex)
+            .max()
+            .orElse(0));
+  }
+
+  boolean hasJoined() {
+    return raft != null;
+  }
+
+  /** Starts to take part, once the inquiry is over. */
+  void join() {
+    tail.setTerm(Math.max(tail.term(), inquiry.term()));
+    joinedAt = context.nanos();
+    raft = new Raft(context, tail, archive, this);
+    raft.start();
+  }
+
+  void stop() {
+    applier.stop();
+    mender.stop();
+    if (raft != null) {
+      raft.stop();
+    }
+    stepDown();
+  }
+
+  void receive(ReplicaId from, LogMessage.OfRaft message) {
+    if (raft != null) {
+      raft.receive(from, message);
+    }
+  }
+
+  void tick() {
+    mender.tick(applier.members().all());
+    if (steward != null) {
+      steward.tick(applier.members(), owner.wanted(), isFit());
+      onChange();
+    }
+  }
+
+  boolean isServing() {
+    return steward != null;
+  }
+
+  boolean canPropose() {
+    return steward != null
+        && steward.successor().isEmpty()
+        && raft.isAtRest()
+        && applier.isDone()
+        && tail.cachedBytes() < context.settings().cacheBytes() + UNSYNCED_BYTES;
+  }
+
+  void propose(byte[] body) {
+    check(canPropose(), "only a serving leader at rest proposes");
+    raft.propose(body);
+  }
+
+  /** Who leads, or is about to. */
+  Optional<ReplicaId> leader() {
+    return raft == null ? Optional.empty() : raft.leader().or(raft::votedFor);
+  }
+
+  List<ReplicaId> keepingUp() {
+    return steward == null ? List.of() : steward.keepingUp();
+  }
+
+  /** The state machine may propose from within these calls, so it is a loop and not a recursion. */
+  @Override
+  public void onChange() {
+    if (raft == null) {
+      owner.onReplayed();
+      return;
+    }
+    unsettled = true;
+    if (!settling) {
+      settling = true;
+      while (unsettled) {
+        unsettled = false;
+        settle();
+      }
+      settling = false;
+    }
+  }
+
+  private void settle() {
+    if (!raft.isLeader() || servingTerm != tail.term()) {
+      stepDown();
+    }
+    applier.applyUpTo(raft.commitIndex());
+    if (steward == null
+        && raft.isLeader()
+        && applier.applied().term() == tail.term()
+        && tail.durableIndex() >= soleCopyIndex()) {
+      steward = new Steward(context, raft, tail);
+      servingTerm = tail.term();
+      context.marks().hit("log.elected");
+      LOG.info("log {}: leading in term {}", context.log(), servingTerm);
+      machine.onLeading();
+    }
+    if (steward != null) {
+      steward.onChange();
+    }
+    if (canPropose()) {
+      machine.onRest();
+    }
+  }
+
+  /** MicroRaft commits a lone voter's first entry before it is synced. */
+  private long soleCopyIndex() {
+    return applier.members().voters().size() == 1 ? applier.applied().index() : 0;
+  }
+
+  private void stepDown() {
+    if (steward != null) {
+      steward = null;
+      machine.onDeposed();
+    }
+  }
+
+  @Override
+  public boolean mayElect(ReplicaId candidate, Point last) {
+    List<ReplicaId> wanted = owner.wanted();
+    boolean tooEager =
+        tail.term() == 0
+            && candidate.equals(context.self())
+            && !wanted.isEmpty()
+            && !wanted.getFirst().equals(candidate)
+            && context.nanos() - joinedAt < HEAD_START_NANOS;
+    return inquiry.isCoveredBy(last) && !tooEager;
+  }
+
+  @Override
+  public boolean isFit() {
+    return owner.isFit();
+  }
+
+  @Override
+  public long appliedIndex() {
+    return applier.applied().index();
+  }
+
+  @Override
+  public void onGap(ReplicaId leader) {
+    owner.onGap(leader);
+  }
+
+  @Override
+  public void onUnreadable(Entry entry) {
+    owner.onDamage(entry.segment());
+  }
+}

@@ -1,0 +1,466 @@
+package dev.braid.log.replica;
+
+import dev.braid.log.LogMessage;
+import dev.braid.log.Members;
+import dev.braid.log.Point;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.disk.Disk;
+import dev.braid.log.disk.Files;
+import dev.braid.log.disk.Folder;
+import dev.braid.log.store.Checkpoint;
+import dev.braid.log.store.Entry;
+import dev.braid.log.store.Recovery;
+import dev.braid.log.store.Segment;
+import dev.braid.log.store.SmallFile;
+import dev.braid.log.store.Tail;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's copy of one log.
+ *
+ * <pre>
+ * recover ─▶ inquire ─▶ take part ─▶ recover again, after a refill or on finding damage
+ *               └─ if empty: refill from a peer, or found the log
+ * </pre>
+ */
+public final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
+
+  /**
+   * A disk is slow once a sync has been this late at each tick for as long as {@link
+   * #SLOW_FOR_NANOS}.
+   */
+  private static final long LATE_SYNC_NANOS = 100 * Clock.MILLISECOND;
+
+  private static final long SLOW_FOR_NANOS = 500 * Clock.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final Folder live;
+  private final Folder bulk;
+  private final StateMachine machine;
+  private final Hooks hooks = new Hooks();
+  private Inquiry inquiry;
+  private LogInfo info;
+  private long infoVersion;
+  private boolean willing = true;
+  private boolean vouched;
+  private boolean damaged;
+  private boolean recovering;
+  private boolean closed;
+  private long syncTimelyAt;
+
+  /** Null while recovering, and on an empty disk. */
+  private OpenLog open;
+
+  /** What an empty disk still knew. */
+  private int termWhileEmpty;
+
+  private Refill refill;
+
+  public Replica(ReplicaContext context, Disk disk, String folder, StateMachine machine) {
+    this.context = context;
+    this.live = disk.open(folder);
+    this.bulk = disk.open(folder);
+    this.machine = machine;
+    this.inquiry = new Inquiry(context);
+    this.info = new LogInfo(context.log(), List.of(), List.of(), Ids.NO_NODE, 0);
+    this.vouched = context.settings().trustDisk();
+  }
+
+  public void start() {
+    recover();
+    tick();
+  }
+
+  /** With {@code remove}, deletes its files too. */
+  public void close(boolean remove) {
+    closed = true;
+    shut(
+        () ->
+            live.sync(
+                () ->
+                    bulk.sync(
+                        () -> {
+                          live.close(false);
+                          bulk.close(remove);
+                        })));
+  }
+
+  /**
+   * Passes on what the controller knows.
+   *
+   * @param version of the directory that says so, which may be older than the log's own membership
+   */
+  public void direct(LogInfo latest, long version) {
+    info = latest;
+    infoVersion = version;
+  }
+
+  /** A replica that is not willing hands over the lead, and declines it. */
+  public void setWilling(boolean value) {
+    willing = value;
+  }
+
+  /** An operator swears that the disk is not an old copy. */
+  public void vouch() {
+    vouched |= !inquiry.isOver();
+    advance();
+  }
+
+  public void receive(ReplicaId from, LogMessage message) {
+    switch (message) {
+      case LogMessage.OfRaft raft when open != null -> open.receive(from, raft);
+      case LogMessage.Inquire inquire when !recovering -> testify(from, inquire.nonce());
+      case LogMessage.Testimony testimony -> {
+        inquiry.hear(from, testimony);
+        advance();
+      }
+      case LogMessage.FetchCheckpoint _ when open != null ->
+          context.send(from, new LogMessage.CheckpointCopy(open.archive.durable().encode()));
+      case LogMessage.FetchChunk fetch when open != null -> open.mender.serve(from, fetch);
+      case LogMessage.CheckpointCopy copy when refill != null -> refill.onCheckpoint(from, copy);
+      case LogMessage.Chunk chunk -> {
+        if (refill != null) {
+          refill.onChunk(from, chunk);
+        }
+        if (open != null) {
+          open.mender.onChunk(from, chunk);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void testify(ReplicaId to, long nonce) {
+    if (open == null) {
+      context.send(to, new LogMessage.Testimony(nonce, termWhileEmpty, Point.START, List.of()));
+    } else {
+      // Once synced, or a power cut could leave the asker waiting for an entry that nobody has.
+      var testimony =
+          new LogMessage.Testimony(nonce, open.tail.term(), open.tail.last(), open.applier.views());
+      open.tail.whenDurable(() -> context.send(to, testimony));
+    }
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    if (open == null || open.tail.syncDelayNanos() < LATE_SYNC_NANOS) {
+      syncTimelyAt = context.nanos();
+    }
+    advance();
+    if (refill != null) {
+      refill.tick();
+    }
+    if (open != null) {
+      open.tick();
+    }
+    context.loop().schedule(TICK_NANOS, this::tick);
+  }
+
+  private void recover() {
+    recovering = true;
+    int log = context.log();
+    bulk.read(
+        files -> new Recovery(log, files),
+        recovery -> {
+          if (!closed) {
+            recovery.tidy(bulk);
+            bulk.sync(() -> onRecovered(recovery));
+          }
+        });
+  }
+
+  private void onRecovered(Recovery recovery) {
+    if (closed) {
+      return;
+    }
+    recovering = false;
+    termWhileEmpty = recovery.term();
+    if (recovery.isDamaged()) {
+      LOG.warn(
+          "log {}: the disk is damaged; what it lost will come from the other replicas",
+          context.log());
+      context.marks().hit("log.damage_at_recovery");
+      damaged = true;
+      inquiry = new Inquiry(context);
+    } else if (recovery.isTorn()) {
+      context.marks().hit("log.torn_tail");
+    }
+    recovery
+        .checkpoint()
+        .ifPresent(
+            checkpoint -> {
+              open =
+                  new OpenLog(
+                      context,
+                      new Tail(context, live, recovery),
+                      bulk,
+                      checkpoint,
+                      inquiry,
+                      machine,
+                      hooks);
+              recovery.broken().forEach(open.mender::suspect);
+              open.replay();
+            });
+    advance();
+  }
+
+  /** Takes the next step towards taking part, if it can. */
+  private void advance() {
+    if (recovering || closed || isCaughtUp()) {
+      return;
+    }
+    inquiry.ask(views(), info.replicas());
+    boolean heard = inquiry.missing(views(), info.replicas()).isEmpty();
+    if (open == null) {
+      fill(heard);
+    } else if (!open.hasJoined()
+        && open.applier.isDone()
+        && (inquiry.isOver() || heard || (vouched && !damaged))) {
+      if (!inquiry.isOver()) {
+        inquiry.conclude();
+      }
+      vouched = false;
+      open.join();
+    }
+  }
+
+  private void fill(boolean heard) {
+    List<ReplicaId> sources = inquiry.sources();
+    if (!sources.isEmpty()) {
+      damaged = true; // Nobody may vouch for a disk that was empty.
+      hooks.onGap(sources.get(context.host().random().nextInt(sources.size())));
+    } else if (heard && !damaged && info.term() == 0 && info.voters().contains(context.self())) {
+      install(Checkpoint.genesis(info.voters()));
+    }
+  }
+
+  private boolean isCaughtUp() {
+    return open != null && open.hasJoined() && inquiry.isCoveredBy(open.tail.last());
+  }
+
+  private List<Members> views() {
+    return open == null ? List.of() : open.applier.views();
+  }
+
+  /** A log that does not hold a committed entry holds nothing of value after it either. */
+  private boolean lacks(Checkpoint checkpoint) {
+    return open == null
+        || (open.applier.applied().index() < checkpoint.point().index()
+            && !open.tail.holds(checkpoint.point()));
+  }
+
+  private void install(Checkpoint checkpoint) {
+    shut(
+        () ->
+            bulk.read(
+                Files::list,
+                names -> {
+                  if (!closed) {
+                    String first = Segment.logFile(checkpoint.nextSegment());
+                    names.reversed().stream()
+                        .filter(name -> name.endsWith(".log") && name.compareTo(first) >= 0)
+                        .forEach(bulk::delete);
+                    SmallFile.replace(bulk, Checkpoint.FILE, checkpoint.encode());
+                    bulk.sync(this::recover);
+                  }
+                }));
+  }
+
+  /** Stops taking part, and runs {@code then} once every write so far is on disk. */
+  private void shut(Runnable then) {
+    OpenLog was = open;
+    recovering = true;
+    open = null;
+    if (refill != null) {
+      refill.cancel();
+      refill = null;
+    }
+    if (was == null) {
+      bulk.sync(then);
+    } else {
+      was.stop();
+      was.tail.whenDurable(() -> bulk.sync(then));
+    }
+  }
+
+  /** Something read from this segment was not what was written. */
+  public void reportDamage(int segment) {
+    if (open == null || !open.archive.keeps(segment)) {
+      return;
+    } else if (segment < open.archive.durable().nextSegment()) {
+      open.archive.durable().parts().stream()
+          .filter(part -> part.segment() == segment)
+          .forEach(open.mender::suspect);
+      return;
+    }
+    LOG.warn("log {}: segment {} is damaged; reading the log again", context.log(), segment);
+    context.marks().hit("log.damage_in_tail");
+    damaged = true;
+    inquiry = new Inquiry(context);
+    shut(this::recover);
+  }
+
+  /** Whether this replica leads, and has applied all that earlier leaders committed. */
+  public boolean isServing() {
+    return open != null && open.isServing();
+  }
+
+  /** One entry is in flight at a time, so each is decided against committed state. */
+  public boolean canPropose() {
+    return open != null && open.canPropose();
+  }
+
+  /**
+   * The next entry of data to be applied is this one, unless the state machine is deposed first.
+   */
+  public void propose(byte[] body) {
+    open.propose(body);
+  }
+
+  /** Makes the next entry proposed the last of its segment. */
+  public void closeSegment() {
+    open.tail.closeSoon();
+  }
+
+  public int term() {
+    return open == null ? 0 : open.tail.term();
+  }
+
+  /** The node that leads or is about to, as far as this replica knows; or {@link Ids#NO_NODE}. */
+  public int leader() {
+    return open == null ? Ids.NO_NODE : open.leader().map(ReplicaId::node).orElse(Ids.NO_NODE);
+  }
+
+  public List<ReplicaId> voters() {
+    return open == null ? info.replicas() : open.applier.members().voters();
+  }
+
+  /** On a leader, the other replicas that have what it had a moment ago. */
+  public List<ReplicaId> keepingUp() {
+    return open == null ? List.of() : open.keepingUp();
+  }
+
+  /** The entry that holds a byte of a segment, or null if that is only on disk. */
+  public Entry cached(int segment, int at) {
+    return open == null ? null : open.tail.cached(segment, at);
+  }
+
+  /** Reads segments and their indexes, off the loop. */
+  public <T> void read(Function<Files, T> task, Consumer<T> done) {
+    bulk.read(task, done);
+  }
+
+  public NodeReport.OfReplica report() {
+    NodeReport.Role role;
+    String detail = "";
+    if (recovering) {
+      role = NodeReport.Role.RECOVERING;
+    } else if (refill != null) {
+      role = NodeReport.Role.CATCHING_UP;
+      detail = "copying segments from a peer";
+    } else if (open == null || !open.hasJoined()) {
+      role = NodeReport.Role.WAITING;
+      detail =
+          (open == null ? "has no log, and waits" : "restarted, and waits")
+              + " to hear from nodes "
+              + inquiry.missing(views(), info.replicas()).stream().map(ReplicaId::node).toList();
+    } else {
+      role =
+          isServing()
+              ? NodeReport.Role.LEADER
+              : isCaughtUp() ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
+      detail =
+          open.mender.brokenCount() == 0
+              ? ""
+              : open.mender.brokenCount() + " damaged files to fetch";
+    }
+    List<Integer> inSync =
+        !isServing()
+            ? List.of()
+            : Stream.concat(Stream.of(context.self()), keepingUp().stream())
+                .map(ReplicaId::node)
+                .toList();
+    return open == null
+        ? new NodeReport.OfReplica(context.log(), role, 0, Ids.NO_NODE, 0, 0, 0, inSync, detail)
+        : new NodeReport.OfReplica(
+            context.log(),
+            role,
+            term(),
+            leader(),
+            open.tail.last().index(),
+            open.appliedIndex(),
+            open.archive.bytes(),
+            inSync,
+            detail);
+  }
+
+  private final class Hooks implements OpenLog.Owner {
+    @Override
+    public List<ReplicaId> wanted() {
+      // A directory that has yet to hear of a member would have it replaced by the one it replaced.
+      boolean current =
+          open != null
+              && open.applier.members().all().stream()
+                  .allMatch(member -> member.generation() <= infoVersion);
+      return current ? info.wanted() : List.of();
+    }
+
+    @Override
+    public boolean isFit() {
+      return willing && context.nanos() - syncTimelyAt < SLOW_FOR_NANOS;
+    }
+
+    @Override
+    public void onGap(ReplicaId source) {
+      if (refill == null) {
+        List<Segment.Part> held = open == null ? List.of() : open.archive.latest().parts();
+        refill =
+            new Refill(
+                context,
+                bulk,
+                source,
+                held,
+                Replica.this::lacks,
+                checkpoint -> {
+                  refill = null;
+                  checkpoint.ifPresent(this::onRefilled);
+                });
+      }
+    }
+
+    private void onRefilled(Checkpoint checkpoint) {
+      context.marks().hit("log.refilled");
+      if (checkpoint.point().index() > 0) {
+        LOG.info(
+            "log {}: refilled from a peer, up to entry {}",
+            context.log(),
+            checkpoint.point().index());
+      }
+      install(checkpoint);
+    }
+
+    @Override
+    public void onDamage(int segment) {
+      reportDamage(segment);
+    }
+
+    @Override
+    public void onReplayed() {
+      advance();
+    }
+  }
+}

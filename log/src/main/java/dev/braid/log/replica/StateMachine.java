@@ -1,0 +1,28 @@
+package dev.braid.log.replica;
+
+import dev.braid.log.store.Archive;
+import dev.braid.log.store.Entry;
+
+/** What a log carries. It changes only in {@link #apply}, in the same way on every replica. */
+public interface StateMachine {
+  /** Starts again from a checkpoint's state, which is empty for a new log. */
+  void restore(byte[] state);
+
+  /** A committed entry of data. Its body starts at {@link Entry#HEADER_BYTES} of the frame. */
+  void apply(Entry entry, byte[] frame);
+
+  /** A segment has closed. The result must depend on nothing but the entries applied. */
+  Archive.Snapshot snapshot(int segment);
+
+  /** That segment's index file can now be read. */
+  default void onArchived(int segment) {}
+
+  /** This replica leads, and has applied all that earlier leaders committed. */
+  void onLeading();
+
+  /** It no longer does. What it proposed and has not seen applied may or may not be committed. */
+  void onDeposed();
+
+  /** {@link Replica#canPropose} may have become true. */
+  void onRest();
+}

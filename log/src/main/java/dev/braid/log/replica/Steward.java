@@ -1,0 +1,159 @@
+package dev.braid.log.replica;
+
+import dev.braid.log.Members;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.raft.Raft;
+import dev.braid.log.store.MemberChange;
+import dev.braid.log.store.Tail;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A leader's care of its log, for one term: it moves the membership towards what is wanted, and
+ * hands the lead to a better replica.
+ *
+ * <p>A replacement never has four voters: add a learner, catch it up, remove the old voter,
+ * promote.
+ */
+final class Steward {
+  private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+  private static final long SILENT_NANOS = 400 * Clock.MILLISECOND;
+  private static final long HAND_OVER_NANOS = 100 * Clock.MILLISECOND;
+  private static final long HAND_OVER_RETRY_NANOS = 300 * Clock.MILLISECOND;
+
+  /**
+   * How long the preferred replica must keep up before it gets the lead back: clients need time to
+   * find it.
+   */
+  private static final long STEADY_NANOS = 3 * Clock.SECOND;
+
+  private static final long CAUGHT_UP_NANOS = 200 * Clock.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final Raft raft;
+  private final Tail tail;
+  private final Map<ReplicaId, Long> keepingUpSince = new TreeMap<>();
+  private long lastIndexAtTick;
+  private ReplicaId successor;
+  private long handOverAt;
+
+  Steward(ReplicaContext context, Raft raft, Tail tail) {
+    this.context = context;
+    this.raft = raft;
+    this.tail = tail;
+    this.lastIndexAtTick = tail.last().index();
+  }
+
+  /** While it is handing over, nothing may be proposed. */
+  Optional<ReplicaId> successor() {
+    return Optional.ofNullable(successor);
+  }
+
+  List<ReplicaId> keepingUp() {
+    return List.copyOf(keepingUpSince.keySet());
+  }
+
+  void onChange() {
+    if (successor != null) {
+      raft.tryTransfer(successor);
+    }
+  }
+
+  void tick(Members members, List<ReplicaId> wanted, boolean fit) {
+    long now = context.nanos();
+    keepingUpSince.keySet().retainAll(members.all());
+    for (ReplicaId peer : members.all()) {
+      if (!peer.equals(context.self())
+          && raft.matchIndex(peer) >= lastIndexAtTick
+          && now - raft.follower(peer).heardAt() < SILENT_NANOS) {
+        keepingUpSince.putIfAbsent(peer, now);
+      } else {
+        keepingUpSince.remove(peer);
+      }
+    }
+    lastIndexAtTick = tail.last().index();
+    if (successor != null && now - handOverAt > HAND_OVER_NANOS) {
+      context.marks().hit("log.hand_over_abandoned");
+      successor = null;
+      raft.abandonTransfer();
+    } else if (successor == null && !considerHandOver(members, wanted, fit) && !wanted.isEmpty()) {
+      reconcile(members, wanted);
+    }
+  }
+
+  private boolean considerHandOver(Members members, List<ReplicaId> wanted, boolean fit) {
+    boolean mustGo = !fit || (!wanted.isEmpty() && !wanted.contains(context.self()));
+    Stream<ReplicaId> candidates =
+        mustGo
+            ? Stream.concat(wanted.stream(), fit ? Stream.empty() : members.voters().stream())
+            : wanted.stream().limit(1).filter(peer -> hasKeptUp(peer, STEADY_NANOS));
+    if (context.nanos() - handOverAt > HAND_OVER_RETRY_NANOS) {
+      successor =
+          candidates
+              .filter(
+                  peer ->
+                      members.voters().contains(peer)
+                          && hasKeptUp(peer, 0)
+                          && raft.follower(peer).isFit())
+              .findFirst()
+              .orElse(null);
+    }
+    if (successor == null) {
+      return false;
+    }
+    handOverAt = context.nanos();
+    context.marks().hit("log.hand_over");
+    raft.tryTransfer(successor);
+    return true;
+  }
+
+  private void reconcile(Members members, List<ReplicaId> wanted) {
+    Optional<ReplicaId> stray =
+        members.learners().stream().filter(it -> !wanted.contains(it)).findFirst();
+    Optional<ReplicaId> absent =
+        wanted.stream().filter(it -> !members.all().contains(it)).findFirst();
+    Optional<ReplicaId> ready =
+        members.learners().stream().filter(it -> hasKeptUp(it, CAUGHT_UP_NANOS)).findFirst();
+    Optional<ReplicaId> leaving =
+        members.voters().stream()
+            .filter(it -> !wanted.contains(it) && !it.equals(context.self()))
+            .findFirst();
+    if (stray.isPresent()) {
+      change(MemberChange.Step.REMOVE, stray.get());
+    } else if (members.learners().isEmpty()) {
+      absent.ifPresent(it -> change(MemberChange.Step.ADD_LEARNER, it));
+    } else if (ready.isPresent() && members.voters().size() < wanted.size()) {
+      change(MemberChange.Step.PROMOTE, ready.get());
+    } else if (ready.isPresent() && leaving.isPresent() && othersKeepUp(members, leaving.get())) {
+      change(MemberChange.Step.REMOVE, leaving.get());
+    }
+  }
+
+  /** Until the promotion, every commit needs both of the voters that are left. */
+  private boolean othersKeepUp(Members members, ReplicaId leaving) {
+    return members.voters().stream()
+        .allMatch(
+            it ->
+                it.equals(leaving) || it.equals(context.self()) || hasKeptUp(it, CAUGHT_UP_NANOS));
+  }
+
+  private void change(MemberChange.Step step, ReplicaId subject) {
+    if (raft.changeMembers(step, subject)) {
+      context.marks().hit("log.members_changed");
+      LOG.info(
+          "log {}: repair step {} for the replica on node {}", context.log(), step, subject.node());
+    }
+  }
+
+  private boolean hasKeptUp(ReplicaId peer, long nanos) {
+    Long since = keepingUpSince.get(peer);
+    return since != null && context.nanos() - since >= nanos;
+  }
+}

@@ -1,0 +1,34 @@
+package dev.braid.log.store;
+
+import dev.braid.log.Members;
+import dev.braid.log.Point;
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.List;
+import java.util.Optional;
+
+/** The state after the last entry of a segment, and the closed segments that it needs. */
+public record Checkpoint(
+    Point point, int nextSegment, Members members, List<Segment> segments, byte[] state) {
+  public static final String FILE = "checkpoint";
+
+  private static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
+
+  /** Of a log with no entries. Its state is empty. */
+  public static Checkpoint genesis(List<ReplicaId> founders) {
+    return new Checkpoint(
+        Point.START, 1, new Members(0, founders, List.of()), List.of(), new byte[0]);
+  }
+
+  public static Optional<Checkpoint> decode(byte[] bytes) {
+    return SmallFile.decode(CODEC, bytes);
+  }
+
+  public byte[] encode() {
+    return SmallFile.encode(CODEC, this);
+  }
+
+  public List<Segment.Part> parts() {
+    return segments.stream().flatMap(segment -> segment.parts().stream()).toList();
+  }
+}

@@ -1,0 +1,161 @@
+package dev.braid.log.store;
+
+import dev.braid.log.Members;
+import dev.braid.log.Point;
+import dev.braid.log.disk.Files;
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.Checksum;
+import dev.braid.protocol.codec.MalformedException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A small handle on one entry of the log, whose bytes may be in memory or only on disk.
+ *
+ * <pre>
+ * checksum:4  length:4  log:4  index:8  term:4  uncommitted:4  timeMillis:8  kind:1  closes:1  body
+ * </pre>
+ */
+public final class Entry {
+  public static final int HEADER_BYTES = 38;
+  static final int MAX_BYTES = 16 << 20;
+
+  public enum Kind {
+    /** Its body is the state machine's. */
+    DATA,
+    /** A new leader's first entry. */
+    TERM,
+    /** Its body is a {@link MemberChange}. */
+    MEMBERS
+  }
+
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
+  private final Point point;
+  private final long commitIndex;
+  private final long timeMillis;
+  private final Kind kind;
+  private final boolean closes;
+  private final int length;
+  private final MemberChange change;
+
+  int segment;
+  int at;
+  byte[] frame;
+
+  private Entry(int log, byte[] frame) {
+    ByteReader in = new ByteReader(frame);
+    in.skip(4);
+    length = in.int32();
+    int owner = in.int32();
+    long index = in.int64();
+    point = new Point(in.int32(), index);
+    commitIndex = index - in.int32();
+    timeMillis = in.int64();
+    int kindNumber = in.int8();
+    closes = in.int8() != 0;
+    if (length != frame.length
+        || owner != log
+        || commitIndex >= index
+        || kindNumber >= KINDS.size()
+        || !Checksum.isStamped(frame, 0, length)) {
+      throw new MalformedException("not a frame of log " + log);
+    }
+    kind = KINDS.get(kindNumber);
+    change = kind == Kind.MEMBERS ? MemberChange.CODEC.read(in) : null;
+    this.frame = frame;
+  }
+
+  /** Throws {@link MalformedException} unless the frame is whole, and of this log. */
+  public static Entry parse(int log, byte[] frame) {
+    return new Entry(log, frame);
+  }
+
+  static Entry create(
+      int log,
+      Point point,
+      long commitIndex,
+      long timeMillis,
+      Kind kind,
+      boolean closes,
+      byte[] body) {
+    ByteWriter out = new ByteWriter(HEADER_BYTES + body.length);
+    out.int32(0)
+        .int32(HEADER_BYTES + body.length)
+        .int32(log)
+        .int64(point.index())
+        .int32(point.term());
+    out.int32((int) (point.index() - commitIndex))
+        .int64(timeMillis)
+        .int8(KINDS.indexOf(kind))
+        .int8(closes ? 1 : 0);
+    return new Entry(log, Checksum.stamp(out.raw(body, 0, body.length).finish()));
+  }
+
+  /** Reads this entry's frame back, off the loop. Empty if something else is there. */
+  Optional<byte[]> read(int log, Files files) {
+    byte[] bytes = new byte[length];
+    try {
+      boolean same =
+          files.read(Segment.logFile(segment), at, bytes, 0, length)
+              && parse(log, bytes).point.equals(point);
+      return same ? Optional.of(bytes) : Optional.empty();
+    } catch (MalformedException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  public Point point() {
+    return point;
+  }
+
+  public long index() {
+    return point.index();
+  }
+
+  /** What its leader had committed when it wrote this. */
+  public long commitIndex() {
+    return commitIndex;
+  }
+
+  /** On its leader's clock. */
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  /** Whether it is the last of its segment. The leader decides, so all replicas agree. */
+  public boolean closes() {
+    return closes;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  public MemberChange change() {
+    return change;
+  }
+
+  public Members members() {
+    return new Members(index(), change.voters(), change.learners());
+  }
+
+  public int segment() {
+    return segment;
+  }
+
+  /** Where its frame starts in its segment. */
+  public int at() {
+    return at;
+  }
+
+  /** Null once it has left the cache. */
+  public byte[] frame() {
+    return frame;
+  }
+}

@@ -1,0 +1,203 @@
+package dev.braid.log.store;
+
+import dev.braid.log.Point;
+import dev.braid.log.disk.Files;
+import dev.braid.log.disk.Folder;
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * What a replica finds on its disk: a checkpoint, and the unbroken run of entries after it.
+ *
+ * <p>Whatever follows the first bad frame is cut off. If a later frame shows that the bad one was
+ * committed, this is damage and not a torn tail. To the replica that is the same as an old disk: it
+ * is not believed until its peers have spoken, and nobody may vouch for it.
+ */
+public final class Recovery {
+  /** The ending of a file that a refill has fetched and checked, and its checkpoint will adopt. */
+  public static final String FETCHED = ".fetched";
+
+  static final String TERM_FILE = "term";
+  static final Codec<Integer> TERM = Codec.of(Integer.class);
+
+  private final int log;
+  private final List<String> names;
+  private final Optional<Checkpoint> checkpoint;
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<Segment.Part> broken = new ArrayList<>();
+  private int term;
+  private int segment;
+  private int at;
+  private boolean torn;
+  private boolean damaged;
+
+  /** Reads the folder, off the loop. */
+  public Recovery(int log, Files files) {
+    this.log = log;
+    this.names = files.list();
+    this.checkpoint = readSmall(files, Checkpoint.FILE, Checkpoint::decode);
+    this.term = readSmall(files, TERM_FILE, bytes -> SmallFile.decode(TERM, bytes)).orElse(0);
+    if (checkpoint.isEmpty()) {
+      damaged |= names.stream().anyMatch(name -> name.endsWith(".log"));
+      return;
+    }
+    for (Segment.Part part : checkpoint.get().parts()) {
+      if (files.size(part.name()) != part.bytes()
+          && files.size(part.name() + FETCHED) != part.bytes()) {
+        broken.add(part);
+      }
+    }
+    segment = checkpoint.get().nextSegment();
+    while (readSegment(files)) {
+      segment++;
+      at = 0;
+    }
+    term = Math.max(term, last().term());
+  }
+
+  private <T> Optional<T> readSmall(
+      Files files, String name, Function<byte[], Optional<T>> decoder) {
+    if (!names.contains(name)) {
+      return Optional.empty();
+    }
+    files.settle(name);
+    Optional<T> value = files.readAll(name).flatMap(decoder);
+    damaged |= value.isEmpty();
+    return value;
+  }
+
+  /** True if the segment was closed, so that the log goes on in the next. */
+  private boolean readSegment(Files files) {
+    String file = Segment.logFile(segment);
+    long size = files.size(file);
+    if (size > 0) {
+      files.settle(file);
+    }
+    while (at < size) {
+      Optional<Entry> next =
+          frameAt(files, file, size, at)
+              .filter(
+                  entry ->
+                      entry.index() == last().index() + 1 && entry.point().term() >= last().term());
+      if (next.isEmpty()) {
+        torn = true;
+        break;
+      }
+      Entry entry = next.get();
+      entry.segment = segment;
+      entry.at = at;
+      entry.frame = null;
+      entries.add(entry);
+      at += entry.length();
+      if (entry.closes()) {
+        return true;
+      }
+    }
+    damaged |=
+        provesCommitted(files, file, at) || provesCommitted(files, Segment.logFile(segment + 1), 0);
+    return false;
+  }
+
+  private Optional<Entry> frameAt(Files files, String file, long size, long from) {
+    byte[] head = new byte[8];
+    int length = files.read(file, from, head, 0, 8) ? ByteBuffer.wrap(head).getInt(4) : 0;
+    if (length < Entry.HEADER_BYTES || length > Math.min(Entry.MAX_BYTES, size - from)) {
+      return Optional.empty();
+    }
+    byte[] frame = new byte[length];
+    try {
+      return files.read(file, from, frame, 0, length)
+          ? Optional.of(Entry.parse(log, frame))
+          : Optional.empty();
+    } catch (MalformedException bad) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Searches the rest of a file for a whole frame that was written after the missing one was
+   * committed.
+   */
+  private boolean provesCommitted(Files files, String file, int from) {
+    long size = files.size(file);
+    if (size <= from) {
+      return false;
+    }
+    ByteBuffer rest = ByteBuffer.wrap(files.readAll(file).orElse(new byte[0]));
+    for (int start = from; start + Entry.HEADER_BYTES <= rest.limit(); start++) {
+      long ahead = rest.getLong(start + 12) - last().index();
+      if (rest.getInt(start + 8) == log
+          && ahead > 1
+          && ahead < size
+          && frameAt(files, file, size, start)
+              .filter(entry -> entry.commitIndex() > last().index())
+              .isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Queues the changes that make the folder hold just what was recovered. */
+  public void tidy(Folder folder) {
+    Set<String> kept = new HashSet<>(List.of(Checkpoint.FILE, TERM_FILE));
+    Set<String> listed = new HashSet<>();
+    checkpoint.ifPresent(it -> it.parts().forEach(part -> listed.add(part.name())));
+    checkpoint.ifPresent(
+        it ->
+            IntStream.rangeClosed(it.nextSegment(), segment)
+                .forEach(number -> kept.add(Segment.logFile(number))));
+    // Last first, so that a crash on the way leaves no hole in the log.
+    for (String name : names.reversed()) {
+      String stem =
+          name.endsWith(FETCHED) ? name.substring(0, name.length() - FETCHED.length()) : name;
+      // Without a checkpoint nothing is known to be useless, and a refill may reuse the segments.
+      boolean reusable = checkpoint.isEmpty() && (stem.endsWith(".log") || stem.endsWith(".index"));
+      if (listed.contains(stem) && !stem.equals(name)) {
+        folder.rename(name, stem);
+      } else if (!listed.contains(name) && !kept.contains(name) && !reusable) {
+        folder.delete(name);
+      }
+    }
+    if (torn) {
+      folder.truncate(Segment.logFile(segment), at);
+    }
+  }
+
+  private Point last() {
+    return entries.isEmpty() ? checkpoint.orElseThrow().point() : entries.getLast().point();
+  }
+
+  public Optional<Checkpoint> checkpoint() {
+    return checkpoint;
+  }
+
+  public int term() {
+    return term;
+  }
+
+  public boolean isTorn() {
+    return torn;
+  }
+
+  public boolean isDamaged() {
+    return damaged;
+  }
+
+  /** Files of closed segments that are missing or of the wrong size. */
+  public List<Segment.Part> broken() {
+    return broken;
+  }
+
+  List<Entry> entries() {
+    return entries;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.braid.log.store;
+
+import dev.braid.log.disk.Folder;
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.Checksum;
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.MalformedException;
+import java.util.Optional;
+
+/** A file that holds one value under a checksum, and is replaced whole. */
+public final class SmallFile {
+  private static final int FORMAT = 1;
+
+  private SmallFile() {}
+
+  public static <T> byte[] encode(Codec<T> codec, T value) {
+    ByteWriter out = new ByteWriter().int32(0).int8(FORMAT);
+    codec.write(out, value);
+    return Checksum.stamp(out.finish());
+  }
+
+  /** Empty if the bytes are damaged. */
+  public static <T> Optional<T> decode(Codec<T> codec, byte[] bytes) {
+    try {
+      ByteReader in = new ByteReader(bytes);
+      in.skip(4);
+      return Checksum.isStamped(bytes, 0, bytes.length) && in.int8() == FORMAT
+          ? Optional.of(codec.read(in))
+          : Optional.empty();
+    } catch (MalformedException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  /** A crash leaves the old file or the new, and perhaps a draft for {@link #discardDraft}. */
+  public static void replace(Folder folder, String file, byte[] bytes) {
+    folder.write(file + ".draft", 0, bytes);
+    folder.rename(file + ".draft", file);
+  }
+
+  public static void discardDraft(Folder folder, String file) {
+    folder.delete(file + ".draft");
+  }
+}
