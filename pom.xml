@@ -27,6 +27,7 @@
     <module>sim-world</module>
     <module>bench</module>
     <module>bench-kafka</module>
+    <module>fuzz</module>
     <module>architecture</module>
   </modules>
 
