@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.BufferExhaustedException;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -152,6 +154,7 @@ final class KafkaClients implements Clients {
 
     private final KafkaConsumer<String, byte[]> consumer;
     private final Sink sink;
+    private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private volatile boolean paused;
     private volatile boolean aborted;
 
@@ -165,8 +168,12 @@ final class KafkaClients implements Clients {
                       group,
                       "client.id",
                       name,
-                      "group.protocol",
-                      "consumer",
+                      "session.timeout.ms",
+                      3_000,
+                      "heartbeat.interval.ms",
+                      500,
+                      "partition.assignment.strategy",
+                      CooperativeStickyAssignor.class.getName(),
                       "auto.offset.reset",
                       "earliest",
                       "auto.commit.interval.ms",
@@ -180,6 +187,9 @@ final class KafkaClients implements Clients {
     void run() {
       consumer.subscribe(List.of(Target.TOPIC));
       while (!aborted) {
+        if (!joined.isDone() && consumer.groupMetadata().generationId() > 0) {
+          joined.complete(null);
+        }
         if (paused) {
           consumer.pause(consumer.assignment());
         } else if (!consumer.paused().isEmpty()) {
@@ -201,7 +211,7 @@ final class KafkaClients implements Clients {
 
     @Override
     public void awaitReady() {
-      // The group settles during the warm-up.
+      joined.join();
     }
 
     @Override

@@ -97,10 +97,8 @@ final class KafkaServers implements Servers {
     # The defaults take 9 s to notice a dead broker, and 45 s a dead consumer.
     broker.heartbeat.interval.ms=500
     broker.session.timeout.ms=2000
-    group.consumer.min.heartbeat.interval.ms=500
-    group.consumer.heartbeat.interval.ms=500
-    group.consumer.min.session.timeout.ms=3000
-    group.consumer.session.timeout.ms=3000
+    group.min.session.timeout.ms=3000
+    group.initial.rebalance.delay.ms=1000
     """
         .formatted(
             node,

@@ -11,7 +11,9 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * A process that generates or consumes. It takes an {@link Instruction} a line, answers with a
@@ -39,19 +41,24 @@ public final class Agent {
         Targets.find(plan.target())
             .clients(plan.workload(), plan.seeds(), Integer.parseInt(args[4]));
     HistoryWriter history = new HistoryWriter(Path.of(args[1]), args[2] + "-" + index);
-    CompletableFuture<Role> connected = new CompletableFuture<>();
+    CompletableFuture<List<Role>> connected = new CompletableFuture<>();
     Thread.ofPlatform()
         .name("status")
         .daemon()
         .start(
             () -> {
-              Role role =
-                  args[2].equals(GENERATOR)
-                      ? new Generator(plan, index, clients, history)
-                      : new Crew(plan, index, clients, history);
-              connected.complete(role);
+              List<Role> roles =
+                  args[2].equals(CREW)
+                      ? List.of(new Crew(plan, index, clients, history))
+                      : IntStream.iterate(
+                              index,
+                              next -> next < plan.generators(),
+                              next -> next + plan.generatorProcesses())
+                          .<Role>mapToObj(next -> new Generator(plan, next, clients, history))
+                          .toList();
+              connected.complete(roles);
               while (true) {
-                report(role);
+                report(roles);
                 Time.sleep(STATUS_EVERY);
               }
             });
@@ -59,24 +66,26 @@ public final class Agent {
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     for (String line; (line = input.readLine()) != null; ) {
       Instruction instruction = Json.read(line, Instruction.class);
-      Role role = connected.join();
+      List<Role> roles = connected.join();
       switch (instruction.verb()) {
-        case START -> role.start(new RunClock(instruction.nanos()));
-        case FINISH -> finish(role, history);
-        default -> role.obey(instruction);
+        case START -> roles.forEach(role -> role.start(new RunClock(instruction.nanos())));
+        case FINISH -> finish(roles, history);
+        default -> roles.getFirst().obey(instruction);
       }
     }
     Runtime.getRuntime().halt(1);
   }
 
-  private static synchronized void finish(Role role, HistoryWriter history) {
-    role.finish();
+  private static synchronized void finish(List<Role> roles, HistoryWriter history) {
+    roles.forEach(Role::finish);
     history.close();
-    report(role);
+    report(roles);
     Runtime.getRuntime().halt(0);
   }
 
-  private static synchronized void report(Role role) {
-    System.out.println(STATUS_PREFIX + Json.write(role.status()));
+  private static synchronized void report(List<Role> roles) {
+    System.out.println(
+        STATUS_PREFIX
+            + Json.write(roles.stream().map(Role::status).reduce(Status.NONE, Status::plus)));
   }
 }

@@ -15,6 +15,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Sends a share of the traffic in an open loop: on schedule, whatever became of earlier sends. */
 final class Generator implements Role {
+  /** Waking for each message would cost more than sending it. The delay is counted as lag. */
+  private static final long LEAST_SLEEP = 150_000;
+
   private final Plan plan;
   private final HistoryWriter history;
   private final ProducerPool producers;
@@ -55,7 +58,10 @@ final class Generator implements Role {
               for (Schedule.Event event = first;
                   event != null && sending;
                   event = schedule.next()) {
-                clock.sleepUntil(event.at());
+                long early = event.at() - clock.now();
+                if (early > 0) {
+                  Time.sleep(Math.max(early, LEAST_SLEEP));
+                }
                 send(event, clock);
               }
               sending = false;

@@ -17,16 +17,25 @@ import java.util.stream.IntStream;
  * machine, so that a seed gives the same traffic everywhere.
  *
  * @param keys every key, the hot ones first
+ * @param generators threads, dealt out to the generator processes in turn
+ * @param crews processes of workers
  */
 public record Plan(
-    Workload workload, String target, String seeds, List<String> keys, int generators, int crews) {
+    Workload workload,
+    String target,
+    String seeds,
+    List<String> keys,
+    int generators,
+    int generatorProcesses,
+    int crews) {
   /** Of the 20,000 files that a process may open. */
   private static final int SOCKETS_PER_PROCESS = 16_000;
 
   /** A producer in a larger cluster relays, and so holds fewer. */
   private static final int SOCKETS_PER_PRODUCER = 32;
 
-  private static final int SENDS_PER_PROCESS = 70_000;
+  private static final int SENDS_PER_PROCESS = 100_000;
+  private static final int SENDS_PER_THREAD = 25_000;
   private static final int DELIVERIES_PER_PROCESS = 150_000;
   private static final int WORKERS_PER_PROCESS = 200;
 
@@ -35,7 +44,7 @@ public record Plan(
       Workload workload, String target, String seeds, List<Span> lanes, int machines) {
     long brokers = workload.cluster().brokers() + 2L;
     int workers = workload.groups().stream().mapToInt(Workload.Group::workers).sum();
-    double generators =
+    double needed =
         Math.max(
             workload.peakRate() / SENDS_PER_PROCESS,
             (double) workload.producers().count()
@@ -48,17 +57,20 @@ public record Plan(
                 (double) workers / WORKERS_PER_PROCESS,
                 (double) workers * brokers / SOCKETS_PER_PROCESS));
     int awake = workload.producers().count() - workload.producers().sleepers();
+    int processes = Math.min(awake, roundUp(needed, machines));
+    int generators = Math.min(awake, roundUp(workload.peakRate() / SENDS_PER_THREAD, processes));
     return new Plan(
         workload,
         target,
         seeds,
         keys(workload, lanes),
-        Math.min(awake, roundUp(generators, machines)),
+        generators,
+        processes,
         roundUp(crews, machines));
   }
 
-  private static int roundUp(double processes, int machines) {
-    return machines * Math.max(1, (int) Math.ceil(processes / machines));
+  private static int roundUp(double count, int multiple) {
+    return multiple * Math.max(1, (int) Math.ceil(count / multiple));
   }
 
   private static List<String> keys(Workload workload, List<Span> lanes) {

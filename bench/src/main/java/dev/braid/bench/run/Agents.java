@@ -32,8 +32,8 @@ final class Agents {
     this.workspace = workspace;
     this.plan = plan;
     planFile = Files.writeString(workspace.root().resolve("plan.json"), Json.write(plan));
-    for (int index = share; index < plan.generators(); index += shares) {
-      generators.add(start(Agent.GENERATOR, index, plan.generators()));
+    for (int index = share; index < plan.generatorProcesses(); index += shares) {
+      generators.add(start(Agent.GENERATOR, index, plan.generatorProcesses()));
     }
     all.addAll(generators);
     for (int index = share; index < plan.crews(); index += shares) {
@@ -47,7 +47,7 @@ final class Agents {
    */
   private Child start(String role, int index, int count) {
     double rate = plan.workload().peakRate() / count;
-    int threads = Math.clamp((long) Math.ceil(rate / 20_000), 1, 4);
+    int threads = Math.clamp((long) Math.ceil(rate / 15_000), 1, 6);
     int heapMegabytes = Math.clamp((long) rate / 50, 128, 1024);
     String name = role + "-" + index;
     List<String> arguments =
@@ -58,6 +58,7 @@ final class Agents {
             "-XX:+AlwaysPreTouch",
             "-XX:-ZUncommit",
             "-XX:+ExitOnOutOfMemoryError",
+            "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
             Agent.class.getName(),
             planFile.toString(),
             workspace.history().toString(),

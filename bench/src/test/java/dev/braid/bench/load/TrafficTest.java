@@ -41,7 +41,8 @@ class TrafficTest {
           """);
   private static final List<Span> LANES =
       LongStream.range(0, 64).mapToObj(lane -> new Span(lane << 56, (lane + 1) << 56)).toList();
-  private static final Plan PLAN = Plan.of(WORKLOAD, "", "", LANES, 1);
+  private static final Plan PLAN =
+      new Plan(WORKLOAD, "", "", Plan.of(WORKLOAD, "", "", LANES, 1).keys(), 1, 1, 1);
   private static final List<Event> EVENTS = events(1);
 
   private static List<Event> events(long seed) {
