@@ -336,6 +336,16 @@ public final class Replica {
     open.tail.closeSoon();
   }
 
+  /** The number of the segment that is being written. Only while it leads. */
+  public int openSegment() {
+    return open.archive.latest().nextSegment();
+  }
+
+  /** Whether it has a log, and the state machine has that log's state. */
+  public boolean isOpen() {
+    return open != null;
+  }
+
   public int term() {
     return open == null ? 0 : open.tail.term();
   }

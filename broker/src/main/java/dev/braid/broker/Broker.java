@@ -1,0 +1,149 @@
+package dev.braid.broker;
+
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.Peers;
+import dev.braid.broker.group.Roster;
+import dev.braid.broker.node.Dispatcher;
+import dev.braid.broker.node.Follower;
+import dev.braid.broker.node.Replicas;
+import dev.braid.broker.node.Session;
+import dev.braid.log.Marks;
+import dev.braid.log.disk.Disk;
+import dev.braid.log.replica.Replica;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Problem;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One node of a cluster, as a state machine on one loop. It is handed its clock, randomness, disk
+ * and network, so the same code runs under Netty and in the simulator.
+ */
+public final class Broker implements Connection.Listener {
+  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
+  private static final long HAND_OVER_NANOS = 3 * Clock.SECOND;
+
+  /** How long a node that has handed over stays, to tell clients where to go. */
+  private static final long LINGER_NANOS = 300 * Clock.MILLISECOND;
+
+  private final NodeContext node;
+  private final Roster roster;
+  private final Follower follower;
+  private final Replicas replicas;
+  private final Dispatcher dispatcher;
+  private final Map<Connection, Session> sessions = new HashMap<>();
+  private long lastSession;
+  private boolean started;
+  private boolean stopping;
+
+  public Broker(Host host, Disk disk, BrokerSettings settings) {
+    Directory directory = new Directory();
+    Peers peers = new Peers(host, settings.self(), directory, this::onOwnMessage);
+    node = new NodeContext(host, settings, disk, new Marks(), directory, peers);
+    roster = new Roster(node);
+    follower = new Follower(node);
+    replicas = new Replicas(node, roster, follower);
+    dispatcher = new Dispatcher(node, replicas, roster, follower);
+    // Far from those of any earlier life, whose relayed replies may still be on their way.
+    lastSession = host.random().nextLong(1L << 48);
+  }
+
+  public void start() {
+    follower.start(
+        replicas,
+        () -> {
+          started = true;
+          tick();
+        });
+  }
+
+  /** Hands over the logs that it leads, and calls back when it may be switched off. */
+  public void stop(Runnable done) {
+    stopping = true;
+    awaitHandOver(node.nanos() + HAND_OVER_NANOS, done);
+  }
+
+  private void awaitHandOver(long deadline, Runnable done) {
+    if (node.nanos() < deadline
+        && replicas.all().anyMatch(replica -> replica.isServing() && replica.voters().size() > 1)) {
+      node.loop().schedule(TICK_NANOS, () -> awaitHandOver(deadline, done));
+    } else {
+      node.loop().schedule(LINGER_NANOS, done);
+    }
+  }
+
+  /** Whether it is in the cluster, and each of its replicas has caught up and has a leader. */
+  public boolean isReady() {
+    Directory directory = node.directory();
+    return !stopping
+        && directory.node(node.id()).filter(NodeStatus::up).isPresent()
+        && !directory.logsOfLanes().isEmpty()
+        && directory.logs().stream().allMatch(log -> log.term() > 0)
+        && replicas
+            .all()
+            .map(Replica::report)
+            .allMatch(
+                it ->
+                    it.role() == NodeReport.Role.LEADER
+                        || (it.role() == NodeReport.Role.FOLLOWER && it.leader() != Ids.NO_NODE));
+  }
+
+  public ClusterView view() {
+    return node.directory().view();
+  }
+
+  public NodeReport report() {
+    return replicas.report();
+  }
+
+  private void tick() {
+    boolean willing = !stopping && !node.isDiskFull();
+    replicas.all().forEach(replica -> replica.setWilling(willing));
+    follower.tick();
+    roster.prune();
+    node.loop().schedule(TICK_NANOS, this::tick);
+  }
+
+  private void onOwnMessage(PeerMessage message) {
+    dispatcher.onPeerMessage(node.id(), message);
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] frame) {
+    if (started) {
+      sessionOf(connection).onFrame(frame);
+    } else {
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onOversized(Connection connection, long bytes) {
+    sessionOf(connection)
+        .end(
+            Problem.Code.MALFORMED,
+            "a frame of " + bytes + " bytes is over the limit of " + Limits.REQUEST_BYTES);
+  }
+
+  @Override
+  public void onClosed(Connection connection) {
+    Session session = sessions.remove(connection);
+    if (session != null) {
+      session.onClosed();
+    }
+  }
+
+  private Session sessionOf(Connection connection) {
+    return sessions.computeIfAbsent(
+        connection, it -> new Session(node, dispatcher, it, ++lastSession));
+  }
+}

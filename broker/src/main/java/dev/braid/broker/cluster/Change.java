@@ -1,0 +1,52 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.List;
+
+/**
+ * One change to the directory. The controller decides and commits it; every node then applies it.
+ */
+public sealed interface Change {
+  /** Logs wait until {@code nodes} have joined, so that they are placed evenly. */
+  @Tag(1)
+  record Founded(long clusterId, int replicas, int nodes) implements Change {}
+
+  @Tag(2)
+  record NodeChanged(NodeStatus node) implements Change {}
+
+  @Tag(3)
+  record NodeRemoved(int node) implements Change {}
+
+  /** Creates a log, or changes where it should be. */
+  @Tag(4)
+  record LogPlaced(int log, List<ReplicaId> wanted) implements Change {}
+
+  /** A leader's account of its log. */
+  @Tag(5)
+  record LogLed(int log, int leader, int term, List<ReplicaId> voters) implements Change {}
+
+  /** Creates a topic, or with no lanes, alters it. */
+  @Tag(6)
+  record TopicChanged(TopicInfo topic, List<LaneInfo> lanes) implements Change {}
+
+  @Tag(7)
+  record TopicDeleted(int topic) implements Change {}
+
+  @Tag(8)
+  record GroupCreated(GroupInfo group) implements Change {}
+
+  @Tag(9)
+  record GroupDeleted(int group) implements Change {}
+
+  @Tag(10)
+  record LanesSealed(Seal seal) implements Change {}
+
+  @Tag(11)
+  record LaneRetired(long lane) implements Change {}
+}

@@ -1,0 +1,20 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.protocol.wire.Reply;
+
+/**
+ * Where the replies to one client go: down its own connection, or back through the node that relays
+ * for it.
+ */
+public interface Client {
+  void send(Reply reply);
+
+  /** False once it has gone, or while it is not keeping up with what it is sent. */
+  default boolean isWritable() {
+    return true;
+  }
+
+  default boolean isOpen() {
+    return true;
+  }
+}

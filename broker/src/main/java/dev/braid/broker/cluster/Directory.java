@@ -1,0 +1,365 @@
+package dev.braid.broker.cluster;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.wire.Result;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Nodes, logs, topics, groups and lineage. It is the controller's state, and each node has a copy
+ * that follows behind. It hears of seals after the fact and in lineage order, so its open lanes
+ * always cover each topic exactly, though they may be out of date.
+ */
+public final class Directory {
+  /** A copy that is further behind than this many changes is sent the whole directory. */
+  private static final int REMEMBERED_CHANGES = 4096;
+
+  /** The whole of a directory. */
+  public record Image(
+      Change.Founded founding,
+      long catalogVersion,
+      int lastId,
+      long lastLaneNumber,
+      ClusterView view) {
+    public static final Codec<Image> CODEC = Codec.of(Image.class);
+  }
+
+  private final Map<Integer, NodeStatus> nodes = new TreeMap<>();
+  private final Map<Integer, LogInfo> logs = new TreeMap<>();
+  private final Map<Integer, TopicInfo> topics = new TreeMap<>();
+  private final Map<Integer, GroupInfo> groups = new TreeMap<>();
+  private final Map<Long, LaneInfo> lanes = new LinkedHashMap<>();
+  private final Map<Long, Seal> seals = new LinkedHashMap<>();
+
+  /** By topic, then by the start of their ranges. */
+  private final Map<Integer, TreeMap<Long, LaneInfo>> open = new TreeMap<>();
+
+  private final ArrayDeque<Change> recent = new ArrayDeque<>();
+  private Change.Founded founding = new Change.Founded(0, 0, 0);
+  private long version;
+  private long catalogVersion;
+  private long nodesVersion;
+  private int lastId;
+  private long lastLaneNumber = -1;
+
+  public void restore(Image image) {
+    Stream.of(nodes, logs, topics, groups, lanes, seals, open).forEach(Map::clear);
+    recent.clear();
+    ClusterView view = image.view;
+    view.nodes().forEach(node -> nodes.put(node.id(), node));
+    view.logs().forEach(log -> logs.put(log.id(), log));
+    view.topics().forEach(topic -> topics.put(topic.id(), topic));
+    view.groups().forEach(group -> groups.put(group.id(), group));
+    Set<Long> listed = view.lanes().stream().map(LaneInfo::id).collect(Collectors.toSet());
+    view.seals()
+        .forEach(
+            seal ->
+                seal.parents().stream()
+                    .filter(listed::contains)
+                    .forEach(parent -> seals.put(parent, seal)));
+    view.lanes().forEach(this::add);
+    founding = image.founding;
+    version = view.version();
+    nodesVersion = version;
+    catalogVersion = image.catalogVersion;
+    lastId = image.lastId;
+    lastLaneNumber = image.lastLaneNumber;
+  }
+
+  public Image image() {
+    return new Image(founding, catalogVersion, lastId, lastLaneNumber, view());
+  }
+
+  public ClusterView view() {
+    return new ClusterView(
+        clusterId(),
+        version,
+        List.copyOf(nodes()),
+        List.copyOf(logs()),
+        List.copyOf(topics()),
+        List.copyOf(groups()),
+        List.copyOf(lanes.values()),
+        seals.values().stream().distinct().toList());
+  }
+
+  /**
+   * Whether a leader's account of its log or lanes tells the directory anything. No other change is
+   * news.
+   */
+  public boolean isNews(Change change) {
+    return switch (change) {
+      case Change.LogLed led ->
+          log(led.log())
+              .filter(
+                  log ->
+                      led.term() > log.term()
+                          || (led.term() == log.term() && !led.voters().equals(log.voters())))
+              .isPresent();
+      case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(this::isOpen);
+      case Change.LaneRetired retired -> seals.containsKey(retired.lane());
+      default -> false;
+    };
+  }
+
+  public void apply(Change change) {
+    version++;
+    recent.add(change);
+    if (recent.size() > REMEMBERED_CHANGES) {
+      recent.poll();
+    }
+    switch (change) {
+      case Change.Founded founded -> founding = founded;
+      case Change.NodeChanged changed -> {
+        nodes.put(changed.node().id(), changed.node());
+        nodesVersion = version;
+      }
+      case Change.NodeRemoved removed -> {
+        nodes.remove(removed.node());
+        nodesVersion = version;
+      }
+      case Change.LogPlaced placed ->
+          logs.merge(
+              placed.log(),
+              new LogInfo(placed.log(), placed.wanted(), placed.wanted(), Ids.NO_NODE, 0),
+              (old, unused) ->
+                  new LogInfo(old.id(), placed.wanted(), old.voters(), old.leader(), old.term()));
+      case Change.LogLed led when isNews(led) ->
+          logs.put(
+              led.log(),
+              new LogInfo(
+                  led.log(), logs.get(led.log()).wanted(), led.voters(), led.leader(), led.term()));
+      case Change.LanesSealed sealed when isNews(sealed) -> seal(sealed.seal());
+      case Change.LaneRetired retired when isNews(retired) -> {
+        seals.remove(retired.lane());
+        lanes.remove(retired.lane());
+      }
+      case Change.LogLed _, Change.LanesSealed _, Change.LaneRetired _ -> {}
+      default -> changeCatalog(change);
+    }
+  }
+
+  private void changeCatalog(Change change) {
+    catalogVersion = version;
+    switch (change) {
+      case Change.TopicChanged(TopicInfo topic, List<LaneInfo> starting) -> {
+        topics.put(topic.id(), topic);
+        starting.forEach(this::add);
+        starting.forEach(
+            lane -> lastLaneNumber = Math.max(lastLaneNumber, Ids.numberOf(lane.id())));
+        lastId = Math.max(lastId, topic.id());
+      }
+      case Change.TopicDeleted(int topic) -> {
+        topics.remove(topic);
+        open.remove(topic);
+        groups.values().removeIf(group -> group.topic() == topic);
+        lanes.values().removeIf(lane -> lane.topic() == topic);
+        seals.keySet().retainAll(lanes.keySet());
+      }
+      case Change.GroupCreated(GroupInfo group) -> {
+        groups.put(group.id(), group);
+        lastId = group.id();
+      }
+      case Change.GroupDeleted(int group) -> groups.remove(group);
+      default -> throw new AssertionError(change);
+    }
+  }
+
+  private void seal(Seal seal) {
+    for (long parent : seal.parents()) {
+      LaneInfo lane = lanes.get(parent);
+      seals.put(parent, seal);
+      open.get(lane.topic()).remove(lane.range().start());
+    }
+    seal.children().forEach(this::add);
+  }
+
+  private void add(LaneInfo lane) {
+    lanes.put(lane.id(), lane);
+    if (!seals.containsKey(lane.id())) {
+      check(
+          open.computeIfAbsent(lane.topic(), topic -> new TreeMap<>())
+                  .put(lane.range().start(), lane)
+              == null,
+          "open lanes do not overlap");
+    }
+  }
+
+  /** The changes since an earlier version, if they are still remembered. */
+  public Optional<List<Change>> changesSince(long earlier) {
+    long count = version - earlier;
+    return count > recent.size()
+        ? Optional.empty()
+        : Optional.of(recent.reversed().stream().limit(count).toList().reversed());
+  }
+
+  /** How to reach a log, as far as the controller has heard. */
+  public Optional<Routes.ToLog> routeTo(int id) {
+    return log(id)
+        .map(
+            log ->
+                new Routes.ToLog(
+                    id,
+                    log.term(),
+                    log.leader(),
+                    log.voters().stream().map(ReplicaId::node).toList()));
+  }
+
+  public Stream<Routes.ToNode> routesTo(Stream<Integer> ids) {
+    return ids.distinct()
+        .map(nodes::get)
+        .filter(Objects::nonNull)
+        .map(node -> new Routes.ToNode(node.id(), node.info().address()));
+  }
+
+  public List<Routes.ToNode> routesToAllNodes() {
+    return routesTo(nodes.keySet().stream()).toList();
+  }
+
+  public Routes routesTo(List<Routes.ToLane> toLanes, List<Routes.ToLog> toLogs) {
+    Stream<Integer> involved =
+        toLogs.stream()
+            .flatMap(log -> Stream.concat(Stream.of(log.leader()), log.replicas().stream()));
+    return new Routes(toLanes, toLogs, routesTo(involved).toList());
+  }
+
+  /** To all of a topic's open lanes, and to every node. */
+  public Routes mapOf(int topic) {
+    List<Routes.ToLane> toLanes =
+        openLanes(topic).stream()
+            .map(lane -> new Routes.ToLane(lane.id(), lane.epoch(), lane.range()))
+            .toList();
+    return new Routes(
+        toLanes,
+        logs.keySet().stream().flatMap(log -> routeTo(log).stream()).toList(),
+        routesToAllNodes());
+  }
+
+  public Result.TopicMap topicMap(TopicInfo topic) {
+    List<String> names =
+        groups.values().stream()
+            .filter(group -> group.topic() == topic.id())
+            .map(GroupInfo::name)
+            .toList();
+    return new Result.TopicMap(topic.id(), names, mapOf(topic.id()));
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** The version at which topics or groups last changed. */
+  public long catalogVersion() {
+    return catalogVersion;
+  }
+
+  public long nodesVersion() {
+    return nodesVersion;
+  }
+
+  /** 0 until the cluster has been founded. */
+  public long clusterId() {
+    return founding.clusterId();
+  }
+
+  public Change.Founded founding() {
+    return founding;
+  }
+
+  /** The highest ID of any topic or group so far. */
+  public int lastId() {
+    return lastId;
+  }
+
+  public long lastLaneNumber() {
+    return lastLaneNumber;
+  }
+
+  public Collection<NodeStatus> nodes() {
+    return nodes.values();
+  }
+
+  public Optional<NodeStatus> node(int id) {
+    return Optional.ofNullable(nodes.get(id));
+  }
+
+  public Collection<LogInfo> logs() {
+    return logs.values();
+  }
+
+  /** All but the controller's. */
+  public List<LogInfo> logsOfLanes() {
+    return logs.values().stream().filter(log -> log.id() != Ids.CONTROLLER_LOG).toList();
+  }
+
+  public Optional<LogInfo> log(int id) {
+    return Optional.ofNullable(logs.get(id));
+  }
+
+  public Collection<TopicInfo> topics() {
+    return topics.values();
+  }
+
+  public Optional<TopicInfo> topic(int id) {
+    return Optional.ofNullable(topics.get(id));
+  }
+
+  public Optional<TopicInfo> topic(String name) {
+    return topics.values().stream().filter(topic -> topic.name().equals(name)).findAny();
+  }
+
+  public Collection<GroupInfo> groups() {
+    return groups.values();
+  }
+
+  public Optional<GroupInfo> group(int topic, String name) {
+    return groups.values().stream()
+        .filter(group -> group.topic() == topic && group.name().equals(name))
+        .findAny();
+  }
+
+  public Collection<LaneInfo> lanes() {
+    return lanes.values();
+  }
+
+  public boolean hasLane(long id) {
+    return lanes.containsKey(id);
+  }
+
+  public boolean isOpen(long lane) {
+    return lanes.containsKey(lane) && !seals.containsKey(lane);
+  }
+
+  public Optional<Seal> sealOf(long lane) {
+    return Optional.ofNullable(seals.get(lane));
+  }
+
+  public Collection<Long> sealedLanes() {
+    return seals.keySet();
+  }
+
+  /** In range order. */
+  public Collection<LaneInfo> openLanes(int topic) {
+    return open.containsKey(topic) ? open.get(topic).values() : List.of();
+  }
+}

@@ -1,0 +1,33 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.Tuning;
+import dev.braid.log.Marks;
+import dev.braid.log.disk.Disk;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+
+/** What the parts of one node share. */
+public record NodeContext(
+    Host host, BrokerSettings settings, Disk disk, Marks marks, Directory directory, Peers peers) {
+  public int id() {
+    return settings.self().id();
+  }
+
+  public Tuning tuning() {
+    return settings.tuning();
+  }
+
+  public Loop loop() {
+    return host.loop();
+  }
+
+  public long nanos() {
+    return host.loop().nanos();
+  }
+
+  /** Whether the disk is down to the room that is kept for progress, seals and votes. */
+  public boolean isDiskFull() {
+    return disk.freeBytes() < tuning().diskReserveBytes();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.PageRequest;
+import dev.braid.log.LogMessage;
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.Range;
+import java.util.List;
+import java.util.Optional;
+
+/** What nodes say to each other, each on connections that it dialled. Any of them may be lost. */
+public sealed interface PeerMessage {
+  Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
+
+  /** For whoever leads a log. Its other replicas ignore it. */
+  sealed interface ToLeader extends PeerMessage {
+    int log();
+  }
+
+  /** How many messages a second a log is taking. */
+  record Load(int log, double messagesPerSecond) {}
+
+  /** The first message on a connection. */
+  @Tag(1)
+  record Introduce(NodeInfo node) implements PeerMessage {}
+
+  /** From one replica of a log to another. */
+  @Tag(2)
+  record OfLog(int log, long fromGeneration, long toGeneration, LogMessage message)
+      implements PeerMessage {}
+
+  /**
+   * To the controller, with news of the logs that the sender leads. Any node answers it with {@link
+   * Update}.
+   */
+  @Tag(10)
+  record Heartbeat(NodeInfo node, long version, List<Change> news, List<Load> loads)
+      implements PeerMessage {}
+
+  /**
+   * The changes that follow version {@code since}, or else the whole directory.
+   *
+   * @param controller the node that leads it, as far as the sender knows
+   * @param quietest from the controller: the logs that could best take children
+   */
+  @Tag(11)
+  record Update(
+      int controller,
+      long since,
+      List<Change> changes,
+      Optional<Directory.Image> image,
+      List<Load> quietest)
+      implements PeerMessage {
+    public static Update from(
+        Directory directory, long since, int controller, List<Load> quietest) {
+      Optional<List<Change>> changes = directory.changesSince(Math.min(since, directory.version()));
+      return new Update(
+          controller,
+          since,
+          changes.orElse(List.of()),
+          changes.isPresent() ? Optional.empty() : Optional.of(directory.image()),
+          quietest);
+    }
+  }
+
+  /** From the controller: move this whole lane to that log, for balance. */
+  @Tag(12)
+  record Rehome(int log, long lane, int toLog) implements ToLeader {}
+
+  @Tag(20)
+  record Reserve(int log, Command.Reserve command) implements ToLeader {}
+
+  /**
+   * Answers {@link Reserve}. Sent again for as long as the reservation is neither opened nor
+   * cancelled.
+   */
+  @Tag(21)
+  record Reserved(int log, Command.Claim claim, long reservation, double messagesPerSecond)
+      implements ToLeader {}
+
+  @Tag(22)
+  record Open(int log, int fromLog, Command.Open command) implements ToLeader {}
+
+  @Tag(23)
+  record Opened(int log, long reservation) implements ToLeader {}
+
+  /** Asks for {@link Finished} once the group has finished this range of the parent. */
+  @Tag(30)
+  record Await(int log, long parent, int group, Range range, long child) implements ToLeader {}
+
+  @Tag(31)
+  record Finished(int log, long parent, int group, long child) implements ToLeader {}
+
+  /** Asks a follower to send a worker a page of a backlog. */
+  @Tag(32)
+  record ReadFor(GroupInfo group, long worker, long grant, PageRequest request)
+      implements PeerMessage {}
+
+  /** Answers {@link ReadFor}. If {@code to} is {@code from}, it could not. */
+  @Tag(33)
+  record WasRead(int log, long grant, long from, long to, int bytes) implements ToLeader {}
+
+  /** A request from one of the sender's clients. */
+  @Tag(40)
+  record Relayed(long client, byte[] request) implements PeerMessage {}
+
+  @Tag(41)
+  record RelayedBack(long client, byte[] reply) implements PeerMessage {}
+}

@@ -1,0 +1,191 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connections on which a node sends to others, dialled when first needed. A message that cannot
+ * leave at once is dropped, since every exchange between nodes is retried by its sender.
+ */
+public final class Peers {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+  private static final long REDIAL_NANOS = 50 * Clock.MILLISECOND;
+
+  /**
+   * A peer that is sent to all this time, and is never heard from, may have lost the connection
+   * unnoticed.
+   */
+  private static final long SILENCE_NANOS = 2 * Clock.SECOND;
+
+  private final Host host;
+  private final NodeInfo self;
+  private final Directory directory;
+  private final Consumer<PeerMessage> toSelf;
+  private final Map<Integer, Line> byNode = new TreeMap<>();
+  private final Map<Address, Line> bySeed = new LinkedHashMap<>();
+
+  public Peers(Host host, NodeInfo self, Directory directory, Consumer<PeerMessage> toSelf) {
+    this.host = host;
+    this.self = self;
+    this.directory = directory;
+    this.toSelf = toSelf;
+  }
+
+  public void send(int node, PeerMessage message) {
+    if (node == self.id()) {
+      host.loop().execute(() -> toSelf.accept(message));
+      return;
+    }
+    Line line = byNode.get(node);
+    if (line == null && directory.node(node).isPresent()) {
+      learn(directory.node(node).get().info());
+      line = byNode.get(node);
+    }
+    if (line != null) {
+      line.send(message);
+    }
+  }
+
+  /** Sends to every replica of the log, so that it needs no word of who leads. */
+  public void sendToLeader(PeerMessage.ToLeader message) {
+    directory
+        .log(message.log())
+        .ifPresent(
+            log ->
+                log.replicas().stream()
+                    .map(ReplicaId::node)
+                    .distinct()
+                    .forEach(node -> send(node, message)));
+  }
+
+  public void sendToSeed(Address seed, PeerMessage message) {
+    bySeed.computeIfAbsent(seed, address -> new Line(address, Ids.NO_NODE)).send(message);
+  }
+
+  /** The node that has answered at a seed's address, or {@link Ids#NO_NODE}. */
+  public int nodeAt(Address seed) {
+    return bySeed.containsKey(seed) ? bySeed.get(seed).answeredAs : Ids.NO_NODE;
+  }
+
+  public List<Integer> known() {
+    return List.copyOf(byNode.keySet());
+  }
+
+  /**
+   * A node keeps its address for as long as it answers there, so a second with its ID gets nothing.
+   */
+  public void learn(NodeInfo node) {
+    Line line = byNode.get(node.id());
+    if (node.id() == self.id()) {
+      return;
+    } else if (line == null || (!line.address.equals(node.address()) && line.connection == null)) {
+      byNode.put(node.id(), new Line(node.address(), node.id()));
+    } else {
+      line.redialAt = 0;
+    }
+  }
+
+  public void onHeard(int node) {
+    Line line = byNode.get(node);
+    if (line != null) {
+      line.unansweredSince = 0;
+    }
+  }
+
+  private final class Line implements Connection.Listener {
+    private final Address address;
+    private final int node;
+    private Connection connection;
+    private int answeredAs;
+    private long redialAt;
+    private long sentAt;
+    private long unansweredSince;
+    private boolean warned;
+
+    Line(Address address, int node) {
+      this.address = address;
+      this.node = node;
+    }
+
+    void send(PeerMessage message) {
+      long now = host.loop().nanos();
+      unansweredSince =
+          unansweredSince == 0 || now - sentAt > SILENCE_NANOS ? now : unansweredSince;
+      sentAt = now;
+      if (connection != null && now - unansweredSince > SILENCE_NANOS) {
+        connection.close();
+        connection = null;
+      }
+      if (connection == null && now >= redialAt) {
+        unansweredSince = now;
+        connection = host.network().connect(address, this);
+        connection.send(
+            Request.CODEC.encode(
+                new Request.Hello(Limits.PROTOCOL_VERSION, self.id(), directory.clusterId(), "")));
+        connection.send(PeerMessage.CODEC.encode(new PeerMessage.Introduce(self)));
+      }
+      if (connection != null && connection.isWritable()) {
+        connection.send(PeerMessage.CODEC.encode(message));
+      }
+    }
+
+    @Override
+    public void onFrame(Connection from, byte[] frame) {
+      try {
+        switch (Reply.CODEC.decode(frame)) {
+          case Reply.Welcome welcome when node == Ids.NO_NODE || welcome.node() == node -> {
+            answeredAs = welcome.node();
+            learn(new NodeInfo(answeredAs, address, "", ""));
+          }
+          case Reply.Goodbye goodbye -> refuse(from, goodbye.problem().message());
+          default -> refuse(from, "it is not node " + node);
+        }
+      } catch (MalformedException e) {
+        refuse(from, "it does not speak Braid's protocol");
+      }
+    }
+
+    private void refuse(Connection from, String why) {
+      if (!warned) {
+        LOG.warn("cannot work with the node at {}: {}", address, why);
+      }
+      warned = true;
+      from.close();
+    }
+
+    @Override
+    public void onClosed(Connection closed) {
+      if (closed == connection) {
+        connection = null;
+        redialAt = host.loop().nanos() + REDIAL_NANOS;
+        // It may have moved, and the directory may know where to.
+        directory
+            .node(node)
+            .ifPresent(
+                status ->
+                    byNode.replace(
+                        node,
+                        this,
+                        status.info().address().equals(address)
+                            ? this
+                            : new Line(status.info().address(), node)));
+      }
+    }
+  }
+}

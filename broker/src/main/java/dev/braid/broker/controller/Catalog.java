@@ -1,0 +1,214 @@
+package dev.braid.broker.controller;
+
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Decides an operator's request against the directory, and changes nothing itself. */
+final class Catalog {
+  private static final int MAX_LANES = 20_000;
+  private static final int MAX_TOPICS = 1_000;
+  private static final int MAX_GROUPS = 1_000;
+  private static final String NAME = "[A-Za-z0-9_][A-Za-z0-9._-]{0,199}";
+
+  /** The changes to commit, and the answer to give once they are. */
+  record Decision(List<Change> changes, Result result) {
+    static Decision of(Change... changes) {
+      return new Decision(List.of(changes), new Result.Done());
+    }
+
+    static Decision refuse(Problem.Code code, String message) {
+      return new Decision(List.of(), Result.Failed.of(code, message));
+    }
+  }
+
+  private final Directory directory;
+  private final long nowMillis;
+
+  Catalog(Directory directory, long nowMillis) {
+    this.directory = directory;
+    this.nowMillis = nowMillis;
+  }
+
+  Decision decide(Operation operation) {
+    return switch (operation) {
+      case Operation.DescribeCluster _ ->
+          new Decision(List.of(), new Result.Cluster(directory.view()));
+      case Operation.FetchMap fetch ->
+          withTopic(fetch.topic(), topic -> new Decision(List.of(), directory.topicMap(topic)));
+      case Operation.CreateTopic create -> createTopic(create);
+      case Operation.AlterTopic alter ->
+          withTopic(
+              alter.topic(),
+              topic ->
+                  Decision.of(
+                      new Change.TopicChanged(
+                          new TopicInfo(
+                              topic.id(),
+                              topic.name(),
+                              topic.startingLanes(),
+                              alter.settings(),
+                              topic.createdMillis()),
+                          List.of())));
+      case Operation.DeleteTopic delete ->
+          withTopic(delete.topic(), topic -> Decision.of(new Change.TopicDeleted(topic.id())));
+      case Operation.EnsureGroup ensure ->
+          withTopic(ensure.topic(), topic -> ensureGroup(topic, ensure));
+      case Operation.SeekGroup seek when seek.startMillis() < GroupSettings.END ->
+          Decision.refuse(Problem.Code.INVALID, "a group cannot start before 1970");
+      case Operation.SeekGroup seek ->
+          withGroup(
+              seek.topic(),
+              seek.group(),
+              group ->
+                  Decision.of(
+                      new Change.GroupDeleted(group.id()),
+                      created(
+                          group.topic(),
+                          group.name(),
+                          new GroupSettings(seek.startMillis(), group.settings().strict()))));
+      case Operation.DeleteGroup delete ->
+          withGroup(
+              delete.topic(),
+              delete.group(),
+              group -> Decision.of(new Change.GroupDeleted(group.id())));
+      case Operation.DrainNode drain -> drain(drain);
+      default -> throw new AssertionError("not the controller's: " + operation);
+    };
+  }
+
+  private Decision createTopic(Operation.CreateTopic create) {
+    if (!create.topic().matches(NAME)) {
+      return badName(create.topic());
+    } else if (directory.topic(create.topic()).isPresent()) {
+      return Decision.refuse(
+          Problem.Code.ALREADY_EXISTS, "topic " + create.topic() + " already exists");
+    } else if (create.lanes() < 1
+        || create.lanes() > MAX_LANES
+        || directory.topics().size() >= MAX_TOPICS) {
+      return Decision.refuse(
+          Problem.Code.INVALID,
+          "a topic has 1 to "
+              + MAX_LANES
+              + " lanes, and a cluster at most "
+              + MAX_TOPICS
+              + " topics");
+    }
+    Map<Integer, Integer> homes = Homes.count(directory);
+    if (homes.isEmpty()) {
+      return Decision.refuse(
+          Problem.Code.UNAVAILABLE,
+          "no log has formed yet: that takes "
+              + directory.founding().nodes()
+              + " nodes, on at least "
+              + directory.founding().replicas()
+              + " machines");
+    }
+    int id = directory.lastId() + 1;
+    List<LaneInfo> lanes = new ArrayList<>();
+    for (int i = 0; i < create.lanes(); i++) {
+      int log = Collections.min(homes.entrySet(), Map.Entry.comparingByValue()).getKey();
+      homes.merge(log, 1, Integer::sum);
+      Range range = startingRange(i, create.lanes());
+      lanes.add(
+          new LaneInfo(
+              Ids.of(directory.lastLaneNumber() + 2L * (i + 1), log),
+              id,
+              range,
+              0,
+              List.of(),
+              new LaneInfo.Origin(range, log, 0, 0)));
+    }
+    return Decision.of(
+        new Change.TopicChanged(
+            new TopicInfo(id, create.topic(), create.lanes(), create.settings(), nowMillis),
+            lanes));
+  }
+
+  /** Equal parts, but for starting and ending between keys. */
+  private static Range startingRange(int index, int count) {
+    Range part = Range.ALL.part(index, count);
+    return new Range(Position.keyStart(part.start()), Position.keyStart(part.end()));
+  }
+
+  private Decision ensureGroup(TopicInfo topic, Operation.EnsureGroup ensure) {
+    if (!ensure.group().matches(NAME)) {
+      return badName(ensure.group());
+    } else if (directory.group(topic.id(), ensure.group()).isPresent()) {
+      return Decision.of();
+    } else if (directory.groups().size() >= MAX_GROUPS) {
+      return Decision.refuse(
+          Problem.Code.INVALID, "a cluster has at most " + MAX_GROUPS + " groups");
+    }
+    return Decision.of(created(topic.id(), ensure.group(), ensure.settings()));
+  }
+
+  private Change created(int topic, String name, GroupSettings settings) {
+    return new Change.GroupCreated(new GroupInfo(directory.lastId() + 1, topic, name, settings));
+  }
+
+  private Decision drain(Operation.DrainNode drain) {
+    Optional<NodeStatus> node = directory.node(drain.node());
+    long machinesLeft =
+        directory.nodes().stream()
+            .filter(other -> other.id() != drain.node() && !other.draining())
+            .map(other -> other.info().machine())
+            .distinct()
+            .count();
+    if (node.isEmpty()) {
+      return Decision.refuse(Problem.Code.INVALID, "there is no node " + drain.node());
+    } else if (drain.draining() && machinesLeft < directory.founding().replicas()) {
+      return Decision.refuse(
+          Problem.Code.INVALID,
+          "draining node " + drain.node() + " would leave fewer machines than a log has replicas");
+    }
+    return Decision.of(
+        new Change.NodeChanged(
+            new NodeStatus(node.get().info(), node.get().up(), drain.draining())));
+  }
+
+  private static Decision badName(String name) {
+    return Decision.refuse(
+        Problem.Code.INVALID,
+        "'"
+            + name
+            + "' is not a name: use up to 200 letters, digits, dots, dashes and underscores");
+  }
+
+  private Decision withTopic(String name, Function<TopicInfo, Decision> then) {
+    return directory
+        .topic(name)
+        .map(then)
+        .orElseGet(() -> Decision.refuse(Problem.Code.UNKNOWN_TOPIC, "there is no topic " + name));
+  }
+
+  private Decision withGroup(String topic, String name, Function<GroupInfo, Decision> then) {
+    return withTopic(
+        topic,
+        it ->
+            directory
+                .group(it.id(), name)
+                .map(then)
+                .orElseGet(
+                    () ->
+                        Decision.refuse(
+                            Problem.Code.UNKNOWN_GROUP,
+                            "topic " + topic + " has no group " + name)));
+  }
+}

@@ -1,0 +1,210 @@
+package dev.braid.broker.controller;
+
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.log.replica.Replica;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The controller's leader, for one term. It decides against committed state, one entry at a time.
+ */
+final class Governor {
+  private static final Logger LOG = LoggerFactory.getLogger(Governor.class);
+  private static final long DOWN_NANOS = 2 * Clock.SECOND;
+  private static final long REVIEW_NANOS = 200 * Clock.MILLISECOND;
+  private static final long PUSH_NANOS = 10 * Clock.MILLISECOND;
+  private static final int MAX_REQUESTS = 4_096;
+  private static final int HINTED_LOGS = 64;
+
+  private record Asked(Operation operation, Consumer<Result> done) {}
+
+  /** What is known of a node without being worth a commit. */
+  private static final class Pulse {
+    NodeInfo info;
+    long heardAt;
+    long version = -1;
+  }
+
+  private final NodeContext node;
+  private final Replica replica;
+  private final Directory directory;
+  private final long since;
+  private final Map<Integer, Pulse> pulses = new TreeMap<>();
+  private final Map<Integer, PeerMessage.Load> loads = new TreeMap<>();
+  private final Set<Change> news = new LinkedHashSet<>();
+  private final ArrayDeque<Asked> requests = new ArrayDeque<>();
+  private final List<Runnable> answers = new ArrayList<>();
+  private List<PeerMessage.Load> quietest = List.of();
+  private long reviewAt;
+  private boolean pushing;
+  private boolean deposed;
+
+  Governor(NodeContext node, Replica replica, Directory directory) {
+    this.node = node;
+    this.replica = replica;
+    this.directory = directory;
+    this.since = node.nanos();
+  }
+
+  void onHeartbeat(PeerMessage.Heartbeat heartbeat) {
+    Pulse pulse = pulses.computeIfAbsent(heartbeat.node().id(), id -> new Pulse());
+    if (pulse.info != null
+        && !pulse.info.address().equals(heartbeat.node().address())
+        && node.nanos() - pulse.heardAt < DOWN_NANOS) {
+      return; // A second node with the same ID.
+    }
+    pulse.info = heartbeat.node();
+    pulse.heardAt = node.nanos();
+    pulse.version = heartbeat.version();
+    heartbeat.loads().forEach(load -> loads.put(load.log(), load));
+    heartbeat.news().stream().filter(directory::isNews).forEach(news::add);
+    update(heartbeat.node().id(), pulse, quietest);
+    propose();
+  }
+
+  private void update(int id, Pulse pulse, List<PeerMessage.Load> hints) {
+    node.peers().send(id, PeerMessage.Update.from(directory, pulse.version, node.id(), hints));
+    pulse.version = directory.version();
+  }
+
+  void perform(Operation operation, Consumer<Result> done) {
+    if (requests.size() >= MAX_REQUESTS) {
+      done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the controller is overloaded"));
+    } else {
+      requests.add(new Asked(operation, done));
+      propose();
+    }
+  }
+
+  /** Even a read waits for a commit, which shows that this node still leads. */
+  void propose() {
+    if (!replica.canPropose()) {
+      return;
+    }
+    List<Change> changes = new ArrayList<>();
+    if (directory.clusterId() == 0) {
+      List<ReplicaId> founders = replica.voters();
+      changes.add(
+          new Change.Founded(
+              node.host().random().nextLong(1, Long.MAX_VALUE),
+              founders.size(),
+              Math.max(founders.size(), node.settings().formatNodes())));
+      changes.add(new Change.LogPlaced(Ids.CONTROLLER_LOG, founders));
+    } else if (node.nanos() >= reviewAt) {
+      reviewAt = node.nanos() + REVIEW_NANOS;
+      changes.addAll(review());
+    }
+    while (changes.isEmpty() && !requests.isEmpty()) {
+      Asked asked = requests.poll();
+      Catalog.Decision decision =
+          new Catalog(directory, node.loop().wallMillis()).decide(asked.operation);
+      changes.addAll(decision.changes());
+      answers.add(() -> asked.done.accept(deposed ? interrupted() : decision.result()));
+    }
+    news.stream().filter(directory::isNews).forEach(changes::add);
+    news.clear();
+    if (!changes.isEmpty() || !answers.isEmpty()) {
+      replica.propose(Controller.encode(changes));
+    }
+  }
+
+  private List<Change> review() {
+    long now = node.nanos();
+    List<Change> changes = new ArrayList<>();
+    Set<Integer> lost = new HashSet<>();
+    pulses.forEach(
+        (id, pulse) -> {
+          Optional<NodeStatus> known = directory.node(id);
+          if (now - pulse.heardAt < DOWN_NANOS
+              && known.filter(it -> it.up() && it.info().equals(pulse.info)).isEmpty()) {
+            LOG.info("node {} is up at {}", id, pulse.info.address());
+            changes.add(
+                new Change.NodeChanged(
+                    new NodeStatus(
+                        pulse.info, true, known.filter(NodeStatus::draining).isPresent())));
+          }
+        });
+    for (NodeStatus known : directory.nodes()) {
+      long silence =
+          now - (pulses.containsKey(known.id()) ? pulses.get(known.id()).heardAt : since);
+      if (known.up() && silence >= DOWN_NANOS) {
+        LOG.warn("node {} is down", known.id());
+        changes.add(new Change.NodeChanged(new NodeStatus(known.info(), false, known.draining())));
+      } else if (!known.up()
+          && silence
+              >= Math.max(DOWN_NANOS, node.tuning().replaceAfterMillis() * Clock.MILLISECOND)) {
+        lost.add(known.id());
+      }
+    }
+    if (!changes.isEmpty()) {
+      return changes;
+    }
+    quietest =
+        directory.logsOfLanes().stream()
+            .filter(log -> directory.node(log.leader()).filter(NodeStatus::isAvailable).isPresent())
+            .map(log -> loads.getOrDefault(log.id(), new PeerMessage.Load(log.id(), 0)))
+            .sorted(Comparator.comparingDouble(PeerMessage.Load::messagesPerSecond))
+            .limit(HINTED_LOGS)
+            .toList();
+    Homes.nextMove(directory, node.host().random()).ifPresent(node.peers()::sendToLeader);
+    changes.addAll(new Placement(directory, node.tuning().logsPerNode(), lost).decide());
+    directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
+    lost.stream().sorted().forEach(id -> changes.add(new Change.NodeRemoved(id)));
+    return changes;
+  }
+
+  void onApplied() {
+    answers.forEach(Runnable::run);
+    answers.clear();
+    if (!pushing) {
+      pushing = true;
+      // A little later, so that a burst of changes goes out to each node as one.
+      node.loop()
+          .schedule(
+              PUSH_NANOS,
+              () -> {
+                pushing = false;
+                pulses.forEach(
+                    (id, pulse) -> {
+                      if (!deposed
+                          && pulse.version < directory.version()
+                          && node.nanos() - pulse.heardAt < DOWN_NANOS) {
+                        update(id, pulse, List.of());
+                      }
+                    });
+              });
+    }
+  }
+
+  void onDeposed() {
+    deposed = true;
+    answers.forEach(Runnable::run);
+    requests.forEach(asked -> asked.done.accept(interrupted()));
+  }
+
+  private static Result interrupted() {
+    return Result.Failed.of(Problem.Code.UNAVAILABLE, "the controller is changing leader");
+  }
+}

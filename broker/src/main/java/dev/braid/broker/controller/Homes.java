@@ -1,0 +1,61 @@
+package dev.braid.broker.controller;
+
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Keeps starting lanes evenly spread over the logs, so that a new node's log takes its share. */
+final class Homes {
+  private Homes() {}
+
+  /** How many starting lanes each log is home to. */
+  static Map<Integer, Integer> count(Directory directory) {
+    Map<Integer, Integer> homes = new TreeMap<>();
+    directory.logsOfLanes().forEach(log -> homes.put(log.id(), 0));
+    openLanes(directory)
+        .filter(lane -> lane.range().start() == lane.origin().root().start())
+        .forEach(lane -> homes.merge(lane.origin().homeLog(), 1, Integer::sum));
+    return homes;
+  }
+
+  /** One move that would even them out, if there is one. */
+  static Optional<PeerMessage.Rehome> nextMove(Directory directory, Random random) {
+    Map<Integer, Integer> homes = count(directory);
+    Optional<Integer> emptiest =
+        directory.logsOfLanes().stream()
+            .filter(LogInfo::isSettled)
+            .map(LogInfo::id)
+            .min(Comparator.comparing(homes::get));
+    if (emptiest.isEmpty()) {
+      return Optional.empty();
+    }
+    int most = Collections.max(homes.values());
+    List<LaneInfo> movable =
+        most < homes.get(emptiest.get()) + 2
+            ? List.of()
+            : openLanes(directory)
+                .filter(
+                    lane ->
+                        homes.get(lane.log()) == most
+                            && lane.range().equals(lane.origin().root())
+                            && directory.topic(lane.topic()).orElseThrow().settings().splitting())
+                .toList();
+    return movable.isEmpty()
+        ? Optional.empty()
+        : Optional.of(movable.get(random.nextInt(movable.size())))
+            .map(lane -> new PeerMessage.Rehome(lane.log(), lane.id(), emptiest.get()));
+  }
+
+  private static Stream<LaneInfo> openLanes(Directory directory) {
+    return directory.topics().stream().flatMap(topic -> directory.openLanes(topic.id()).stream());
+  }
+}

@@ -1,0 +1,212 @@
+package dev.braid.broker.controller;
+
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Decides where logs should be: it creates them, replaces replicas that are lost or misplaced, and
+ * evens out replicas and leaders. A log's replicas are on distinct machines, and in distinct zones
+ * where there are enough. Each log's leader then moves the log there.
+ */
+final class Placement {
+  /**
+   * How many new replicas a node may be filling at once, which bounds what repair costs live
+   * traffic.
+   */
+  private static final int FILLS_PER_NODE = 1;
+
+  private final Directory directory;
+  private final int logsPerNode;
+  private final Set<Integer> lost;
+  private final List<NodeStatus> available;
+  private final boolean zoned;
+  private final Map<Integer, Integer> replicas = new HashMap<>();
+  private final Map<Integer, Integer> leads = new HashMap<>();
+  private final Map<Integer, Integer> fills = new HashMap<>();
+  private final List<Change> changes = new ArrayList<>();
+
+  /** The {@code lost} nodes have been down so long that they are not expected back. */
+  Placement(Directory directory, int logsPerNode, Set<Integer> lost) {
+    this.directory = directory;
+    this.logsPerNode = logsPerNode;
+    this.lost = lost;
+    this.available = directory.nodes().stream().filter(NodeStatus::isAvailable).toList();
+    this.zoned =
+        directory.nodes().stream()
+                .filter(node -> !isLeaving(node.id()))
+                .map(node -> node.info().zone())
+                .distinct()
+                .count()
+            >= directory.founding().replicas();
+    directory.logsOfLanes().forEach(log -> count(log.wanted()));
+    directory
+        .logs()
+        .forEach(
+            log ->
+                log.wanted().stream()
+                    .filter(it -> !log.voters().contains(it))
+                    .forEach(it -> fills.merge(it.node(), 1, Integer::sum)));
+  }
+
+  List<Change> decide() {
+    if (directory.logsOfLanes().isEmpty() && available.size() < directory.founding().nodes()) {
+      return List.of();
+    }
+    createLogs();
+    if (changes.isEmpty()) {
+      directory.logs().forEach(this::repair);
+    }
+    if (changes.isEmpty() && directory.logs().stream().allMatch(LogInfo::isSettled)) {
+      var unused =
+          directory.logsOfLanes().stream().anyMatch(log -> evenLeads(log) || evenReplicas(log));
+    }
+    return changes;
+  }
+
+  private void createLogs() {
+    int next = directory.logs().size();
+    while (next <= available.size() * logsPerNode && next < Ids.LOGS) {
+      List<Integer> nodes =
+          new ArrayList<>(
+              List.of(
+                  Collections.min(
+                          available,
+                          Comparator.comparingInt(node -> leads.getOrDefault(node.id(), 0)))
+                      .id()));
+      while (nodes.size() < directory.founding().replicas()) {
+        Optional<Integer> follower = bestBeside(nodes, node -> true);
+        if (follower.isEmpty()) {
+          return;
+        }
+        nodes.add(follower.get());
+      }
+      List<ReplicaId> wanted = nodes.stream().map(this::newReplica).toList();
+      count(wanted);
+      changes.add(new Change.LogPlaced(next++, wanted));
+    }
+  }
+
+  private void repair(LogInfo log) {
+    // Mid-way through a replacement, only the newcomer may be given up on.
+    for (ReplicaId replica : log.wanted().reversed()) {
+      boolean changeable = log.isSettled() || (log.term() > 0 && !log.voters().contains(replica));
+      if (changeable
+          && (isLeaving(replica.node()) || !fits(replica.node(), others(log, replica)))) {
+        Optional<Integer> node = bestBeside(others(log, replica), it -> mayFill(log, it));
+        if (node.isPresent()) {
+          replace(log, replica, node.get());
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean evenLeads(LogInfo log) {
+    ReplicaId leader = log.wanted().getFirst();
+    for (ReplicaId other : log.wanted()) {
+      if (isAvailable(other.node())
+          && leads.get(leader.node()) >= leads.getOrDefault(other.node(), 0) + 2) {
+        changes.add(
+            new Change.LogPlaced(
+                log.id(),
+                Stream.concat(Stream.of(other), log.wanted().stream()).distinct().toList()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean evenReplicas(LogInfo log) {
+    for (ReplicaId replica : log.wanted()) {
+      Optional<Integer> node = bestBeside(others(log, replica), it -> mayFill(log, it));
+      boolean leading = replica.equals(log.wanted().getFirst());
+      Map<Integer, Integer> counts = leading ? leads : replicas;
+      if (node.isPresent()
+          && log.wanted().stream().allMatch(it -> isAvailable(it.node()))
+          && counts.get(replica.node()) >= counts.getOrDefault(node.get(), 0) + 2) {
+        replace(log, replica, node.get());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void replace(LogInfo log, ReplicaId old, int node) {
+    changes.add(
+        new Change.LogPlaced(
+            log.id(),
+            log.wanted().stream().map(it -> it.equals(old) ? newReplica(node) : it).toList()));
+    replicas.merge(node, 1, Integer::sum);
+    fills.merge(node, 1, Integer::sum);
+  }
+
+  /** A node that has yet to lead its own logs is counted as if it did. */
+  private Optional<Integer> bestBeside(List<Integer> others, IntPredicate allowed) {
+    int after = others.isEmpty() ? 0 : others.getLast();
+    return available.stream()
+        .map(NodeStatus::id)
+        .filter(node -> allowed.test(node) && fits(node, others))
+        .min(
+            Comparator.<Integer>comparingInt(
+                    node ->
+                        replicas.getOrDefault(node, 0)
+                            + (directory.logsOfLanes().isEmpty()
+                                ? logsPerNode - leads.getOrDefault(node, 0)
+                                : 0))
+                .thenComparing(node -> node <= after));
+  }
+
+  private boolean fits(int node, List<Integer> others) {
+    Optional<NodeInfo> info = directory.node(node).map(NodeStatus::info);
+    return info.isEmpty()
+        || others.stream()
+            .flatMap(other -> directory.node(other).stream())
+            .map(NodeStatus::info)
+            .noneMatch(
+                other ->
+                    other.machine().equals(info.get().machine())
+                        || (zoned && other.zone().equals(info.get().zone())));
+  }
+
+  private boolean mayFill(LogInfo log, int node) {
+    return fills.getOrDefault(node, 0) < FILLS_PER_NODE
+        && log.replicas().stream().noneMatch(replica -> replica.node() == node);
+  }
+
+  private static List<Integer> others(LogInfo log, ReplicaId replica) {
+    return log.wanted().stream().filter(it -> !it.equals(replica)).map(ReplicaId::node).toList();
+  }
+
+  private boolean isLeaving(int node) {
+    return lost.contains(node) || directory.node(node).filter(NodeStatus::draining).isPresent();
+  }
+
+  private boolean isAvailable(int node) {
+    return directory.node(node).filter(NodeStatus::isAvailable).isPresent();
+  }
+
+  /** Its generation is the version that the next change will make. */
+  private ReplicaId newReplica(int node) {
+    return new ReplicaId(node, directory.version() + changes.size() + 1);
+  }
+
+  private void count(List<ReplicaId> wanted) {
+    wanted.forEach(replica -> replicas.merge(replica.node(), 1, Integer::sum));
+    leads.merge(wanted.getFirst().node(), 1, Integer::sum);
+  }
+}

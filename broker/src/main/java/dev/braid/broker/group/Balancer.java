@@ -1,0 +1,193 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Cuts;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.port.Clock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Decides who reads what, for one log: it finds workers for slices that have none, cuts a slice
+ * that is behind among workers that can help, rejoins slices that have caught up, and evens out the
+ * load. Each leader decides alone from what workers say of themselves, and moves as little as it
+ * can.
+ */
+final class Balancer {
+  private static final long BEHIND_NANOS = 300 * Clock.MILLISECOND;
+
+  /** So far behind that even busy workers should share it. */
+  private static final long FAR_BEHIND_NANOS = 3 * Clock.SECOND;
+
+  private static final long PIECE_NANOS = 100 * Clock.MILLISECOND;
+  private static final long CAUGHT_UP_NANOS = 5 * Clock.MILLISECOND;
+  private static final long SETTLE_NANOS = 500 * Clock.MILLISECOND;
+  private static final int MAX_SLICES = 256;
+  private static final double IDLE = 0.5;
+  private static final double STRAINED = 0.65;
+  private static final double WORTH_MOVING = 0.15;
+
+  private final Term term;
+  private final ToDoubleFunction<Lane> messagesPerSecond;
+
+  Balancer(Term term, ToDoubleFunction<Lane> messagesPerSecond) {
+    this.term = term;
+    this.messagesPerSecond = messagesPerSecond;
+  }
+
+  void tend(Feed feed) {
+    for (Flow flow : feed.flows()) {
+      boolean wanted =
+          flow.worker == 0 ? !feed.isDone(flow) && feed.team().isLive() : flow.isAbandoned();
+      if (flow.successors != null) {
+        flow.revoke();
+        feed.proceed(flow);
+      } else if (wanted) {
+        feed.move(flow, 0);
+      } else if (feed.isReleased()
+          && flow.workNanos() > BEHIND_NANOS
+          && term.nanos() >= flow.cutAgainAt) {
+        cut(feed, flow);
+      }
+    }
+    if (mayRejoin(feed)) {
+      feed.rejoin();
+    }
+  }
+
+  private boolean mayRejoin(Feed feed) {
+    List<Flow> flows = feed.flows();
+    if (flows.stream().anyMatch(flow -> flow.successors != null)) {
+      return false;
+    } else if (flows.stream().allMatch(feed::isDone)) {
+      return flows.size() > 1 || flows.getFirst().worker != 0;
+    }
+    return flows.size() > 1
+        && !feed.lane.isSealed()
+        && term.nanos() - feed.reslicedAt > SETTLE_NANOS
+        && loadOf(feed) < IDLE
+        && flows.stream().allMatch(flow -> flow.worker != 0 && flow.workNanos() < CAUGHT_UP_NANOS);
+  }
+
+  /** What the lane's arrivals alone would make of one worker's time. */
+  private double loadOf(Feed feed) {
+    return messagesPerSecond.applyAsDouble(feed.lane) * feed.team().costNanos() / Clock.SECOND;
+  }
+
+  private void cut(Feed feed, Flow flow) {
+    if (helpers(feed, flow).isEmpty() || feed.flows().size() >= MAX_SLICES) {
+      return;
+    }
+    flow.cutAgainAt = Long.MAX_VALUE;
+    feed.reader()
+        .sample(
+            feed.lane,
+            flow.handled,
+            sample -> {
+              flow.cutAgainAt = term.nanos() + SETTLE_NANOS;
+              if (!term.isOver()
+                  && !flow.replaced
+                  && flow.successors == null
+                  && sample.length > 0) {
+                cut(feed, flow, sample);
+              }
+            });
+  }
+
+  private void cut(Feed feed, Flow flow, long[] sample) {
+    flow.share =
+        (double) Arrays.stream(sample).filter(flow.range::contains).count() / sample.length;
+    List<Member> helpers = helpers(feed, flow);
+    int ways =
+        (int)
+            Math.min(
+                Math.min(helpers.size() + 1, MAX_SLICES - feed.flows().size()),
+                flow.workNanos() / PIECE_NANOS);
+    // A group that has opted out of strict order frees each child as soon as its range is done.
+    List<Long> children =
+        feed.group.settings().strict()
+            ? List.of()
+            : feed.lane.seal().stream()
+                .flatMap(seal -> seal.children().stream())
+                .map(child -> child.range().start())
+                .toList();
+    List<Cuts.Piece> pieces = ways < 2 ? List.of() : Cuts.of(flow.range, sample, ways, children);
+    if (pieces.stream().filter(piece -> piece.share() > 0).count() < 2) {
+      return;
+    }
+    // The heaviest pieces go one to a worker, its own first; the crumbs go round again.
+    List<Long> takers =
+        Stream.concat(Stream.of(flow.worker), helpers.stream().map(Member::id))
+            .limit(ways)
+            .toList();
+    List<Cuts.Piece> byWeight =
+        pieces.stream().sorted(Comparator.comparingDouble(Cuts.Piece::share).reversed()).toList();
+    helpers.stream().limit(ways - 1).forEach(helper -> helper.promise(1, 1, term.nanos()));
+    term.mark("group.sliced");
+    feed.replace(
+        flow,
+        pieces.stream()
+            .map(piece -> new Cuts.Piece(piece.range(), piece.share() * flow.share))
+            .toList(),
+        pieces.stream().map(piece -> takers.get(byWeight.indexOf(piece) % takers.size())).toList());
+  }
+
+  /** The workers that could take part of a flow, the lightest first. */
+  private List<Member> helpers(Feed feed, Flow flow) {
+    Set<Long> occupied =
+        feed.flows().stream()
+            .filter(other -> other.workNanos() > PIECE_NANOS)
+            .map(other -> other.worker)
+            .collect(Collectors.toSet());
+    boolean anyone = flow.workNanos() > FAR_BEHIND_NANOS;
+    List<Member> helpers =
+        feed.team().live().stream()
+            .filter(member -> !occupied.contains(member.id()) && (anyone || member.busy() < IDLE))
+            .collect(Collectors.toCollection(ArrayList::new));
+    // Other leaders are choosing too, and must not all choose the same.
+    Collections.shuffle(helpers, term.node().host().random());
+    helpers.sort(Comparator.comparingInt(member -> (int) (5 * member.busy())));
+    return helpers;
+  }
+
+  /**
+   * Moves one of the feed's slices to a worker that is clearly better placed, and says whether it
+   * did.
+   */
+  boolean rebalance(Feed feed) {
+    if (feed.lane.isSealed() || term.nanos() - feed.reslicedAt < SETTLE_NANOS) {
+      return false;
+    }
+    for (Flow flow : feed.flows()) {
+      Member from = flow.member();
+      Member to =
+          from == null || from.slices() < 2 || flow.successors != null
+              ? null
+              : feed.team().lightest(flow.grant).orElse(null);
+      if (to == null) {
+        continue;
+      }
+      double load = loadOf(feed) * flow.share;
+      boolean relieves =
+          from.busy() > STRAINED && load > 0 && to.busy() + load < from.busy() - WORTH_MOVING;
+      boolean evens =
+          from.slices() >= to.slices() + 2
+              && to.busy() < Math.min(IDLE, from.busy() - load + WORTH_MOVING / 3);
+      if (relieves || evens) {
+        from.promise(-load, -1, term.nanos());
+        to.promise(load, 1, term.nanos());
+        term.mark("group.moved");
+        feed.move(flow, to.id());
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,252 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Cursor;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.PageReader;
+import dev.braid.broker.lane.Slice;
+import dev.braid.broker.lead.Cuts;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.port.Clock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * One group's reading of one lane: a flow for each slice of its cursor, and the changing of those
+ * slices.
+ */
+final class Feed {
+  private static final long NO_STOP = Long.MAX_VALUE;
+
+  /** How long the quicker slices may wait for the slower, in order to rejoin. */
+  private static final long REJOIN_NANOS = 20 * Clock.MILLISECOND;
+
+  final Lane lane;
+  final GroupInfo group;
+
+  /** The parents that the group is not yet known to have finished. */
+  final Set<Long> waitingFor = new TreeSet<>();
+
+  long askParentsAt;
+  long reslicedAt;
+
+  private final Term term;
+  private final Roster roster;
+  private final PageReader reader;
+  private final Map<Range, Double> plannedShares = new HashMap<>();
+  private List<Flow> flows = List.of();
+  private long stopAt = NO_STOP;
+
+  Feed(Term term, Roster roster, Lane lane, GroupInfo group) {
+    this.term = term;
+    this.roster = roster;
+    this.reader = new PageReader(term.replica());
+    this.lane = lane;
+    this.group = group;
+    if (!cursor().released()) {
+      waitingFor.addAll(lane.info().parents());
+    }
+  }
+
+  Team team() {
+    return roster.team(group);
+  }
+
+  PageReader reader() {
+    return reader;
+  }
+
+  Cursor cursor() {
+    return lane.cursor(group.id());
+  }
+
+  List<Flow> flows() {
+    return flows;
+  }
+
+  boolean isReleased() {
+    return waitingFor.isEmpty();
+  }
+
+  /**
+   * Whether the group is done, by committed progress, with this range of the lane and with all its
+   * ancestors.
+   */
+  boolean hasFinished(Range range) {
+    return lane.isSealed() && isReleased() && cursor().hasReached(lane.end(), range);
+  }
+
+  /** The offset up to which slices are sent. */
+  long limit() {
+    return Math.min(stopAt, lane.end());
+  }
+
+  /** Whether something happens as soon as the slices reach {@link #limit}. */
+  boolean isWaitedOn() {
+    return lane.isSealed() || stopAt != NO_STOP;
+  }
+
+  /** Brings the flows into line with the cursor. */
+  void sync(Map<Long, Flow> byGrant, boolean inherited) {
+    List<Slice> slices = cursor().slices();
+    List<Flow> next =
+        slices.stream()
+            .map(
+                slice ->
+                    byGrant.computeIfAbsent(
+                        slice.grant(),
+                        grant -> {
+                          Double planned = plannedShares.remove(slice.range());
+                          return new Flow(
+                              term,
+                              this,
+                              slice,
+                              planned == null ? 1.0 / slices.size() : planned,
+                              inherited);
+                        }))
+            .toList();
+    if (!next.equals(flows)) {
+      end(flows.stream().filter(flow -> !next.contains(flow)).toList(), byGrant);
+      flows = next;
+      stopAt = NO_STOP;
+      reslicedAt = term.nanos();
+    }
+  }
+
+  static void end(List<Flow> ended, Map<Long, Flow> byGrant) {
+    for (Flow flow : ended) {
+      flow.replaced = true;
+      flow.revoke();
+      byGrant.remove(flow.grant);
+    }
+  }
+
+  void pump() {
+    for (Flow flow : flows) {
+      flow.pump();
+    }
+  }
+
+  /** Proposes whatever progress has not been. */
+  void commit(Flow flow) {
+    if (flow.handled > flow.committed) {
+      flow.committed = flow.handled;
+      Command advance = new Command.Advance(lane.id(), group.id(), flow.grant, flow.handled);
+      if (isDone(flow)) {
+        term.proposals().hurry(advance, result -> {});
+      } else {
+        term.proposals().add(advance);
+      }
+    }
+  }
+
+  /**
+   * Begins to replace a slice with these pieces of it. A worker of 0 is chosen when the time comes.
+   */
+  void replace(Flow flow, List<Cuts.Piece> pieces, List<Long> workers) {
+    if (flow.successors == null) {
+      flow.successors =
+          IntStream.range(0, pieces.size())
+              .mapToObj(i -> new Slice(0, pieces.get(i).range(), 0, workers.get(i)))
+              .toList();
+      pieces.forEach(piece -> plannedShares.put(piece.range(), piece.share()));
+      stopAt = NO_STOP;
+      flow.revoke();
+      proceed(flow);
+    }
+  }
+
+  void move(Flow flow, long worker) {
+    replace(flow, List.of(new Cuts.Piece(flow.range, flow.share)), List.of(worker));
+  }
+
+  /** Stops every slice at one offset, where they can become one. */
+  void rejoin() {
+    long stop = lane.end();
+    stopAt = stop;
+    reslicedAt = term.nanos();
+    term.schedule(
+        REJOIN_NANOS,
+        () -> {
+          if (stopAt == stop && flows.stream().noneMatch(flow -> flow.replaced)) {
+            stopAt = NO_STOP;
+            pump();
+          }
+        });
+    pump();
+    proceed(flows.getFirst());
+  }
+
+  /** Takes whatever step has become possible for a flow. */
+  void proceed(Flow flow) {
+    if (flow.replaced) {
+      return;
+    } else if (flow.successors != null && flow.isVacant()) {
+      reslice(
+          List.of(flow),
+          flow.successors.stream()
+              .map(
+                  slice ->
+                      new Slice(
+                          0,
+                          slice.range(),
+                          flow.handled,
+                          slice.worker() != 0 || isDone(flow)
+                              ? slice.worker()
+                              : team().give(0, flow.grant)))
+              .toList());
+    } else if (stopAt != NO_STOP
+        && flows.stream()
+            .allMatch(it -> it.handled == stopAt && it.successors == null && !it.replaced)) {
+      // They have handled all that they were sent, so their leases need not be waited out.
+      term.mark("group.rejoined");
+      reslice(
+          flows,
+          List.of(
+              new Slice(
+                  0, lane.info().range(), stopAt, isDone(flow) ? 0 : team().give(0, flow.grant))));
+    }
+  }
+
+  /** Whether the flow will never have anything more to send. */
+  boolean isDone(Flow flow) {
+    return lane.isSealed() && flow.handled == lane.end();
+  }
+
+  private void reslice(List<Flow> old, List<Slice> slices) {
+    for (Flow flow : old) {
+      flow.replaced = true;
+      flow.successors = slices;
+    }
+    term.proposals()
+        .hurry(
+            new Command.Reslice(
+                lane.id(), group.id(), old.stream().map(flow -> flow.grant).toList(), slices),
+            result -> {});
+  }
+
+  NodeReport.OfCursor report() {
+    long offset = flows.stream().mapToLong(flow -> flow.handled).min().orElseThrow();
+    double total = flows.stream().mapToDouble(flow -> flow.share).sum();
+    long lag =
+        Math.round(
+            flows.stream()
+                .mapToDouble(
+                    flow -> (lane.end() - flow.handled) * (total == 0 ? 1 : flow.share / total))
+                .sum());
+    long lagMillis =
+        offset < lane.end() ? Math.max(0, term.logMillis() - lane.index().millisAt(offset)) : 0;
+    List<NodeReport.OfSlice> slices =
+        flows.stream()
+            .map(flow -> new NodeReport.OfSlice(flow.range, flow.handled, flow.worker))
+            .toList();
+    return new NodeReport.OfCursor(group.id(), lag, lagMillis, List.copyOf(waitingFor), slices);
+  }
+}

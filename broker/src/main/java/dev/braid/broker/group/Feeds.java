@@ -1,0 +1,274 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+
+/** All the reading of one log's lanes, for one term. */
+public final class Feeds {
+  private static final long COMMIT_NANOS = 200 * Clock.MILLISECOND;
+  private static final long REBALANCE_NANOS = 200 * Clock.MILLISECOND;
+
+  /** A group that is further behind than this is not keeping up. */
+  private static final long KEEPING_UP_NANOS = 100 * Clock.MILLISECOND;
+
+  /**
+   * What the slowest live group makes of a lane.
+   *
+   * @param spareWorkers how many of its workers could take more
+   */
+  public record Readers(long costNanos, int spareWorkers) {
+    public static final Readers NONE = new Readers(0, Integer.MAX_VALUE);
+  }
+
+  private final Term term;
+  private final Roster roster;
+  private final Gate gate;
+  private final Balancer balancer;
+  private final Map<Long, List<Feed>> byLane = new TreeMap<>();
+  private final Map<Long, Flow> byGrant = new LinkedHashMap<>();
+
+  /** The feeds that may yet have something to send. */
+  private List<Feed> active = List.of();
+
+  private long shape = -1;
+  private long commitAt;
+  private long rebalanceAt;
+  private boolean leasesDue;
+
+  public Feeds(Term term, Roster roster, ToDoubleFunction<Lane> messagesPerSecond) {
+    this.term = term;
+    this.roster = roster;
+    this.gate = new Gate(term, this::feedOf);
+    this.balancer = new Balancer(term, messagesPerSecond);
+  }
+
+  private Feed feedOf(long lane, int group) {
+    return feedsOf(lane).stream().filter(feed -> feed.group.id() == group).findAny().orElse(null);
+  }
+
+  private List<Feed> feedsOf(long lane) {
+    return byLane.getOrDefault(lane, List.of());
+  }
+
+  /** An entry has been applied, or the term has begun. */
+  public void onApplied() {
+    if (shape != term.lanes().shape()) {
+      sync(shape < 0);
+      shape = term.lanes().shape();
+      leasesDue = true;
+    }
+    gate.answer();
+    if (leasesDue) {
+      renewLeases();
+    }
+    for (Feed feed : active) {
+      feed.pump();
+    }
+  }
+
+  private void sync(boolean inherited) {
+    for (List<Feed> feeds : byLane.values()) {
+      List<Feed> ended =
+          feeds.stream()
+              .filter(feed -> term.lanes().get(feed.lane.id()) == null || feed.cursor() == null)
+              .toList();
+      ended.forEach(feed -> Feed.end(feed.flows(), byGrant));
+      feeds.removeAll(ended);
+    }
+    byLane.values().removeIf(List::isEmpty);
+    for (Lane lane : term.lanes().all()) {
+      for (GroupInfo group : term.lanes().catalog().groups()) {
+        if (lane.cursor(group.id()) != null && feedOf(lane.id(), group.id()) == null) {
+          byLane
+              .computeIfAbsent(lane.id(), id -> new ArrayList<>())
+              .add(new Feed(term, roster, lane, group));
+        }
+      }
+    }
+    byLane.values().forEach(feeds -> feeds.forEach(feed -> feed.sync(byGrant, inherited)));
+    active =
+        byLane.values().stream()
+            .flatMap(List::stream)
+            .filter(
+                feed ->
+                    !feed.hasFinished(Range.ALL)
+                        || feed.flows().stream().anyMatch(flow -> flow.worker != 0))
+            .toList();
+    for (Feed feed : active) {
+      gate.ask(feed);
+      feed.flows().stream().filter(feed::isDone).forEach(flow -> feed.commit(flow));
+    }
+  }
+
+  private void renewLeases() {
+    Map<Member, Reply.Lease> leases = new LinkedHashMap<>();
+    leasesDue = false;
+    for (Feed feed : active) {
+      for (Flow flow : feed.flows()) {
+        long stamp = flow.renew();
+        if (stamp != 0) {
+          leases
+              .computeIfAbsent(flow.member(), member -> new Reply.Lease(stamp, new ArrayList<>()))
+              .grants()
+              .add(flow.grant);
+        }
+        leasesDue |= flow.awaitsFirstLease();
+      }
+    }
+    leases.forEach((member, lease) -> member.client().send(lease));
+    if (leasesDue) {
+      term.proposals().want();
+    }
+  }
+
+  public void tick() {
+    long now = term.nanos();
+    boolean commit = now >= commitAt;
+    commitAt = commit ? now + COMMIT_NANOS : commitAt;
+    // The furthest behind chooses its helpers first.
+    List<Feed> byWork = new ArrayList<>(active);
+    byWork.sort(
+        Comparator.comparingLong(
+            feed -> -feed.flows().stream().mapToLong(Flow::workNanos).max().orElseThrow()));
+    for (Feed feed : byWork) {
+      gate.ask(feed);
+      balancer.tend(feed);
+      for (Flow flow : feed.flows()) {
+        flow.chase();
+        flow.pump();
+        if (commit) {
+          feed.commit(flow);
+        }
+        leasesDue |=
+            flow.worker != 0 && flow.member() != null && (commit || flow.awaitsFirstLease());
+      }
+    }
+    if (leasesDue) {
+      term.proposals().want(); // A commit shows that this node still leads.
+    }
+    if (now >= rebalanceAt && !active.isEmpty()) {
+      // At random moments, so that leaders see each other's moves before making their own.
+      rebalanceAt = now + REBALANCE_NANOS + term.node().host().random().nextLong(REBALANCE_NANOS);
+      Collections.shuffle(byWork, term.node().host().random());
+      var unused = byWork.stream().anyMatch(balancer::rebalance);
+    }
+  }
+
+  public void onProgress(long worker, Request.Progress progress) {
+    Flow flow = byGrant.get(progress.grant());
+    if (flow != null && flow.worker == worker && !flow.replaced) {
+      flow.onProgress(progress.handled(), progress.received());
+      proceed(flow);
+    }
+  }
+
+  public void onReturn(long worker, Request.Return returned) {
+    Flow flow = byGrant.get(returned.grant());
+    if (flow != null && flow.worker == worker && !flow.replaced) {
+      flow.onReturn(returned.handled());
+      flow.feed.move(flow, 0);
+      proceed(flow);
+    }
+  }
+
+  private void proceed(Flow flow) {
+    if (flow.feed.isDone(flow)) {
+      flow.feed.commit(flow);
+    }
+    flow.feed.proceed(flow);
+    flow.pump();
+  }
+
+  public void onAwait(int from, PeerMessage.Await question) {
+    gate.onAwait(from, question);
+  }
+
+  public void onFinished(PeerMessage.Finished finished) {
+    gate.onFinished(finished);
+  }
+
+  public void onWasRead(PeerMessage.WasRead read) {
+    Flow flow = byGrant.get(read.grant());
+    if (flow != null) {
+      flow.onWasRead(read);
+    }
+  }
+
+  /**
+   * Of the slowest live group; with {@code ifHelped}, only among those that more lanes would help.
+   */
+  public Readers readersOf(Lane lane, boolean ifHelped) {
+    Readers slowest = Readers.NONE;
+    for (Feed feed : feedsOf(lane.id())) {
+      Team team = feed.team();
+      if (team.costNanos() > slowest.costNanos()
+          && (!ifHelped || (team.live().size() > 1 && team.spareWorkers() > 0))) {
+        slowest = new Readers(team.costNanos(), team.spareWorkers());
+      }
+    }
+    return slowest;
+  }
+
+  /**
+   * The most work that a group that is keeping up would have in the lane, with {@code more}
+   * messages.
+   */
+  public long unreadNanos(Lane lane, long more) {
+    long most = 0;
+    for (Feed feed : feedsOf(lane.id())) {
+      long work = feed.flows().getFirst().workNanos();
+      if (feed.flows().size() == 1 && work < KEEPING_UP_NANOS) {
+        most = Math.max(most, work + more * feed.team().costNanos());
+      }
+    }
+    return most;
+  }
+
+  /** Whether every live group is at the lane's end, or nearly. */
+  public boolean areCaughtUp(Lane lane) {
+    return feedsOf(lane.id()).stream()
+        .filter(feed -> feed.team().isLive())
+        .allMatch(
+            feed ->
+                feed.isReleased()
+                    && feed.flows().stream()
+                        .allMatch(flow -> flow.workNanos() < KEEPING_UP_NANOS / 4));
+  }
+
+  /**
+   * Who should read a child first: the parent's own workers, or others that can take this many
+   * messages a second.
+   */
+  public List<Command.Reader> readersFor(
+      Lane parent, boolean same, double messagesPerSecond, long salt) {
+    List<Command.Reader> readers = new ArrayList<>();
+    for (Feed feed : feedsOf(parent.id())) {
+      double load = messagesPerSecond * feed.team().costNanos() / Clock.SECOND;
+      readers.add(
+          new Command.Reader(
+              feed.group.id(),
+              same ? feed.flows().getFirst().worker : feed.team().give(load, salt)));
+    }
+    return readers;
+  }
+
+  public List<NodeReport.OfCursor> report(Lane lane) {
+    return feedsOf(lane.id()).stream().map(Feed::report).toList();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.port.Clock;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Parents first. A lane's feed waits until its group has finished each parent; and a parent is not
+ * finished until it was itself released, so that covers every ancestor.
+ *
+ * <p>The child's leader asks, and the parent's answers at the moment of the commit. The question is
+ * repeated only in case it was lost, or a leader changed; so neither log need remember it.
+ */
+final class Gate {
+  private static final long ASK_NANOS = 100 * Clock.MILLISECOND;
+  private static final long ASK_FOR_STOPPED_GROUP_NANOS = Clock.SECOND;
+
+  /** Finds a lane's feed for a group; or null. */
+  interface Feeds {
+    Feed of(long lane, int group);
+  }
+
+  private final Term term;
+  private final Feeds feeds;
+
+  /** Unanswered questions, and the node that asked each. */
+  private final Map<PeerMessage.Await, Integer> questions = new LinkedHashMap<>();
+
+  Gate(Term term, Feeds feeds) {
+    this.term = term;
+    this.feeds = feeds;
+  }
+
+  void ask(Feed child) {
+    if (child.isReleased() || term.nanos() < child.askParentsAt) {
+      return;
+    }
+    child.askParentsAt =
+        term.nanos() + (child.team().isLive() ? ASK_NANOS : ASK_FOR_STOPPED_GROUP_NANOS);
+    Range range = child.group.settings().strict() ? Range.ALL : child.lane.info().range();
+    for (long parent : child.waitingFor) {
+      term.node()
+          .peers()
+          .sendToLeader(
+              new PeerMessage.Await(
+                  Ids.logOf(parent), parent, child.group.id(), range, child.lane.id()));
+    }
+  }
+
+  void onAwait(int from, PeerMessage.Await question) {
+    questions.put(question, from);
+    answer();
+  }
+
+  /** Answers each question that now can be. */
+  void answer() {
+    questions
+        .entrySet()
+        .removeIf(
+            entry -> {
+              PeerMessage.Await question = entry.getKey();
+              Feed parent = feeds.of(question.parent(), question.group());
+              if (parent == null
+                  ? !term.lanes().isGone(question.parent())
+                  : !parent.hasFinished(question.range())) {
+                return parent == null; // The log has yet to adopt the group, or has dropped it.
+              }
+              term.node()
+                  .peers()
+                  .send(
+                      entry.getValue(),
+                      new PeerMessage.Finished(
+                          Ids.logOf(question.child()),
+                          question.parent(),
+                          question.group(),
+                          question.child()));
+              return true;
+            });
+  }
+
+  /**
+   * What the parent's log has committed stays true, so delivery need not wait for this log to
+   * record it.
+   */
+  void onFinished(PeerMessage.Finished finished) {
+    Feed child = feeds.of(finished.child(), finished.group());
+    if (child != null && child.waitingFor.remove(finished.parent()) && child.isReleased()) {
+      term.mark("group.released");
+      term.proposals().add(new Command.Release(finished.child(), finished.group()));
+      child.pump();
+      answer();
+    }
+  }
+}

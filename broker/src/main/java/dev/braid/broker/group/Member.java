@@ -1,0 +1,84 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Request;
+
+/** A worker, as one node knows it from its statuses. */
+public final class Member {
+  /** A worker that holds nothing here reports once a second. */
+  private static final long SILENT_NANOS = 1_500 * Clock.MILLISECOND;
+
+  /** Work that it is given shows in its statuses within this time. */
+  private static final long PROMISE_NANOS = 400 * Clock.MILLISECOND;
+
+  /** What an idle slice counts for, so that workers get equal numbers of them. */
+  private static final double SLICE_LOAD = 0.02;
+
+  /** A status, and when it came. */
+  record Heard(Request.Status status, long at) {}
+
+  private Client client;
+  private Heard latest;
+  private Heard earlier;
+  private double promisedLoad;
+  private int promisedSlices;
+  private long promisedAt;
+
+  void hear(Client from, Request.Status status, long now) {
+    if (latest != null && status.stampNanos() < latest.status.stampNanos()) {
+      return; // From a connection that it has since replaced.
+    }
+    client = from;
+    earlier = latest;
+    latest = new Heard(status, now);
+    if (now - promisedAt > PROMISE_NANOS) {
+      promisedLoad = 0;
+      promisedSlices = 0;
+    }
+  }
+
+  public long id() {
+    return status().worker();
+  }
+
+  public Client client() {
+    return client;
+  }
+
+  Request.Status status() {
+    return latest.status;
+  }
+
+  long heardAt() {
+    return latest.at;
+  }
+
+  /** The last status heard no later than a time; or null. */
+  Heard heardBy(long nanos) {
+    return latest.at <= nanos ? latest : earlier != null && earlier.at <= nanos ? earlier : null;
+  }
+
+  boolean isLive(long now) {
+    return status().taking() && client.isOpen() && now - latest.at < SILENT_NANOS;
+  }
+
+  double busy() {
+    return status().busy() + promisedLoad;
+  }
+
+  int slices() {
+    return status().slices() + promisedSlices;
+  }
+
+  double burden() {
+    return busy() + SLICE_LOAD * slices();
+  }
+
+  /** Counts a slice that it is about to gain, or lose, until its statuses show it. */
+  void promise(double load, int slices, long now) {
+    promisedLoad += load;
+    promisedSlices += slices;
+    promisedAt = now;
+  }
+}

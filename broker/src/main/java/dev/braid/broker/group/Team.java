@@ -1,0 +1,99 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Request;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The workers of one group that report to this node. */
+public final class Team {
+  private static final long REFRESH_NANOS = 50 * Clock.MILLISECOND;
+  private static final double SPARE_BELOW = 0.5;
+
+  private final Clock clock;
+  private final Map<Long, Member> members = new TreeMap<>();
+  private List<Member> live = List.of();
+  private long costNanos;
+  private long refreshAt;
+
+  Team(Clock clock) {
+    this.clock = clock;
+  }
+
+  Member hear(Client client, Request.Status status) {
+    long now = clock.nanos();
+    Member member = members.get(status.worker());
+    boolean wasLive = member != null && member.isLive(now);
+    member = members.computeIfAbsent(status.worker(), id -> new Member());
+    member.hear(client, status, now);
+    refreshAt = wasLive == member.isLive(now) ? refreshAt : 0;
+    return member;
+  }
+
+  /** Null if it has not been heard from lately. */
+  public Member member(long worker) {
+    return members.get(worker);
+  }
+
+  Collection<Member> members() {
+    refresh();
+    return members.values();
+  }
+
+  List<Member> live() {
+    refresh();
+    return live;
+  }
+
+  boolean isLive() {
+    return !live().isEmpty();
+  }
+
+  /** What a message costs its typical worker; 0 if none knows yet. */
+  long costNanos() {
+    refresh();
+    return costNanos;
+  }
+
+  int spareWorkers() {
+    return (int) live().stream().filter(member -> member.busy() < SPARE_BELOW).count();
+  }
+
+  /** The live worker with the least to do. The salt breaks ties differently for each chooser. */
+  Optional<Member> lightest(long salt) {
+    return live().stream()
+        .min(
+            Comparator.comparingDouble(Member::burden)
+                .thenComparingLong(
+                    member -> (member.id() ^ salt) * 0x9E3779B97F4A7C15L * (salt | 1)));
+  }
+
+  /** Chooses a worker for a load, or 0 if there is none. */
+  long give(double load, long salt) {
+    Optional<Member> chosen = lightest(salt);
+    chosen.ifPresent(member -> member.promise(load, 1, clock.nanos()));
+    return chosen.map(Member::id).orElse(0L);
+  }
+
+  private void refresh() {
+    long now = clock.nanos();
+    if (now >= refreshAt) {
+      refreshAt = now + REFRESH_NANOS;
+      members.values().removeIf(member -> now - member.heardAt() > 2 * Limits.LEASE_NANOS);
+      live = members.values().stream().filter(member -> member.isLive(now)).toList();
+      long[] costs =
+          live.stream()
+              .mapToLong(member -> member.status().costNanos())
+              .filter(cost -> cost > 0)
+              .sorted()
+              .toArray();
+      costNanos = costs.length == 0 ? 0 : costs[(costs.length - 1) / 2];
+    }
+  }
+}

@@ -1,0 +1,285 @@
+package dev.braid.broker.intake;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.Verdict;
+import dev.braid.broker.lead.Proposals;
+import dev.braid.broker.lead.Term;
+import dev.braid.broker.seal.Meter;
+import dev.braid.broker.seal.Meters;
+import dev.braid.broker.seal.Weaver;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Refusal;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Admits appends to the log, holds them back, or refuses them; and answers each.
+ *
+ * <p>It answers for itself only from committed facts that never change: a lane is sealed, a
+ * sequence number is saved. All else is decided as the entry is applied.
+ */
+public final class Intake {
+  /** Past the first of these, a lane refuses its heaviest key; past the second, every key. */
+  private static final long LANE_HEAVY_BYTES = 4 << 20;
+
+  private static final long LANE_BYTES = 8 << 20;
+  private static final long LOG_BYTES = 32 << 20;
+  private static final long HELD_BYTES = 32 << 20;
+
+  /** How long an append waits for a lane that is about to open. */
+  private static final long EARLY_NANOS = 200 * Clock.MILLISECOND;
+
+  /** A lone sub-key, which no split can help, may have this many times a lane's limit. */
+  private static final int RUNAWAY_FACTOR = 2;
+
+  /** What one lane has in the log's queue, and what is waiting to join it. */
+  private static final class Queue {
+    final ArrayDeque<Arrival> held = new ArrayDeque<>();
+
+    /** Whatever these producers send next must wait too, to stay in sequence. */
+    final LongHashSet heldProducers = new LongHashSet();
+
+    long heldAt;
+    long messages;
+    long bytes;
+  }
+
+  private final Term term;
+  private final Meters meters;
+  private final Weaver weaver;
+  private final Supplier<Routes> leaderHint;
+  private final Successors successors;
+  private final Map<Long, Queue> queues = new LinkedHashMap<>();
+  private long heldBytes;
+
+  public Intake(Term term, Meters meters, Weaver weaver, Supplier<Routes> leaderHint) {
+    this.term = term;
+    this.meters = meters;
+    this.weaver = weaver;
+    this.leaderHint = leaderHint;
+    this.successors = new Successors(term);
+  }
+
+  /** The append's record must have been validated. */
+  public void onAppend(Client client, Request.Append append) {
+    admit(new Arrival(client, append));
+  }
+
+  private void admit(Arrival arrival) {
+    Request.Append append = arrival.append;
+    Lane lane = term.lanes().get(append.lane());
+    if (lane != null
+        && (lane.info().topic() != append.topic()
+            || !lane.info().range().contains(arrival.position))) {
+      arrival.refuse(
+          new Refusal.Rejected(
+              new Problem(
+                  Problem.Code.INVALID, "the message does not belong in lane " + lane.id())));
+    } else if (lane == null
+        ? term.lanes().isGone(append.lane()) || term.lanes().isDeleted(append.topic())
+        : lane.isSealed()) {
+      arrival.refuse(ended(arrival));
+    } else if (lane == null) {
+      hold(arrival);
+    } else if (append.sequence() < lane.sequences().next(arrival.producer)) {
+      arrival.onVerdict(Verdict.ALREADY_SAVED);
+    } else {
+      admit(arrival, lane);
+    }
+  }
+
+  private void admit(Arrival arrival, Lane lane) {
+    Meter meter = meters.of(lane);
+    Queue queue = queueOf(lane.id());
+    if (!arrival.metered) {
+      arrival.metered = true;
+      meter.offer(arrival.position, arrival.append.record(), arrival.append.resent());
+    }
+    if (weaver.sealer().isClosing(lane)
+        || queue.heldProducers.contains(arrival.producer)
+        || (weaver.isHoldingBack(lane, queue.messages) && meter.isHeaviest(arrival.position))) {
+      hold(arrival);
+    } else if (term.node().isDiskFull()) {
+      arrival.pushBack("the disk of node " + term.node().id() + " is full");
+    } else if (term.proposals().queuedBytes() > LOG_BYTES
+        || queue.bytes > LANE_BYTES
+        || (queue.bytes > LANE_HEAVY_BYTES && meter.isHeaviest(arrival.position))) {
+      arrival.pushBack("log " + term.log() + " is overloaded");
+    } else if (lane.info().range().width() == 1
+        && meter.savedLately() + queue.messages
+            > RUNAWAY_FACTOR * term.tuning().laneMessagesPerSecond() / Meter.LATELY_PER_SECOND) {
+      arrival.pushBack("one sub-key is sending more than a lane can take");
+    } else {
+      arrival.enqueue(queue, meter);
+    }
+  }
+
+  private Queue queueOf(long lane) {
+    return queues.computeIfAbsent(lane, id -> new Queue());
+  }
+
+  private void hold(Arrival arrival) {
+    if (heldBytes > HELD_BYTES) {
+      arrival.pushBack("lane " + arrival.append.lane() + " is being sealed or opened");
+      return;
+    }
+    Queue queue = queueOf(arrival.append.lane());
+    queue.heldAt = queue.held.isEmpty() ? term.nanos() : queue.heldAt;
+    queue.held.add(arrival);
+    queue.heldProducers.add(arrival.producer);
+    heldBytes += arrival.heldBytes();
+  }
+
+  /** Looks again at whatever is held: after an entry that changed lanes, and as time passes. */
+  public void release() {
+    if (heldBytes > 0) {
+      for (Map.Entry<Long, Queue> entry : List.copyOf(queues.entrySet())) {
+        release(term.lanes().get(entry.getKey()), entry.getValue());
+      }
+    }
+  }
+
+  private void release(Lane lane, Queue queue) {
+    if (queue.held.isEmpty()) {
+      return;
+    } else if (lane == null && term.nanos() - queue.heldAt > EARLY_NANOS) {
+      drain(queue).forEach(arrival -> arrival.refuseUnopened());
+    } else if (lane != null
+        && (lane.isSealed()
+            || !(weaver.sealer().isClosing(lane) || weaver.isHoldingBack(lane, queue.messages)))) {
+      term.mark("intake.released");
+      drain(queue).forEach(this::admit);
+    }
+  }
+
+  private List<Arrival> drain(Queue queue) {
+    List<Arrival> arrivals = List.copyOf(queue.held);
+    queue.held.clear();
+    queue.heldProducers.clear();
+    arrivals.forEach(arrival -> heldBytes -= arrival.heldBytes());
+    return arrivals;
+  }
+
+  public void tick() {
+    release();
+    queues.values().removeIf(queue -> queue.messages == 0 && queue.held.isEmpty());
+  }
+
+  public void close() {
+    queues.values().forEach(queue -> drain(queue).forEach(arrival -> arrival.onLost(false)));
+  }
+
+  /** The answer for a lane that is sealed, or gone. */
+  private Refusal ended(Arrival arrival) {
+    Request.Append append = arrival.append;
+    Lane lane = term.lanes().get(append.lane());
+    if (lane != null) {
+      term.mark("intake.redirected");
+      return new Refusal.Sealed(
+          lane.sequences().next(arrival.producer),
+          term.lanes().forgottenBeforeMillis(),
+          successors.of(lane));
+    } else if (term.lanes().isDeleted(append.topic())) {
+      return new Refusal.Rejected(new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic was deleted"));
+    } else if (term.directory().topic(append.topic()).isEmpty()
+        || term.directory().isOpen(append.lane())) {
+      return new Refusal.Busy(
+          "node " + term.node().id() + " has yet to hear what follows lane " + append.lane());
+    }
+    term.mark("intake.redirected_from_retired");
+    return new Refusal.Sealed(0, Long.MAX_VALUE, term.directory().mapOf(append.topic()));
+  }
+
+  /** An append, and whom to answer. */
+  private final class Arrival implements Proposals.Pending {
+    final Client client;
+    final Request.Append append;
+    final long producer;
+    final long position;
+    boolean metered;
+    Queue queue;
+    Meter meter;
+
+    Arrival(Client client, Request.Append append) {
+      this.client = client;
+      this.append = append;
+      this.producer = Records.producer(append.record(), 0);
+      this.position = Records.position(append.record(), 0, append.record().length);
+    }
+
+    @Override
+    public Request.Append append() {
+      return append;
+    }
+
+    int heldBytes() {
+      return append.record().length + 128;
+    }
+
+    void enqueue(Queue into, Meter laneMeter) {
+      queue = into;
+      meter = laneMeter;
+      queue.messages++;
+      queue.bytes += append.record().length;
+      term.proposals().add(this);
+    }
+
+    @Override
+    public void onVerdict(Verdict verdict) {
+      if (queue != null) {
+        queue.messages--;
+        queue.bytes -= append.record().length;
+      }
+      switch (verdict) {
+        case SAVED -> {
+          meter.onSaved();
+          client.send(new Reply.Saved(append.lane(), append.sequence()));
+        }
+        case ALREADY_SAVED -> {
+          term.mark("intake.duplicate");
+          client.send(new Reply.Saved(append.lane(), append.sequence()));
+        }
+        case ENDED -> refuse(ended(this));
+        case OUT_OF_ORDER -> {
+          term.mark("intake.out_of_order");
+          refuse(new Refusal.OutOfOrder());
+        }
+        case TOO_OLD -> {
+          term.mark("intake.too_old");
+          refuse(new Refusal.TooOld(term.logMillis()));
+        }
+      }
+    }
+
+    @Override
+    public void onLost(boolean mayBeWritten) {
+      refuse(
+          mayBeWritten
+              ? new Refusal.InDoubt(leaderHint.get())
+              : new Refusal.NotLeader(leaderHint.get()));
+    }
+
+    void refuseUnopened() {
+      refuse(new Refusal.Busy("lane " + append.lane() + " is not open yet"));
+    }
+
+    void pushBack(String reason) {
+      term.mark("intake.pushed_back");
+      refuse(new Refusal.Busy(reason));
+    }
+
+    void refuse(Refusal refusal) {
+      client.send(new Reply.Refused(append.lane(), append.sequence(), append.round(), refusal));
+    }
+  }
+}

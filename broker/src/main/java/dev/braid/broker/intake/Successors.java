@@ -1,0 +1,81 @@
+package dev.braid.broker.intake;
+
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.port.Clock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Works out, for a refusal, where the positions of a lane that has ended go now. */
+final class Successors {
+  /** Thousands of producers are refused at once, and can share an answer this fresh. */
+  private static final long FRESH_NANOS = 20 * Clock.MILLISECOND;
+
+  /** Beyond this many steps through lineage, the producer is left to find the rest. */
+  private static final int MAX_STEPS = 512;
+
+  private final Term term;
+  private final Map<Long, Routes> recent = new HashMap<>();
+  private long staleAt;
+
+  Successors(Term term) {
+    this.term = term;
+  }
+
+  /** Skips the generations that this node knows to be sealed. */
+  Routes of(Lane sealed) {
+    if (term.nanos() >= staleAt) {
+      recent.clear();
+      staleAt = term.nanos() + FRESH_NANOS;
+    }
+    return recent.computeIfAbsent(sealed.id(), id -> find(sealed.info()));
+  }
+
+  private Routes find(LaneInfo sealed) {
+    List<Routes.ToLane> found = new ArrayList<>();
+    ArrayDeque<Routes.ToLane> todo =
+        new ArrayDeque<>(List.of(new Routes.ToLane(sealed.id(), sealed.epoch(), sealed.range())));
+    for (int steps = 0; !todo.isEmpty(); steps++) {
+      Routes.ToLane next = todo.pop();
+      Optional<Seal> seal =
+          term.lanes()
+              .find(next.lane())
+              .flatMap(Lane::seal)
+              .or(() -> term.directory().sealOf(next.lane()));
+      if (seal.isEmpty() || steps > MAX_STEPS) {
+        found.add(next);
+        continue;
+      }
+      for (LaneInfo child : seal.get().children().reversed()) {
+        if (child.range().overlaps(next.range())) {
+          todo.push(
+              new Routes.ToLane(child.id(), child.epoch(), child.range().intersect(next.range())));
+        }
+      }
+    }
+    List<Routes.ToLog> logs =
+        found.stream().map(lane -> Ids.logOf(lane.lane())).distinct().map(this::routeTo).toList();
+    return term.directory().routesTo(found, logs);
+  }
+
+  private Routes.ToLog routeTo(int log) {
+    return log == term.log()
+        ? new Routes.ToLog(
+            log,
+            term.number(),
+            term.node().id(),
+            term.replica().voters().stream().map(ReplicaId::node).toList())
+        : term.directory()
+            .routeTo(log)
+            .orElse(new Routes.ToLog(log, 0, Ids.NO_NODE, List.of(term.node().id())));
+  }
+}

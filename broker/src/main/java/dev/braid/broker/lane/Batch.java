@@ -1,0 +1,72 @@
+package dev.braid.broker.lane;
+
+import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.wire.Request;
+
+/**
+ * The body of an entry: appends and commands, in order. Appends are written by hand, to keep them
+ * small and so that the index can point at their records.
+ *
+ * <pre>
+ * baseMillis ( 0 lane sequence sequence-floor stamp-baseMillis record | command )*
+ * </pre>
+ */
+public final class Batch {
+  private static final int APPEND = 0;
+
+  interface Visitor {
+    void onAppend(
+        long lane, long sequence, long floor, long stampMillis, int recordAt, int recordLength);
+
+    void onCommand(Command command);
+  }
+
+  private final ByteWriter out;
+  private final long baseMillis;
+
+  public Batch(long baseMillis, int expectedBytes) {
+    this.out = new ByteWriter(expectedBytes).varint(baseMillis);
+    this.baseMillis = baseMillis;
+  }
+
+  public void add(Request.Append append) {
+    out.int8(APPEND)
+        .varint(append.lane())
+        .varint(append.sequence())
+        .varint(append.sequence() - append.floor());
+    out.varint(append.stampMillis() - baseMillis).bytes(append.record());
+  }
+
+  public void add(Command command) {
+    Command.CODEC.write(out, command);
+  }
+
+  public int size() {
+    return out.size();
+  }
+
+  public byte[] finish() {
+    return out.finish();
+  }
+
+  static void read(byte[] frame, Visitor visitor) {
+    ByteReader in = new ByteReader(frame);
+    in.skip(Entry.HEADER_BYTES);
+    long baseMillis = in.varint();
+    while (in.remaining() > 0) {
+      if (frame[in.at()] != APPEND) {
+        visitor.onCommand(Command.CODEC.read(in));
+        continue;
+      }
+      in.skip(1);
+      long lane = in.varint();
+      long sequence = in.varint();
+      long floor = sequence - in.varint();
+      long stampMillis = baseMillis + in.varint();
+      int length = in.length();
+      visitor.onAppend(lane, sequence, floor, stampMillis, in.skip(length), length);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.braid.broker.lane;
+
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Seal;
+import java.util.List;
+
+/**
+ * A change to a log's lanes, other than an append. Each is checked as it is applied, and does
+ * nothing if it is out of date.
+ */
+public sealed interface Command {
+  Codec<Command> CODEC = Codec.of(Command.class);
+
+  /** Which attempt at a seal a reservation is for. */
+  record Claim(int log, int term, long attempt) {}
+
+  /** A lane about to be born, and who should read it first. */
+  record Child(LaneInfo lane, List<Reader> readers) {}
+
+  record Reader(int group, long worker) {}
+
+  /**
+   * Catches up with the directory's topics and groups.
+   *
+   * @param lastId topics and groups with IDs up to this are listed here, or deleted
+   * @param starting the starting lanes of new topics
+   */
+  @Tag(1)
+  record Adopt(
+      long version,
+      int lastId,
+      List<Integer> topics,
+      List<GroupInfo> groups,
+      List<LaneInfo> starting)
+      implements Command {}
+
+  /** Sets aside IDs for another log's children. Its result, the first ID, names the reservation. */
+  @Tag(2)
+  record Reserve(Claim claim, int count) implements Command {}
+
+  /**
+   * Uses up a reservation, so a replay revives nothing. With no children, it cancels it.
+   *
+   * @param knownId the parents' log had adopted every group with an ID up to this
+   */
+  @Tag(3)
+  record Open(long reservation, Seal.Kind kind, List<Child> children, long timeMillis, int knownId)
+      implements Command {}
+
+  /**
+   * Ends lanes. Children with ID 0 open here and now; the rest are in the reservations' logs. Its
+   * result is the first child's ID, or 0 if a parent was not open.
+   */
+  @Tag(4)
+  record SealLanes(
+      Seal.Kind kind,
+      List<Long> parents,
+      List<Child> children,
+      List<Long> reservations,
+      String reason)
+      implements Command {}
+
+  /** The other log has opened the children in this reservation. */
+  @Tag(5)
+  record Opened(long reservation) implements Command {}
+
+  /** The group has finished all the lane's parents. */
+  @Tag(6)
+  record Release(long lane, int group) implements Command {}
+
+  /** A slice's progress, fenced by its grant. */
+  @Tag(7)
+  record Advance(long lane, int group, long grant, long offset) implements Command {}
+
+  /** Replaces adjacent slices with others over the same range, which get new grants. */
+  @Tag(8)
+  record Reslice(long lane, int group, List<Long> grants, List<Slice> slices) implements Command {}
+
+  /** Forgets the messages below an offset that every group has read. */
+  @Tag(9)
+  record Trim(long lane, long offset) implements Command {}
+
+  /** Forgets a sealed lane that has no messages left. */
+  @Tag(10)
+  record Retire(long lane) implements Command {}
+
+  /** Forgets the producers that have been silent since a time. */
+  @Tag(11)
+  record Forget(long beforeMillis) implements Command {}
+}

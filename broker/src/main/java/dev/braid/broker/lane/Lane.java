@@ -1,0 +1,106 @@
+package dev.braid.broker.lane;
+
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Seal;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** An ordered run of messages that owns one range of positions, until it is sealed. */
+public final class Lane {
+  /**
+   * What is known of a lane's birth.
+   *
+   * @param cause empty for a starting lane
+   * @param knownId groups with IDs up to this existed before it did
+   */
+  public record Birth(Optional<Seal.Kind> cause, long timeMillis, int knownId) {}
+
+  record Image(
+      LaneInfo info,
+      Birth birth,
+      Optional<Seal> seal,
+      long end,
+      List<Run.Summary> runs,
+      List<Cursor> cursors,
+      byte[] sequences) {}
+
+  private final LaneInfo info;
+  private final Birth birth;
+  private final LaneIndex index;
+  private final Sequences sequences = new Sequences();
+  final Map<Integer, Cursor> cursors = new TreeMap<>();
+  Seal seal;
+
+  Lane(LaneInfo info, Birth birth) {
+    this(new Image(info, birth, Optional.empty(), 0, List.of(), List.of(), new byte[0]));
+  }
+
+  Lane(Image image) {
+    info = image.info;
+    birth = image.birth;
+    seal = image.seal.orElse(null);
+    index = new LaneIndex(image.end, image.runs);
+    image.cursors.forEach(cursor -> cursors.put(cursor.group(), cursor));
+    sequences.restore(image.sequences);
+  }
+
+  Image image() {
+    return new Image(
+        info,
+        birth,
+        seal(),
+        index.end(),
+        index.runs(),
+        List.copyOf(cursors.values()),
+        sequences.encode());
+  }
+
+  public long id() {
+    return info.id();
+  }
+
+  public LaneInfo info() {
+    return info;
+  }
+
+  public Birth birth() {
+    return birth;
+  }
+
+  public LaneIndex index() {
+    return index;
+  }
+
+  public long end() {
+    return index.end();
+  }
+
+  public Sequences sequences() {
+    return sequences;
+  }
+
+  public boolean isSealed() {
+    return seal != null;
+  }
+
+  public Optional<Seal> seal() {
+    return Optional.ofNullable(seal);
+  }
+
+  /** Null if the log has not adopted the group. */
+  public Cursor cursor(int group) {
+    return cursors.get(group);
+  }
+
+  public Collection<Cursor> cursors() {
+    return cursors.values();
+  }
+
+  /** Every group has handled everything below this. */
+  public long readByAll() {
+    return cursors.values().stream().mapToLong(Cursor::offset).min().orElse(end());
+  }
+}

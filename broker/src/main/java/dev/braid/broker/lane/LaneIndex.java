@@ -1,0 +1,98 @@
+package dev.braid.broker.lane;
+
+import static dev.braid.protocol.Invariant.check;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Where each of a lane's messages is: a run for each segment that it has any in. */
+public final class LaneIndex {
+  private final List<Run> runs = new ArrayList<>();
+  private long start;
+  private long end;
+
+  LaneIndex(long end, List<Run.Summary> summaries) {
+    summaries.forEach(summary -> runs.add(new Run(summary)));
+    this.start = summaries.isEmpty() ? end : summaries.getFirst().firstOffset();
+    this.end = end;
+  }
+
+  /** The first offset that retention has left. */
+  public long start() {
+    return start;
+  }
+
+  /** The offset of the next message. */
+  public long end() {
+    return end;
+  }
+
+  public List<Run.Summary> runs() {
+    return runs.stream().map(Run::summary).toList();
+  }
+
+  void add(int segment, long position, int at, int length, long millis) {
+    if (runs.isEmpty() || runs.getLast().segment() != segment) {
+      runs.add(new Run(segment, end, millis));
+    }
+    runs.getLast().add(position, at, length, millis);
+    end++;
+  }
+
+  long close(int segment, List<byte[]> file, long fileBytes) {
+    return runs.isEmpty() || runs.getLast().segment() != segment
+        ? fileBytes
+        : runs.getLast().close(file, fileBytes);
+  }
+
+  /** The run just closed stays in memory until the next has, since the live tail still reads it. */
+  void onArchived(int segment) {
+    for (int i = runs.size() - 1; i >= 0 && runs.get(i).blocks() != null; i--) {
+      if (runs.get(i).segment() < segment) {
+        runs.get(i).forgetBlocks();
+      }
+    }
+  }
+
+  /** Drops the whole runs below an offset. */
+  void trim(long offset) {
+    runs.removeIf(run -> run.endOffset() <= offset);
+    start = runs.isEmpty() ? end : runs.getFirst().summary().firstOffset();
+  }
+
+  Run runOf(long offset) {
+    check(start <= offset && offset < end, "the offset is in the lane", offset, end);
+    int low = 0;
+    for (int high = runs.size() - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (runs.get(middle).endOffset() <= offset) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return runs.get(low);
+  }
+
+  /** An offset before which every message is older than this. */
+  long offsetBefore(long millis) {
+    return runs().stream()
+        .filter(run -> run.lastMillis() >= millis)
+        .mapToLong(Run.Summary::firstOffset)
+        .findFirst()
+        .orElse(end);
+  }
+
+  /** About when the message at an offset was stored. */
+  public long millisAt(long offset) {
+    Run run = runOf(offset);
+    Run.Summary summary = run.summary();
+    int item = (int) (offset - summary.firstOffset());
+    return summary.firstMillis()
+        + (run.blocks() == null
+            ? (summary.lastMillis() - summary.firstMillis()) * item / summary.count()
+            : ByteBuffer.wrap(run.blocks().get(item / Run.BLOCK_ITEMS))
+                .getInt(Run.itemAt(item) + 16));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.braid.broker.lead;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.lane.Batch;
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Lanes;
+import dev.braid.broker.lane.Verdict;
+import dev.braid.log.replica.Replica;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Gathers appends and commands into entries, so that one round trip and one sync serve many
+ * producers. Entries are paced, since CPU follows syncs and wake-ups far more than messages.
+ */
+public final class Proposals implements Lanes.Outcomes {
+  private static final int ENTRY_BYTES = 1 << 20;
+  private static final int OVERHEAD_BYTES = 16;
+
+  /** An append on its way through the log. */
+  public interface Pending {
+    Request.Append append();
+
+    void onVerdict(Verdict verdict);
+
+    /** The term ended first. */
+    void onLost(boolean mayBeWritten);
+  }
+
+  private record Order(Command command, LongConsumer done) {}
+
+  private final NodeContext node;
+  private final Replica replica;
+
+  /** Each is a {@link Pending} or an {@link Order}. */
+  private final ArrayDeque<Object> queued = new ArrayDeque<>();
+
+  private final ArrayDeque<Object> proposed = new ArrayDeque<>();
+  private long queuedBytes;
+  private boolean wanted;
+  private boolean hurried;
+  private long wakeAt = Long.MAX_VALUE;
+  private long proposedAt;
+  private long confirmedAt;
+  private boolean closed;
+
+  public Proposals(NodeContext node, Replica replica) {
+    this.node = node;
+    this.replica = replica;
+  }
+
+  public void add(Pending pending) {
+    queued.add(pending);
+    queuedBytes += pending.append().record().length + OVERHEAD_BYTES;
+    want();
+  }
+
+  /** Adds a command that can wait for the next paced entry. */
+  public void add(Command command) {
+    queued.add(new Order(command, result -> {}));
+    want();
+  }
+
+  /**
+   * Adds a command that something is waiting for. It calls back with the result, unless the term
+   * ends first.
+   */
+  public void hurry(Command command, LongConsumer done) {
+    queued.add(new Order(command, done));
+    hurried = true;
+    want();
+  }
+
+  /** Asks for an entry, even an empty one. */
+  public void want() {
+    wanted = true;
+    long dueAt = dueAt();
+    if (dueAt < wakeAt && !closed) {
+      wakeAt = dueAt;
+      Runnable wake =
+          () -> {
+            wakeAt = wakeAt == dueAt ? Long.MAX_VALUE : wakeAt;
+            flush();
+          };
+      // Never at once: the caller may be in the middle of applying an entry.
+      if (dueAt > node.nanos()) {
+        node.loop().schedule(dueAt - node.nanos(), wake);
+      } else {
+        node.loop().execute(wake);
+      }
+    }
+  }
+
+  private long dueAt() {
+    return hurried || queuedBytes >= ENTRY_BYTES ? 0 : proposedAt + node.tuning().commitPaceNanos();
+  }
+
+  /** Proposes an entry, if one is wanted, due and possible. */
+  public void flush() {
+    if (closed || !wanted || !replica.canPropose()) {
+      return;
+    } else if (node.nanos() < dueAt()) {
+      want();
+      return;
+    }
+    check(proposed.isEmpty(), "one entry is in flight at a time");
+    Batch batch =
+        new Batch(node.loop().wallMillis(), (int) Math.min(queuedBytes, ENTRY_BYTES) + 64);
+    while (!queued.isEmpty() && batch.size() < ENTRY_BYTES) {
+      proposed.add(queued.poll());
+      if (proposed.getLast() instanceof Pending pending) {
+        batch.add(pending.append());
+        queuedBytes -= pending.append().record().length + OVERHEAD_BYTES;
+      } else {
+        batch.add(((Order) proposed.getLast()).command());
+      }
+    }
+    wanted = !queued.isEmpty();
+    hurried = wanted;
+    proposedAt = node.nanos();
+    replica.propose(batch.finish());
+  }
+
+  /** The entry in flight is about to be applied. */
+  public void onCommitted() {
+    confirmedAt = proposedAt;
+  }
+
+  @Override
+  public void onAppend(Verdict verdict) {
+    ((Pending) proposed.remove()).onVerdict(verdict);
+  }
+
+  @Override
+  public void onCommand(long result) {
+    ((Order) proposed.remove()).done().accept(result);
+  }
+
+  /** A time after which a majority still had this node as its leader. */
+  public long confirmedAt() {
+    return confirmedAt;
+  }
+
+  public long queuedBytes() {
+    return queuedBytes;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public void close() {
+    closed = true;
+    for (ArrayDeque<Object> items : List.of(proposed, queued)) {
+      for (Object item : items) {
+        if (item instanceof Pending pending) {
+          pending.onLost(items == proposed);
+        }
+      }
+      items.clear();
+    }
+  }
+}

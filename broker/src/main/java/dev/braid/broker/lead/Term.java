@@ -1,0 +1,48 @@
+package dev.braid.broker.lead;
+
+import dev.braid.broker.Tuning;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.lane.Lanes;
+import dev.braid.log.replica.Replica;
+
+/** One spell as the leader of a log of lanes. */
+public record Term(
+    NodeContext node, int log, int number, Replica replica, Lanes lanes, Proposals proposals) {
+  public long nanos() {
+    return node.nanos();
+  }
+
+  public Directory directory() {
+    return node.directory();
+  }
+
+  public Tuning tuning() {
+    return node.tuning();
+  }
+
+  public void mark(String branch) {
+    node.marks().hit(branch);
+  }
+
+  public boolean isOver() {
+    return proposals.isClosed();
+  }
+
+  /** The log's clock, run on since its last entry. */
+  public long logMillis() {
+    return Math.max(lanes.timeMillis(), node.loop().wallMillis());
+  }
+
+  /** Runs the task after a delay, unless the term is over by then. */
+  public void schedule(long delayNanos, Runnable task) {
+    node.loop()
+        .schedule(
+            delayNanos,
+            () -> {
+              if (!isOver()) {
+                task.run();
+              }
+            });
+  }
+}

@@ -1,0 +1,168 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.group.Roster;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Refusal;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Hands each request and each peer's message to the part of the node that it is for. */
+public final class Dispatcher {
+  private static final long MAX_SEQUENCE = 1L << 62;
+  private static final int MAX_CREDIT_BYTES = 16 << 20;
+
+  private final NodeContext node;
+  private final Replicas replicas;
+  private final Roster roster;
+  private final Follower follower;
+  private final Operations operations;
+
+  /** The sessions that this node relays for, to whom replies come back by ID. */
+  private final Long2ObjectHashMap<Session> relaying = new Long2ObjectHashMap<>();
+
+  public Dispatcher(NodeContext node, Replicas replicas, Roster roster, Follower follower) {
+    this.node = node;
+    this.replicas = replicas;
+    this.roster = roster;
+    this.follower = follower;
+    this.operations = new Operations(node, replicas, follower);
+  }
+
+  void onRequest(Session session, Request request) {
+    switch (request) {
+      case Request.Append _, Request.Locate _ -> onRelayable(session, request);
+      case Request.Relay relay -> {
+        relaying.put(session.id(), session);
+        node.peers().send(relay.node(), new PeerMessage.Relayed(session.id(), relay.request()));
+      }
+      case Request.Progress progress ->
+          withLeader(
+              progress.grant(), leader -> leader.feeds().onProgress(session.worker, progress));
+      case Request.Return returned ->
+          withLeader(returned.grant(), leader -> leader.feeds().onReturn(session.worker, returned));
+      case Request.Status status -> onStatus(session, status);
+      case Request.Call call ->
+          operations.perform(
+              call.operation(), result -> session.send(new Reply.Answer(call.id(), result)));
+      case Request.Hello _ -> throw new MalformedException("a second hello");
+    }
+  }
+
+  void onClosed(Session session) {
+    relaying.remove(session.id());
+  }
+
+  private void withLeader(long grant, Consumer<Leader> action) {
+    Leader leader = replicas.leaderOf(Ids.logOf(grant));
+    if (leader != null) {
+      action.accept(leader);
+    }
+  }
+
+  private void onRelayable(Client client, Request request) {
+    switch (request) {
+      case Request.Append append -> onAppend(client, append);
+      case Request.Locate locate -> client.send(new Reply.Located(replicas.routeTo(locate.log())));
+      default -> throw new MalformedException("only an append or a locate can be relayed");
+    }
+  }
+
+  private void onAppend(Client client, Request.Append append) {
+    Records.validate(append.record());
+    if (Records.producer(append.record(), 0) <= 0
+        || append.floor() < 0
+        || append.floor() > append.sequence()
+        || append.sequence() > MAX_SEQUENCE
+        || append.lane() <= 0) {
+      throw new MalformedException("an append's producer, lane, sequence or floor is out of range");
+    }
+    Leader leader = replicas.leaderOf(Ids.logOf(append.lane()));
+    if (leader == null) {
+      client.send(
+          new Reply.Refused(
+              append.lane(),
+              append.sequence(),
+              append.round(),
+              new Refusal.NotLeader(replicas.routeTo(Ids.logOf(append.lane())))));
+    } else {
+      leader.onAppend(client, append);
+    }
+  }
+
+  private void onStatus(Session session, Request.Status status) {
+    if (status.worker() <= 0
+        || !(status.busy() >= 0 && status.busy() <= 1)
+        || status.creditBytes() < 1
+        || status.creditBytes() > MAX_CREDIT_BYTES
+        || status.name().length() > Limits.KEY_BYTES
+        || (session.worker != 0 && session.worker != status.worker())) {
+      throw new MalformedException("a status's worker, name, load or credit is out of range");
+    }
+    session.worker = status.worker();
+    Directory directory = node.directory();
+    if (!roster.hear(session, status)) {
+      session.send(new Reply.NoSuchGroup());
+    } else if (session.nodesVersion != directory.nodesVersion()) {
+      session.nodesVersion = directory.nodesVersion();
+      session.send(new Reply.Nodes(directory.version(), directory.routesToAllNodes()));
+    } else if (node.nanos() - session.answeredAt > Limits.LEASE_NANOS) {
+      // So that a worker with nothing to do here can tell a live connection from a dead one.
+      session.answeredAt = node.nanos();
+      session.send(new Reply.Lease(status.stampNanos(), List.of()));
+    }
+  }
+
+  public void onPeerMessage(int from, PeerMessage message) {
+    node.peers().onHeard(from);
+    switch (message) {
+      case PeerMessage.OfLog ofLog -> replicas.onMessage(from, ofLog);
+      case PeerMessage.ToLeader toLeader -> {
+        Leader leader = replicas.leaderOf(toLeader.log());
+        if (leader != null) {
+          leader.onPeerMessage(from, toLeader);
+        }
+      }
+      case PeerMessage.Introduce introduce -> node.peers().learn(introduce.node());
+      case PeerMessage.Heartbeat heartbeat -> follower.onHeartbeat(from, heartbeat);
+      case PeerMessage.Update update -> follower.onUpdate(from, update);
+      case PeerMessage.ReadFor read ->
+          replicas
+              .laneLog(Ids.logOf(read.request().lane()))
+              .ifPresent(log -> log.readFor(from, read));
+      case PeerMessage.Relayed relayed -> onRelayed(from, relayed);
+      case PeerMessage.RelayedBack back -> {
+        Session session = relaying.get(back.client());
+        if (session != null) {
+          session.sendFrame(back.reply());
+        }
+      }
+    }
+  }
+
+  private void onRelayed(int from, PeerMessage.Relayed relayed) {
+    Client client =
+        reply ->
+            node.peers()
+                .send(
+                    from, new PeerMessage.RelayedBack(relayed.client(), Reply.CODEC.encode(reply)));
+    try {
+      onRelayable(client, Request.CODEC.decode(relayed.request()));
+    } catch (MalformedException e) {
+      // The fault is the client's, and must not cost the relay its connection.
+      client.send(
+          new Reply.Goodbye(
+              new Problem(Problem.Code.MALFORMED, "a malformed frame: " + e.getMessage())));
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.controller.Controller;
+import dev.braid.log.disk.Folder;
+import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps this node's copy of the directory up to date, and tells the controller the node's news. The
+ * copy is saved now and then, so that a node that restarts can serve without the controller.
+ */
+public final class Follower {
+  private static final long BEAT_NANOS = 250 * Clock.MILLISECOND;
+  private static final long LOST_NANOS = 600 * Clock.MILLISECOND;
+  private static final long SAVE_NANOS = Clock.SECOND;
+  private static final int FOUNDERS = 3;
+  private static final String FILE = "directory";
+
+  private final NodeContext node;
+  private final Directory directory;
+  private final Folder folder;
+  private Replicas replicas;
+  private List<PeerMessage.Load> quietest = List.of();
+  private int controller = Ids.NO_NODE;
+  private long answeredAt;
+  private long beatAt;
+  private boolean beatQueued;
+  private int turn;
+  private long savedVersion;
+  private long saveAt;
+
+  public Follower(NodeContext node) {
+    this.node = node;
+    this.directory = node.directory();
+    this.folder = node.disk().open("node");
+  }
+
+  public void start(Replicas hosted, Runnable started) {
+    folder.read(
+        files -> files.readAll(FILE).flatMap(bytes -> SmallFile.decode(Saved.CODEC, bytes)),
+        saved -> {
+          replicas = hosted;
+          saved.ifPresent(
+              it -> {
+                if (it.node != node.id()) {
+                  throw new IllegalStateException(
+                      "the data folder belongs to node " + it.node + ", not to node " + node.id());
+                }
+                directory.restore(it.image);
+              });
+          savedVersion = directory.version();
+          SmallFile.discardDraft(folder, FILE);
+          replicas.start();
+          replicas.onDirectoryChanged();
+          started.run();
+        });
+  }
+
+  private record Saved(int node, Directory.Image image) {
+    static final Codec<Saved> CODEC = Codec.of(Saved.class);
+  }
+
+  List<PeerMessage.Load> quietestLogs() {
+    return quietest;
+  }
+
+  /** The node that leads the controller, as far as this one knows. */
+  int controller() {
+    int own = replicas.controller().map(it -> it.replica().leader()).orElse(Ids.NO_NODE);
+    return own != Ids.NO_NODE ? own : controller;
+  }
+
+  public void tick() {
+    long now = node.nanos();
+    replicas
+        .controller()
+        .map(Controller::directory)
+        .filter(own -> own.version() > directory.version())
+        .ifPresent(
+            own ->
+                adopt(PeerMessage.Update.from(own, directory.version(), Ids.NO_NODE, List.of())));
+    if (now >= beatAt || directory.version() == 0) {
+      beat();
+    }
+    if (directory.version() == 0 && node.settings().formatNodes() > 0) {
+      format();
+    }
+    if (directory.version() > savedVersion && now >= saveAt) {
+      savedVersion = directory.version();
+      saveAt = Long.MAX_VALUE;
+      SmallFile.replace(
+          folder, FILE, SmallFile.encode(Saved.CODEC, new Saved(node.id(), directory.image())));
+      folder.sync(() -> saveAt = node.nanos() + SAVE_NANOS);
+    }
+  }
+
+  private void format() {
+    List<Address> seeds = node.settings().seeds();
+    int count = Math.min(seeds.size(), node.settings().formatNodes()) >= FOUNDERS ? FOUNDERS : 1;
+    List<Integer> founders =
+        seeds.isEmpty()
+            ? List.of(node.id())
+            : seeds.stream().limit(count).map(node.peers()::nodeAt).toList();
+    if (!founders.contains(Ids.NO_NODE) && founders.stream().distinct().count() == count) {
+      replicas.found(founders.stream().map(id -> new ReplicaId(id, 0)).toList());
+    }
+  }
+
+  /** There is news that should not wait for the next heartbeat. */
+  void beatSoon() {
+    if (!beatQueued) {
+      beatQueued = true;
+      node.loop().execute(this::beat);
+    }
+  }
+
+  private void beat() {
+    beatQueued = false;
+    beatAt = node.nanos() + BEAT_NANOS;
+    PeerMessage heartbeat =
+        new PeerMessage.Heartbeat(
+            node.settings().self(),
+            directory.version(),
+            replicas.news(),
+            replicas.leaders().map(Leader::load).toList());
+    Set<Integer> targets = new TreeSet<>(List.of(controller()));
+    if (answeredAt == 0 || node.nanos() - answeredAt > LOST_NANOS) {
+      // Any node can say where the controller has gone, and pass on what it has heard from it.
+      directory
+          .log(Ids.CONTROLLER_LOG)
+          .ifPresent(log -> log.replicas().forEach(replica -> targets.add(replica.node())));
+      List<Integer> known = node.peers().known();
+      targets.add(known.isEmpty() ? Ids.NO_NODE : known.get(Math.floorMod(turn, known.size())));
+      List<Address> seeds = node.settings().seeds();
+      for (int i = 0; i < Math.min(FOUNDERS, seeds.size()); i++) {
+        node.peers()
+            .sendToSeed(seeds.get(Math.floorMod(turn * FOUNDERS + i, seeds.size())), heartbeat);
+      }
+      turn++;
+    }
+    targets.forEach(target -> node.peers().send(target, heartbeat));
+  }
+
+  void onHeartbeat(int from, PeerMessage.Heartbeat heartbeat) {
+    replicas
+        .controller()
+        .filter(Controller::isLeading)
+        .ifPresentOrElse(
+            it -> it.onHeartbeat(heartbeat),
+            () ->
+                node.peers()
+                    .send(
+                        from,
+                        PeerMessage.Update.from(
+                            directory,
+                            heartbeat.version(),
+                            controller() == node.id() ? Ids.NO_NODE : controller(),
+                            List.of())));
+  }
+
+  void onUpdate(int from, PeerMessage.Update update) {
+    if (from == update.controller()) {
+      answeredAt = node.nanos();
+      controller = from;
+      quietest = update.quietest().isEmpty() ? quietest : update.quietest();
+    } else if (update.controller() != Ids.NO_NODE
+        && (from == controller || node.nanos() - answeredAt > LOST_NANOS)) {
+      controller = update.controller();
+    }
+    adopt(update);
+  }
+
+  private void adopt(PeerMessage.Update update) {
+    long before = directory.version();
+    update.image().filter(image -> image.view().version() > before).ifPresent(directory::restore);
+    if (update.since() <= before) {
+      update.changes().stream().skip(before - update.since()).forEach(directory::apply);
+    }
+    if (directory.version() != before) {
+      replicas.onDirectoryChanged();
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.group.Feeds;
+import dev.braid.broker.group.Roster;
+import dev.braid.broker.intake.Intake;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.PageReader;
+import dev.braid.broker.lane.PageRequest;
+import dev.braid.broker.lead.Keeper;
+import dev.braid.broker.lead.Term;
+import dev.braid.broker.seal.Meter;
+import dev.braid.broker.seal.Meters;
+import dev.braid.broker.seal.Weaver;
+import dev.braid.log.store.Entry;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The duties of a log's leader, wired together for one term. */
+final class Leader {
+  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
+  private static final long KEEP_NANOS = Clock.SECOND;
+
+  private final Term term;
+  private final Feeds feeds;
+  private final Weaver weaver;
+  private final Intake intake;
+  private final Keeper keeper;
+  private long shape;
+  private long keepAt;
+  private boolean offered;
+  private boolean watching;
+
+  Leader(Term term, Roster roster, Follower follower, Supplier<Routes> leaderHint) {
+    Meters meters = new Meters(term.node().loop());
+    this.term = term;
+    this.feeds = new Feeds(term, roster, meters::messagesPerSecond);
+    this.weaver = new Weaver(term, meters, feeds, follower::quietestLogs, follower::beatSoon);
+    this.intake = new Intake(term, meters, weaver, leaderHint);
+    this.keeper = new Keeper(term);
+  }
+
+  void start() {
+    feeds.onApplied();
+    tick();
+  }
+
+  void stop() {
+    term.proposals().close();
+    intake.close();
+  }
+
+  void apply(Entry entry, byte[] frame) {
+    term.proposals().onCommitted();
+    term.lanes().apply(entry, frame, term.proposals());
+    feeds.onApplied();
+    if (shape != term.lanes().shape()) {
+      shape = term.lanes().shape();
+      intake.release();
+    }
+  }
+
+  void onRest() {
+    term.proposals().flush();
+  }
+
+  void onDirectoryChanged() {
+    keeper.adopt();
+  }
+
+  private void tick() {
+    keeper.adopt();
+    feeds.tick();
+    weaver.tick();
+    intake.tick();
+    if (term.nanos() >= keepAt) {
+      keepAt = term.nanos() + KEEP_NANOS;
+      keeper.tick();
+    }
+    term.schedule(TICK_NANOS, this::tick);
+  }
+
+  void onAppend(Client client, Request.Append append) {
+    intake.onAppend(client, append);
+    offered = true;
+    if (!watching) {
+      watch();
+    }
+  }
+
+  /** Just after each step of the meters, and only while there is traffic: an idle node sleeps. */
+  private void watch() {
+    watching = offered;
+    offered = false;
+    if (watching) {
+      weaver.watch();
+      intake.release();
+      term.schedule(Meter.STEP_NANOS - term.nanos() % Meter.STEP_NANOS, this::watch);
+    }
+  }
+
+  Feeds feeds() {
+    return feeds;
+  }
+
+  void onPeerMessage(int from, PeerMessage.ToLeader message) {
+    switch (message) {
+      case PeerMessage.Reserve reserve -> weaver.sealer().onReserve(reserve);
+      case PeerMessage.Reserved reserved -> weaver.sealer().onReserved(reserved);
+      case PeerMessage.Open open -> weaver.sealer().onOpen(from, open);
+      case PeerMessage.Opened opened -> weaver.sealer().onOpened(opened);
+      case PeerMessage.Rehome rehome -> weaver.rehome(rehome.lane(), rehome.toLog());
+      case PeerMessage.Await await -> feeds.onAwait(from, await);
+      case PeerMessage.Finished finished -> feeds.onFinished(finished);
+      case PeerMessage.WasRead read -> feeds.onWasRead(read);
+    }
+  }
+
+  void perform(Operation.OnLane operation, Consumer<Result> done) {
+    if (operation instanceof Operation.ReadLane read) {
+      read(read, done);
+    } else {
+      weaver.perform(operation, done);
+    }
+  }
+
+  private void read(Operation.ReadLane read, Consumer<Result> done) {
+    Lane lane = term.lanes().get(read.lane());
+    if (lane == null) {
+      boolean soon = !term.lanes().isGone(read.lane()) && term.directory().hasLane(read.lane());
+      done.accept(
+          Result.Failed.of(
+              soon ? Problem.Code.UNAVAILABLE : Problem.Code.INVALID,
+              "there is no lane " + read.lane()));
+      return;
+    }
+    long from = Math.max(read.offset(), lane.index().start());
+    if (from >= lane.end()) {
+      done.accept(new Result.Messages(new Page(lane.id(), from, from, new byte[0])));
+    } else {
+      new PageReader(term.replica())
+          .read(
+              lane,
+              new PageRequest(lane.id(), read.range(), from, lane.end(), 0),
+              page ->
+                  done.accept(
+                      page.<Result>map(Result.Messages::new)
+                          .orElseGet(
+                              () ->
+                                  Result.Failed.of(
+                                      Problem.Code.UNAVAILABLE,
+                                      "a damaged file is being repaired"))));
+    }
+  }
+
+  Stream<Change> news() {
+    return keeper.news();
+  }
+
+  PeerMessage.Load load() {
+    return new PeerMessage.Load(term.log(), weaver.messagesPerSecond());
+  }
+
+  Stream<NodeReport.OfLane> report() {
+    return term.lanes().all().stream().map(weaver::report);
+  }
+}

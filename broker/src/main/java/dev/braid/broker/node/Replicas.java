@@ -1,0 +1,224 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.controller.Controller;
+import dev.braid.broker.group.Roster;
+import dev.braid.log.LogMessage;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.replica.Replica;
+import dev.braid.log.replica.StateMachine;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.Routes;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas on this node: those on its disk, and those that the directory says it should have.
+ */
+public final class Replicas {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+  private static final String FOLDER = "log-\\d{1,4}-\\d{1,18}";
+
+  private record Hosted(ReplicaId id, Replica replica) {}
+
+  private final NodeContext node;
+  private final Roster roster;
+  private final Follower follower;
+  private final Map<Integer, Hosted> hosted = new TreeMap<>();
+  private final Map<Integer, LaneLog> laneLogs = new TreeMap<>();
+  private Controller controller;
+
+  public Replicas(NodeContext node, Roster roster, Follower follower) {
+    this.node = node;
+    this.roster = roster;
+    this.follower = follower;
+  }
+
+  /**
+   * Opens what is on the disk, without waiting for the directory: the controller may be among it.
+   */
+  public void start() {
+    List<String[]> folders =
+        node.disk().folders().stream()
+            .filter(name -> name.matches(FOLDER))
+            .map(name -> name.split("-"))
+            .sorted(Comparator.comparingLong(parts -> Long.parseLong(parts[2])))
+            .toList();
+    folders.forEach(parts -> host(Integer.parseInt(parts[1]), Long.parseLong(parts[2])));
+  }
+
+  /** Founds the controller's log, if this node is one of its founders. */
+  void found(List<ReplicaId> founders) {
+    if (founders.contains(new ReplicaId(node.id(), 0))) {
+      host(Ids.CONTROLLER_LOG, 0);
+      hosted
+          .get(Ids.CONTROLLER_LOG)
+          .replica
+          .direct(new LogInfo(Ids.CONTROLLER_LOG, founders, founders, Ids.NO_NODE, 0), 0);
+    }
+  }
+
+  public void onDirectoryChanged() {
+    Directory directory = node.directory();
+    for (LogInfo log : directory.logs()) {
+      for (ReplicaId replica : log.replicas()) {
+        if (replica.node() == node.id()) {
+          host(log.id(), replica.generation());
+        }
+      }
+      Hosted here = hosted.get(log.id());
+      // Until its log has settled without it, a replica may be a voter that the directory has yet
+      // to hear of.
+      if (here != null
+          && here.id.generation() <= directory.version()
+          && log.isSettled()
+          && !log.voters().contains(here.id)) {
+        drop(log.id());
+      } else if (here != null) {
+        here.replica.direct(log, directory.version());
+      }
+    }
+    leaders().forEach(Leader::onDirectoryChanged);
+  }
+
+  private void host(int log, long generation) {
+    Hosted here = hosted.get(log);
+    if (here != null && here.id.generation() >= generation) {
+      return;
+    } else if (here != null) {
+      drop(log);
+    }
+    ReplicaId id = new ReplicaId(node.id(), generation);
+    ReplicaContext context =
+        new ReplicaContext(
+            log,
+            id,
+            node.host(),
+            node.settings().log(),
+            node.marks(),
+            (to, message) ->
+                node.peers()
+                    .send(
+                        to.node(),
+                        new PeerMessage.OfLog(log, generation, to.generation(), message)));
+    Function<StateMachine, Replica> replicas =
+        machine -> new Replica(context, node.disk(), "log-" + log + "-" + generation, machine);
+    Replica replica;
+    if (log == Ids.CONTROLLER_LOG) {
+      controller = new Controller(node, replicas, follower::beatSoon);
+      replica = controller.replica();
+    } else {
+      laneLogs.put(log, new LaneLog(node, log, replicas, roster, follower));
+      replica = laneLogs.get(log).replica();
+    }
+    hosted.put(log, new Hosted(id, replica));
+    replica.start();
+  }
+
+  private void drop(int log) {
+    LOG.info("log {}: this node's replica has been replaced, and is deleted", log);
+    node.marks().hit("node.replica_dropped");
+    hosted.remove(log).replica.close(true);
+    laneLogs.remove(log);
+    controller = log == Ids.CONTROLLER_LOG ? null : controller;
+  }
+
+  void onMessage(int from, PeerMessage.OfLog message) {
+    if (message.log() == Ids.CONTROLLER_LOG
+        && node.directory().version() == 0
+        && message.message() instanceof LogMessage.Inquire) {
+      host(
+          Ids.CONTROLLER_LOG,
+          message
+              .toGeneration()); // With no controller yet, only its peers can say that this is one.
+    }
+    Hosted here = hosted.get(message.log());
+    if (here != null && here.id.generation() == message.toGeneration()) {
+      here.replica.receive(new ReplicaId(from, message.fromGeneration()), message.message());
+    }
+  }
+
+  /** Null unless this node leads the log. */
+  Leader leaderOf(int log) {
+    LaneLog laneLog = laneLogs.get(log);
+    return laneLog == null ? null : laneLog.leader();
+  }
+
+  Stream<Leader> leaders() {
+    return laneLogs.values().stream().map(LaneLog::leader).filter(Objects::nonNull);
+  }
+
+  Optional<LaneLog> laneLog(int log) {
+    return Optional.ofNullable(laneLogs.get(log));
+  }
+
+  Optional<Controller> controller() {
+    return Optional.ofNullable(controller);
+  }
+
+  public Stream<Replica> all() {
+    return hosted.values().stream().map(Hosted::replica);
+  }
+
+  Routes routeTo(int log) {
+    return routeTo(node, log, Optional.ofNullable(hosted.get(log)).map(Hosted::replica));
+  }
+
+  /** A replica's own word on who leads, unless the directory's is newer. */
+  static Routes routeTo(NodeContext node, int log, Optional<Replica> replica) {
+    Optional<Routes.ToLog> listed = node.directory().routeTo(log);
+    Optional<Routes.ToLog> own =
+        replica
+            .filter(it -> it.isOpen() && it.term() >= listed.map(Routes.ToLog::term).orElse(0))
+            .map(
+                it ->
+                    new Routes.ToLog(
+                        log,
+                        it.term(),
+                        it.leader(),
+                        it.voters().stream().map(ReplicaId::node).toList()));
+    return node.directory().routesTo(List.of(), own.or(() -> listed).stream().toList());
+  }
+
+  /** What the logs led here know that the directory does not. */
+  List<Change> news() {
+    Stream<Change> led =
+        hosted.entrySet().stream()
+            .filter(it -> it.getValue().replica.isServing())
+            .map(
+                it ->
+                    new Change.LogLed(
+                        it.getKey(),
+                        node.id(),
+                        it.getValue().replica.term(),
+                        it.getValue().replica.voters()));
+    return Stream.concat(led, leaders().flatMap(Leader::news))
+        .filter(node.directory()::isNews)
+        .toList();
+  }
+
+  public NodeReport report() {
+    return new NodeReport(
+        node.id(),
+        node.directory().version(),
+        node.disk().freeBytes(),
+        all().map(Replica::report).toList(),
+        leaders().flatMap(Leader::report).toList(),
+        roster.report(),
+        node.marks().counts());
+  }
+}

@@ -1,0 +1,128 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One accepted connection: a client's, or another node's. Whatever is wrong with it ends it alone.
+ */
+public final class Session implements Client {
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+  private final NodeContext node;
+  private final Dispatcher dispatcher;
+  private final Connection connection;
+  private final long id;
+  private boolean greeted;
+  private boolean open = true;
+
+  /** The node at the other end, if it is one. */
+  private int peer = Ids.NO_NODE;
+
+  /** The worker at the other end, if it is one. */
+  long worker;
+
+  long nodesVersion;
+  long answeredAt;
+
+  public Session(NodeContext node, Dispatcher dispatcher, Connection connection, long id) {
+    this.node = node;
+    this.dispatcher = dispatcher;
+    this.connection = connection;
+    this.id = id;
+  }
+
+  long id() {
+    return id;
+  }
+
+  public void onFrame(byte[] frame) {
+    try {
+      if (!open) {
+        return;
+      } else if (peer != Ids.NO_NODE) {
+        dispatcher.onPeerMessage(peer, PeerMessage.CODEC.decode(frame));
+      } else if (greeted) {
+        dispatcher.onRequest(this, Request.CODEC.decode(frame));
+      } else {
+        greet(frame);
+      }
+    } catch (MalformedException e) {
+      end(Problem.Code.MALFORMED, "a malformed frame: " + e.getMessage());
+    }
+  }
+
+  /** The version is read by itself, since a later version's hello may have other fields. */
+  private void greet(byte[] frame) {
+    ByteReader in = new ByteReader(frame);
+    if (in.int8() != Request.Hello.class.getAnnotation(Tag.class).value()) {
+      throw new MalformedException("a connection must begin with a hello");
+    }
+    long version = in.varint();
+    if (version != Limits.PROTOCOL_VERSION) {
+      end(
+          Problem.Code.UNSUPPORTED_VERSION,
+          "this node speaks version "
+              + Limits.PROTOCOL_VERSION
+              + " of the protocol, not "
+              + version);
+      return;
+    }
+    Request.Hello hello = (Request.Hello) Request.CODEC.decode(frame);
+    long clusterId = node.directory().clusterId();
+    if (hello.clusterId() != 0 && clusterId != 0 && hello.clusterId() != clusterId) {
+      end(Problem.Code.DENIED, "this node belongs to another cluster");
+      return;
+    }
+    greeted = true;
+    peer = hello.node();
+    if (peer != Ids.NO_NODE) {
+      connection.expedite();
+    }
+    send(new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), node.loop().wallMillis()));
+  }
+
+  public void end(Problem.Code code, String message) {
+    LOG.debug("closing a connection: {}", message);
+    node.marks().hit("node.connection_refused");
+    send(new Reply.Goodbye(new Problem(code, message)));
+    connection.close();
+    onClosed();
+  }
+
+  public void onClosed() {
+    open = false;
+    dispatcher.onClosed(this);
+  }
+
+  @Override
+  public void send(Reply reply) {
+    sendFrame(Reply.CODEC.encode(reply));
+  }
+
+  void sendFrame(byte[] frame) {
+    connection.send(frame);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return open && connection.isWritable();
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open;
+  }
+}

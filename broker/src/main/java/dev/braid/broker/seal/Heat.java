@@ -1,0 +1,112 @@
+package dev.braid.broker.seal;
+
+import dev.braid.broker.Tuning;
+import dev.braid.protocol.port.Clock;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Reads a lane's meter against what the lane can take. A heat of 1 is all of it: one worker never
+ * idle, or the most that one lane may ask of its broker.
+ *
+ * <p>The hotter a lane, the sooner it is believed: a flood in 20 ms, a creep in five seconds.
+ */
+record Heat(Meter meter, double perMessage, double perByte) {
+  /** A lane is hot if it was above {@code limit} in each of the last two spans of so many steps. */
+  private record Span(int steps, double limit) {}
+
+  private static final List<Span> SPANS =
+      List.of(new Span(1, 1.0), new Span(5, 0.85), new Span(25, 0.7), new Span(250, 0.6));
+  private static final int SLOPE_STEPS = 5;
+  private static final double SLOPE_FROM = 0.3;
+  private static final double SOON_SECONDS = 0.3;
+  private static final double SOON_LIMIT = 0.7;
+
+  /**
+   * Children are sized for this far ahead, but for no more than this many times the present load.
+   */
+  private static final double PLAN_SECONDS = 2;
+
+  private static final double PLAN_GROWTH = 8;
+
+  /** The heat to plan for, and why. */
+  record Alarm(double heat, String reason) {}
+
+  static Heat of(Meter meter, long costNanos, Tuning tuning) {
+    return new Heat(
+        meter,
+        Math.max((double) costNanos / Clock.SECOND, 1.0 / tuning.laneMessagesPerSecond()),
+        1.0 / tuning.laneBytesPerSecond());
+  }
+
+  Optional<Alarm> alarm() {
+    double rise =
+        Math.min(
+            surely(0, SLOPE_STEPS) - over(SLOPE_STEPS, SLOPE_STEPS),
+            over(SLOPE_STEPS, SLOPE_STEPS) - over(2 * SLOPE_STEPS, SLOPE_STEPS));
+    double slope = meter.age() <= 3 * SLOPE_STEPS ? 0 : Math.max(0, rise) / seconds(SLOPE_STEPS);
+    double now = over(0, SLOPE_STEPS);
+    double planned = Math.min(now + slope * PLAN_SECONDS, now * PLAN_GROWTH);
+    for (Span span : SPANS) {
+      if (Math.min(surely(0, span.steps), surely(span.steps, span.steps)) > span.limit
+          && isMoreThanCatchingUp(2 * span.steps)) {
+        double heat = Math.max(over(0, span.steps), over(span.steps, span.steps));
+        return Optional.of(new Alarm(Math.max(heat, planned), describe(heat, span.steps)));
+      }
+    }
+    if (now > SLOPE_FROM
+        && now + slope * SOON_SECONDS > SOON_LIMIT
+        && slope > 0
+        && isMoreThanCatchingUp(SLOPE_STEPS)) {
+      return Optional.of(new Alarm(planned, describe(now, SLOPE_STEPS) + ", and rising"));
+    }
+    return Optional.empty();
+  }
+
+  /** Whether the messages of just now already come faster than the lane can take them. */
+  boolean isFlooding() {
+    return meter.latestMessages() * perMessage > seconds(1);
+  }
+
+  /** Over the last two seconds. */
+  double lately() {
+    int steps = Math.clamp(meter.age(), 1, 200);
+    return Math.max(over(0, steps), meter.saved(0, steps) * perMessage / seconds(steps));
+  }
+
+  /**
+   * After any stall, of a client or of this node, a burst only makes up for the lull. That is not
+   * heat.
+   */
+  private boolean isMoreThanCatchingUp(int steps) {
+    int before = Math.min(meter.age() - 100, 200);
+    if (steps >= 50 || before <= 0) {
+      return true;
+    }
+    double usual = meter.messages(100, before) * 100.0 / before;
+    return meter.messages(0, 100) - usual > meter.messages(0, steps) / 2.0;
+  }
+
+  private double over(int ago, int steps) {
+    // Over seconds, what was saved counts too: a producer with a long queue sends nothing fresh.
+    long messages =
+        Math.max(meter.messages(ago, steps), steps >= 100 ? meter.saved(ago, steps) : 0);
+    return Math.max(messages * perMessage, meter.bytes(ago, steps) * perByte) / seconds(steps);
+  }
+
+  /** Less two standard deviations, so that a handful of messages proves nothing. */
+  private double surely(int ago, int steps) {
+    long messages =
+        Math.max(meter.messages(ago, steps), steps >= 100 ? meter.saved(ago, steps) : 0);
+    return messages <= 4 ? 0 : over(ago, steps) * (1 - 2 / Math.sqrt((double) messages));
+  }
+
+  private String describe(double heat, int steps) {
+    long rate = Math.round(meter.messages(0, steps) / seconds(steps));
+    return rate + " messages a second, " + Math.round(100 * heat) + "% of what one lane can take";
+  }
+
+  private static double seconds(int steps) {
+    return (double) steps * Meter.STEP_NANOS / Clock.SECOND;
+  }
+}

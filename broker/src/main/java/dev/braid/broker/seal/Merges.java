@@ -1,0 +1,179 @@
+package dev.braid.broker.seal;
+
+import dev.braid.broker.group.Feeds;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.port.Clock;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Decides when lanes merge back. The quiet descendants of a starting lane first move to its home
+ * log; there, adjacent ones are sealed together. So no step needs two logs to agree, and no merge
+ * goes beyond the starting lanes.
+ */
+final class Merges {
+  private static final double IDLE = 0.1;
+
+  /** The most heat that a merged lane may start with: well short of a split. */
+  private static final double MERGED = 0.35;
+
+  /** A lane that was quiet enough to move or merge need not prove it at length again. */
+  private static final int SHORT_WAIT_SHARE = 10;
+
+  /** When a lane was last above each of the two heats. */
+  private static final class Calm {
+    long idleSince;
+    long calmSince;
+    double heat;
+    boolean stirred;
+  }
+
+  private final Term term;
+  private final Meters meters;
+  private final Feeds feeds;
+  private final Map<Long, Calm> calms = new HashMap<>();
+
+  Merges(Term term, Meters meters, Feeds feeds) {
+    this.term = term;
+    this.meters = meters;
+    this.feeds = feeds;
+  }
+
+  /** The moves and merges that are due among these open lanes. */
+  List<Plan> due(List<Lane> open) {
+    List<Lane> fragments =
+        open.stream()
+            .filter(lane -> !lane.info().range().equals(lane.info().origin().root()))
+            .sorted(
+                Comparator.<Lane>comparingInt(lane -> lane.info().topic())
+                    .thenComparingLong(lane -> lane.info().range().start()))
+            .toList();
+    calms.keySet().retainAll(fragments.stream().map(Lane::id).collect(Collectors.toSet()));
+    fragments.forEach(this::observe);
+    List<Plan> plans = new ArrayList<>();
+    for (Lane lane : fragments) {
+      if (!isHome(lane) && isReady(lane, calms.get(lane.id()).idleSince)) {
+        plans.add(move(lane, lane.info().origin().homeLog(), "quiet, so going home to merge"));
+      }
+    }
+    List<List<Lane>> whole =
+        runs(fragments, lane -> isReady(lane, calms.get(lane.id()).calmSince)).stream()
+            .filter(run -> rangeOf(run).equals(run.getFirst().info().origin().root()))
+            .toList();
+    List<List<Lane>> runs =
+        whole.isEmpty()
+            ? runs(fragments, lane -> isReady(lane, calms.get(lane.id()).idleSince))
+            : whole;
+    runs.forEach(run -> plans.add(merge(run, "quiet")));
+    return plans;
+  }
+
+  private void observe(Lane lane) {
+    long now = term.nanos();
+    boolean fresh = !calms.containsKey(lane.id());
+    Calm calm = calms.computeIfAbsent(lane.id(), id -> new Calm());
+    calm.heat =
+        Heat.of(meters.of(lane), feeds.readersOf(lane, false).costNanos(), term.tuning()).lately();
+    calm.idleSince = fresh || calm.heat > IDLE ? now : calm.idleSince;
+    calm.calmSince = fresh || calm.heat > MERGED ? now : calm.calmSince;
+    calm.stirred |= calm.heat > MERGED;
+  }
+
+  private boolean isReady(Lane lane, long quietSince) {
+    long wait =
+        Math.max(lane.info().origin().quietMillis(), term.tuning().mergeQuietMillis())
+            * Clock.MILLISECOND;
+    boolean proven =
+        !calms.get(lane.id()).stirred
+            && lane.birth().cause().filter(cause -> cause != Seal.Kind.SPLIT).isPresent();
+    return term.nanos() - quietSince >= (proven ? wait / SHORT_WAIT_SHARE : wait)
+        && feeds.areCaughtUp(lane)
+        && term.directory()
+            .topic(lane.info().topic())
+            .filter(topic -> topic.settings().splitting())
+            .isPresent();
+  }
+
+  private boolean isHome(Lane lane) {
+    return lane.info().origin().homeLog() == term.log();
+  }
+
+  /**
+   * The runs of two or more adjacent lanes at home that pass the test, each as long as its heat
+   * allows.
+   */
+  private List<List<Lane>> runs(List<Lane> fragments, Predicate<Lane> test) {
+    List<List<Lane>> runs = new ArrayList<>();
+    double heat = 0;
+    for (Lane lane : fragments) {
+      if (isHome(lane) && test.test(lane)) {
+        heat += calms.get(lane.id()).heat;
+        if (runs.isEmpty() || heat > MERGED || !adjoins(runs.getLast().getLast(), lane)) {
+          runs.add(new ArrayList<>());
+          heat = calms.get(lane.id()).heat;
+        }
+        runs.getLast().add(lane);
+      }
+    }
+    runs.removeIf(run -> run.size() < 2);
+    return runs;
+  }
+
+  static boolean adjoins(Lane left, Lane right) {
+    LaneInfo a = left.info();
+    LaneInfo b = right.info();
+    return a.topic() == b.topic()
+        && a.range().end() == b.range().start()
+        && a.origin().root().equals(b.origin().root());
+  }
+
+  private static Range rangeOf(List<Lane> run) {
+    return new Range(run.getFirst().info().range().start(), run.getLast().info().range().end());
+  }
+
+  /** A whole starting lane that moves takes its home with it. */
+  Plan move(Lane lane, int log, String reason) {
+    LaneInfo.Origin origin = lane.info().origin();
+    int home = lane.info().range().equals(origin.root()) ? log : origin.homeLog();
+    Plan.Piece piece = new Plan.Piece(lane.info().range(), meters.messagesPerSecond(lane), false);
+    return new Plan(
+        Seal.Kind.MOVE,
+        List.of(lane),
+        List.of(piece),
+        new LaneInfo.Origin(origin.root(), home, origin.depth(), origin.quietMillis()),
+        List.of(log),
+        reason);
+  }
+
+  Plan merge(List<Lane> run, String reason) {
+    LaneInfo.Origin first = run.getFirst().info().origin();
+    boolean whole = rangeOf(run).equals(first.root());
+    int depth =
+        whole
+            ? 0
+            : Math.max(
+                1,
+                run.stream().mapToInt(lane -> lane.info().origin().depth()).max().orElseThrow()
+                    - 1);
+    long quietMillis =
+        run.stream().mapToLong(lane -> lane.info().origin().quietMillis()).max().orElseThrow();
+    LaneInfo.Origin origin =
+        new LaneInfo.Origin(first.root(), whole ? term.log() : first.homeLog(), depth, quietMillis);
+    return new Plan(
+        Seal.Kind.MERGE,
+        run,
+        List.of(new Plan.Piece(rangeOf(run), 0, true)),
+        origin,
+        List.of(),
+        reason);
+  }
+}

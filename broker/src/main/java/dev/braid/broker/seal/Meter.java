@@ -1,0 +1,156 @@
+package dev.braid.broker.seal;
+
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.port.Clock;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * What has been offered to one lane in the last five seconds, in steps of 10 ms, with a sample of
+ * its positions.
+ */
+public final class Meter {
+  public static final long STEP_NANOS = 10 * Clock.MILLISECOND;
+  public static final int LATELY_PER_SECOND = 10;
+
+  private static final int STEPS = 512;
+
+  /** Fewer messages than this, in the last step or two, are no flood however slow the workers. */
+  private static final int BUSY_MESSAGES = 64;
+
+  private static final int SAMPLE = 512;
+  private static final int RECENT = 16;
+  private static final int KEYS = 64;
+  private static final int KEY_EVERY = 16;
+
+  /** A running total, and what it was at the start of each step. */
+  private static final class Series {
+    final long[] marks = new long[STEPS];
+    long total;
+  }
+
+  private final Series offered = new Series();
+  private final Series offeredBytes = new Series();
+  private final Series saved = new Series();
+  private final long[] sample = new long[SAMPLE];
+  private final String[] keys = new String[KEYS];
+  private final long firstStep;
+  private long step;
+  private long sampled;
+
+  Meter(long now) {
+    firstStep = now / STEP_NANOS;
+    step = firstStep;
+  }
+
+  /** A resend is sampled, but is not heat. */
+  public void offer(long position, byte[] record, boolean resent) {
+    if (sampled % KEY_EVERY == 0) {
+      keys[(int) (sampled / KEY_EVERY % KEYS)] = Records.key(record);
+    }
+    sample[(int) (sampled++ % SAMPLE)] = position;
+    if (!resent) {
+      offered.total++;
+      offeredBytes.total += record.length;
+    }
+  }
+
+  public void onSaved() {
+    saved.total++;
+  }
+
+  void advance(long now) {
+    long target = now / STEP_NANOS;
+    for (step = Math.max(step, target - STEPS); step < target; ) {
+      int slot = (int) (++step % STEPS);
+      offered.marks[slot] = offered.total;
+      offeredBytes.marks[slot] = offeredBytes.total;
+      saved.marks[slot] = saved.total;
+    }
+  }
+
+  /** How many whole steps it has seen. */
+  int age() {
+    return (int) Math.min(STEPS - 1, step - firstStep);
+  }
+
+  /** The messages offered in the {@code steps} whole steps that ended {@code ago} steps back. */
+  long messages(int ago, int steps) {
+    return between(offered, ago, steps);
+  }
+
+  long bytes(int ago, int steps) {
+    return between(offeredBytes, ago, steps);
+  }
+
+  long saved(int ago, int steps) {
+    return between(saved, ago, steps);
+  }
+
+  /** Those of the step that is not yet whole, and the one before. */
+  long latestMessages() {
+    return offered.total - markOf(offered, 1);
+  }
+
+  boolean isBusy() {
+    return latestMessages() >= BUSY_MESSAGES;
+  }
+
+  /** The messages saved in about the last tenth of a second. */
+  public long savedLately() {
+    return saved.total - markOf(saved, 100 / LATELY_PER_SECOND);
+  }
+
+  private long between(Series series, int ago, int steps) {
+    return markOf(series, ago) - markOf(series, ago + steps);
+  }
+
+  private long markOf(Series series, int ago) {
+    return step - ago <= firstStep ? 0 : series.marks[(int) ((step - ago) % STEPS)];
+  }
+
+  long[] sample() {
+    return Arrays.copyOf(sample, (int) Math.min(sampled, SAMPLE));
+  }
+
+  /** Whether most of the latest messages had this position's key. */
+  public boolean isHeaviest(long position) {
+    int same = 0;
+    for (long i = Math.max(0, sampled - RECENT); i < sampled; i++) {
+      same += Position.keyStart(sample[(int) (i % SAMPLE)]) == Position.keyStart(position) ? 1 : 0;
+    }
+    return same > RECENT / 2;
+  }
+
+  /** Over the last second, or its life if that is shorter. */
+  double messagesPerSecond() {
+    int steps = Math.clamp(age(), 1, 100);
+    return Math.max(messages(0, steps), saved(0, steps)) * 100.0 / steps;
+  }
+
+  double bytesPerSecond() {
+    int steps = Math.clamp(age(), 1, 100);
+    return bytes(0, steps) * 100.0 / steps;
+  }
+
+  List<NodeReport.HotKey> hotKeys() {
+    Map<String, Long> counts =
+        Arrays.stream(keys)
+            .filter(Objects::nonNull)
+            .collect(Collectors.groupingBy(key -> key, TreeMap::new, Collectors.counting()));
+    double each =
+        messagesPerSecond()
+            / Math.max(1, counts.values().stream().mapToLong(Long::longValue).sum());
+    return counts.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(each == 0 ? 0 : 3)
+        .map(it -> new NodeReport.HotKey(it.getKey(), it.getValue() * each))
+        .toList();
+  }
+}

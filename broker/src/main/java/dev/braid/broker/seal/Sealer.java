@@ -1,0 +1,280 @@
+package dev.braid.broker.seal;
+
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.group.Feeds;
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.Lanes;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.port.Clock;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries seals through: reserve the children in their logs, commit the seal here, then open them.
+ *
+ * <p>Only the seal decides anything. Whoever leads this log later resends the opens that the seal
+ * recorded; and a reservation that no seal recorded is cancelled when its holder asks again.
+ */
+public final class Sealer {
+  private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
+
+  /**
+   * A split goes ahead with half its candidates after the first of these, and with any after the
+   * second.
+   */
+  private static final long PROMPT_NANOS = 10 * Clock.MILLISECOND;
+
+  private static final long PATIENT_NANOS = 150 * Clock.MILLISECOND;
+  private static final long RESEND_NANOS = 100 * Clock.MILLISECOND;
+  private static final long REMIND_NANOS = Clock.SECOND;
+
+  /** A log that takes this share of what one lane may is too busy to take in a move. */
+  private static final double BUSY_LOG = 0.4;
+
+  private static final class Attempt {
+    final Plan plan;
+    final Command.Claim claim;
+    final LongConsumer done;
+    final Map<Integer, PeerMessage.Reserved> answers = new TreeMap<>();
+    int enough;
+    boolean proposed;
+
+    Attempt(Plan plan, Command.Claim claim, LongConsumer done) {
+      this.plan = plan;
+      this.claim = claim;
+      this.done = done;
+      this.enough = plan.candidates().size();
+    }
+  }
+
+  private final Term term;
+  private final Feeds feeds;
+  private final ToDoubleFunction<Lane> laneMessagesPerSecond;
+  private final DoubleSupplier logMessagesPerSecond;
+  private final Map<Long, Attempt> attempts = new TreeMap<>();
+  private final Map<Long, Attempt> byParent = new HashMap<>();
+  private long lastAttempt;
+  private long resendAt;
+  private long remindAt;
+
+  Sealer(
+      Term term,
+      Feeds feeds,
+      ToDoubleFunction<Lane> laneMessagesPerSecond,
+      DoubleSupplier logMessagesPerSecond) {
+    this.laneMessagesPerSecond = laneMessagesPerSecond;
+    this.term = term;
+    this.feeds = feeds;
+    this.logMessagesPerSecond = logMessagesPerSecond;
+  }
+
+  public boolean isSealing(Lane lane) {
+    return byParent.containsKey(lane.id());
+  }
+
+  /** Whether the lane's seal is on its way through the log, so that nothing more can get in. */
+  public boolean isClosing(Lane lane) {
+    Attempt attempt = byParent.get(lane.id());
+    return attempt != null && attempt.proposed;
+  }
+
+  /**
+   * Calls back with the first child's ID, or with 0 if nothing was sealed; or never, if the term
+   * ends.
+   */
+  void begin(Plan plan, LongConsumer done) {
+    Attempt attempt =
+        new Attempt(plan, new Command.Claim(term.log(), term.number(), ++lastAttempt), done);
+    attempts.put(lastAttempt, attempt);
+    plan.parents().forEach(parent -> byParent.put(parent.id(), attempt));
+    plan.candidates()
+        .forEach(
+            log ->
+                term.node()
+                    .peers()
+                    .sendToLeader(
+                        new PeerMessage.Reserve(
+                            log, new Command.Reserve(attempt.claim, plan.leaving()))));
+    LOG.info(
+        "sealing: kind={} lanes={} range={} reason={}",
+        plan.kind(),
+        plan.parentIds(),
+        plan.range(),
+        plan.reason());
+    term.schedule(PROMPT_NANOS, () -> settleFor(attempt, (plan.candidates().size() + 1) / 2));
+    term.schedule(PATIENT_NANOS, () -> settleFor(attempt, 0));
+    settleFor(attempt, attempt.enough);
+  }
+
+  private void settleFor(Attempt attempt, int enough) {
+    attempt.enough = Math.min(attempt.enough, enough);
+    if (attempt.proposed || attempt.answers.size() < attempt.enough) {
+      return;
+    }
+    attempt.proposed = true;
+    Plan plan = attempt.plan;
+    if (attempt.answers.size() < plan.candidates().size()) {
+      term.mark("seal.reservation_late");
+    }
+    Map<Integer, Double> loads = new TreeMap<>();
+    attempt.answers.forEach((log, answer) -> loads.put(log, answer.messagesPerSecond()));
+    if (plan.kind() == Seal.Kind.MOVE) {
+      loads.values().removeIf(load -> load > BUSY_LOG * term.tuning().laneMessagesPerSecond());
+    } else {
+      double sealed = plan.parents().stream().mapToDouble(laneMessagesPerSecond).sum();
+      loads.put(
+          term.log(),
+          logMessagesPerSecond.getAsDouble()
+              - sealed
+              + plan.pieces().stream()
+                  .filter(Plan.Piece::stays)
+                  .mapToDouble(Plan.Piece::messagesPerSecond)
+                  .sum());
+    }
+    if (loads.isEmpty()) {
+      finish(attempt, 0);
+    } else {
+      term.proposals().hurry(place(attempt, loads), child -> finish(attempt, child));
+    }
+  }
+
+  /** Each child that leaves goes to the log that has least so far. */
+  private Command.SealLanes place(Attempt attempt, Map<Integer, Double> loads) {
+    Plan plan = attempt.plan;
+    Map<Long, Integer> used = new TreeMap<>();
+    List<Command.Child> children = new ArrayList<>();
+    for (Plan.Piece piece : plan.pieces()) {
+      int log =
+          piece.stays()
+              ? term.log()
+              : Collections.min(loads.entrySet(), Map.Entry.comparingByValue()).getKey();
+      loads.merge(log, piece.stays() ? 0 : piece.messagesPerSecond() + 1, Double::sum);
+      long id = 0;
+      if (log != term.log()) {
+        long reservation = attempt.answers.get(log).reservation();
+        id = Lanes.reservedId(reservation, used.merge(reservation, 1, Integer::sum) - 1);
+      }
+      boolean sameWorkers = piece.stays() || plan.kind() == Seal.Kind.MOVE;
+      children.add(
+          new Command.Child(
+              plan.child(id, piece),
+              feeds.readersFor(
+                  plan.parents().getFirst(),
+                  sameWorkers,
+                  piece.messagesPerSecond(),
+                  piece.range().start() + term.log())));
+    }
+    return new Command.SealLanes(
+        plan.kind(), plan.parentIds(), children, List.copyOf(used.keySet()), plan.reason());
+  }
+
+  private void finish(Attempt attempt, long firstChild) {
+    attempts.remove(attempt.claim.attempt());
+    attempt.plan.parents().forEach(parent -> byParent.remove(parent.id()));
+    attempt.answers.values().forEach(answer -> resolve(answer.reservation()));
+    if (firstChild != 0) {
+      term.mark("seal." + attempt.plan.kind().name().toLowerCase(Locale.ROOT));
+      List<Long> children =
+          attempt.plan.parents().getFirst().seal().orElseThrow().children().stream()
+              .map(LaneInfo::id)
+              .toList();
+      LOG.info(
+          "sealed: kind={} lanes={} children={}",
+          attempt.plan.kind(),
+          attempt.plan.parentIds(),
+          children);
+    }
+    attempt.done.accept(firstChild);
+  }
+
+  /** Opens the children that a seal put in the reservation, or cancels it if none did. */
+  private void resolve(long reservation) {
+    Command.Open cancel = new Command.Open(reservation, Seal.Kind.MOVE, List.of(), 0, 0);
+    term.node()
+        .peers()
+        .sendToLeader(
+            new PeerMessage.Open(
+                Ids.logOf(reservation),
+                term.log(),
+                term.lanes().openings().getOrDefault(reservation, cancel)));
+  }
+
+  public void onReserved(PeerMessage.Reserved reserved) {
+    // A leader has applied all that earlier terms committed, but cannot speak for later ones.
+    if (reserved.claim().term() > term.number()) {
+      return;
+    }
+    Attempt attempt =
+        reserved.claim().term() == term.number() ? attempts.get(reserved.claim().attempt()) : null;
+    if (attempt == null) {
+      term.mark("seal.reservation_resolved_late");
+      resolve(reserved.reservation());
+    } else if (!attempt.proposed) {
+      attempt.answers.putIfAbsent(Ids.logOf(reserved.reservation()), reserved);
+      settleFor(attempt, attempt.enough);
+    }
+  }
+
+  public void onOpened(PeerMessage.Opened opened) {
+    if (term.lanes().openings().containsKey(opened.reservation())) {
+      term.proposals().add(new Command.Opened(opened.reservation()));
+    }
+  }
+
+  public void onReserve(PeerMessage.Reserve reserve) {
+    if (!term.node().isDiskFull()) {
+      term.proposals()
+          .hurry(
+              reserve.command(),
+              reservation -> tellClaimant(reserve.command().claim(), reservation));
+    }
+  }
+
+  public void onOpen(int from, PeerMessage.Open open) {
+    term.proposals()
+        .hurry(
+            open.command(),
+            result ->
+                term.node()
+                    .peers()
+                    .send(
+                        from,
+                        new PeerMessage.Opened(open.fromLog(), open.command().reservation())));
+  }
+
+  private void tellClaimant(Command.Claim claim, long reservation) {
+    term.node()
+        .peers()
+        .sendToLeader(
+            new PeerMessage.Reserved(
+                claim.log(), claim, reservation, logMessagesPerSecond.getAsDouble()));
+  }
+
+  void tick() {
+    long now = term.nanos();
+    if (now >= resendAt) {
+      resendAt = now + RESEND_NANOS;
+      term.lanes().openings().keySet().forEach(this::resolve);
+    }
+    if (now >= remindAt) {
+      remindAt = now + REMIND_NANOS;
+      term.lanes()
+          .reservations()
+          .forEach(reservation -> tellClaimant(reservation.claim(), reservation.id()));
+    }
+  }
+}

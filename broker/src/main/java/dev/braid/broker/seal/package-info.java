@@ -1,0 +1,4 @@
+/**
+ * Noticing heat, deciding to split or merge, and carrying a seal through the logs that it touches.
+ */
+package dev.braid.broker.seal;
