@@ -10,7 +10,9 @@ void main() throws IOException {
       new SimpleFileVisitor<>() {
         @Override
         public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes unused) {
-          boolean ours = !folder.endsWith("target") && !folder.toString().startsWith(".");
+          boolean built =
+              folder.endsWith("target") && Files.exists(folder.resolveSibling("pom.xml"));
+          boolean ours = !built && !folder.toString().startsWith(".");
           return ours ? FileVisitResult.CONTINUE : FileVisitResult.SKIP_SUBTREE;
         }
 
