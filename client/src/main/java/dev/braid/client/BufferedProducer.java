@@ -177,10 +177,9 @@ final class BufferedProducer implements Producer {
 
   @Override
   public Stats stats() {
-    Supplier<Stats> read = () -> new Stats(0, core.redirects(), core.resends(), core.connections());
-    return closers.contains(closer)
-        ? CompletableFuture.supplyAsync(read, loop).join()
-        : new Stats(0, core.redirects(), core.resends(), 0);
+    Supplier<Stats> read =
+        () -> new Stats(core.mapFetches(), core.redirects(), core.resends(), core.connections());
+    return closers.contains(closer) ? CompletableFuture.supplyAsync(read, loop).join() : read.get();
   }
 
   @Override

@@ -53,6 +53,7 @@ public final class ProducerCore implements Link.Listener {
   private long typicalAnswerNanos;
   private boolean ticking;
   private String stoppedBecause;
+  private long mapFetches;
   private long redirects;
   private long resends;
 
@@ -115,6 +116,13 @@ public final class ProducerCore implements Link.Listener {
     List.copyOf(outboxes.values()).forEach(outbox -> fail(outbox, reason));
     unrouted.forEach(send -> send.failed(false, reason));
     unrouted.clear();
+  }
+
+  /**
+   * The whole maps that it has been sent since its first. Only a retired lane's refusal has one.
+   */
+  public long mapFetches() {
+    return mapFetches;
   }
 
   public long redirects() {
@@ -241,6 +249,7 @@ public final class ProducerCore implements Link.Listener {
       return;
     }
     redirects++;
+    mapFetches += sealed.forgottenBeforeMillis() == Long.MAX_VALUE ? 1 : 0;
     learn(sealed.successors());
     // Numbers are dense, so if the first is known to be unwritten, all are.
     Send first = outbox.first();
