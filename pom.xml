@@ -21,6 +21,7 @@
     <module>client</module>
     <module>log</module>
     <module>broker</module>
+    <module>view</module>
     <module>server</module>
     <module>cli</module>
     <module>examples</module>

@@ -1,10 +1,10 @@
 package dev.braid.cli.command;
 
-import dev.braid.cli.view.Health;
 import dev.braid.protocol.model.Address;
 import dev.braid.server.Setting;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
+import dev.braid.view.Health;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.braid.cli.command;
 
-import dev.braid.cli.view.Units;
 import dev.braid.client.BraidException;
 import dev.braid.server.Setting;
+import dev.braid.view.Units;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package dev.braid.cli.command;
 
-import dev.braid.cli.view.Units;
 import dev.braid.client.Braid;
 import dev.braid.client.Worker;
 import dev.braid.client.WorkerOptions;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.view.Units;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.braid.cli.command;
 
-import dev.braid.cli.view.GroupLag;
-import dev.braid.cli.view.Snapshot;
-import dev.braid.cli.view.Units;
+import dev.braid.view.GroupLag;
+import dev.braid.view.Snapshot;
+import dev.braid.view.Units;
 import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,7 +1,7 @@
 package dev.braid.cli.command;
 
-import dev.braid.cli.view.HotKey;
-import dev.braid.cli.view.Snapshot;
+import dev.braid.view.HotKey;
+import dev.braid.view.Snapshot;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,9 +1,9 @@
 package dev.braid.cli.command;
 
-import dev.braid.cli.view.Snapshot;
 import dev.braid.client.Admin;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.view.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;

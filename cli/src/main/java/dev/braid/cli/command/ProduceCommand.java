@@ -1,11 +1,11 @@
 package dev.braid.cli.command;
 
-import dev.braid.cli.view.Units;
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.SendException;
 import dev.braid.protocol.model.Message;
+import dev.braid.view.Units;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

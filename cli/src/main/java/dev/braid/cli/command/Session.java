@@ -1,10 +1,10 @@
 package dev.braid.cli.command;
 
-import dev.braid.cli.view.Snapshot;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.protocol.model.Address;
 import dev.braid.server.Setting;
+import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

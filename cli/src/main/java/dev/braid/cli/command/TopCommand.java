@@ -1,10 +1,10 @@
 package dev.braid.cli.command;
 
-import dev.braid.cli.view.Overview;
-import dev.braid.cli.view.Snapshot;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.client.BraidException;
+import dev.braid.view.Overview;
+import dev.braid.view.Snapshot;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;

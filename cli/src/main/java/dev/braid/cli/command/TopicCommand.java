@@ -1,11 +1,11 @@
 package dev.braid.cli.command;
 
-import dev.braid.cli.view.LaneRow;
-import dev.braid.cli.view.Snapshot;
-import dev.braid.cli.view.TopicRow;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.Quantity;
+import dev.braid.view.LaneRow;
+import dev.braid.view.Snapshot;
+import dev.braid.view.TopicRow;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;

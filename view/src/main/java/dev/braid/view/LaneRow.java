@@ -1,4 +1,4 @@
-package dev.braid.cli.view;
+package dev.braid.view;
 
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport.OfLane;

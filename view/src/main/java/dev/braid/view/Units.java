@@ -1,4 +1,4 @@
-package dev.braid.cli.view;
+package dev.braid.view;
 
 import dev.braid.protocol.model.GroupSettings;
 import java.time.Duration;

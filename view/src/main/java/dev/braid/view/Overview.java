@@ -1,4 +1,4 @@
-package dev.braid.cli.view;
+package dev.braid.view;
 
 import dev.braid.protocol.model.TopicInfo;
 import java.util.Comparator;

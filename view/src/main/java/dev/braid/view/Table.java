@@ -1,4 +1,4 @@
-package dev.braid.cli.view;
+package dev.braid.view;
 
 import java.util.ArrayList;
 import java.util.Collection;

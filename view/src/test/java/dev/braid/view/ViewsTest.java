@@ -1,4 +1,4 @@
-package dev.braid.cli.view;
+package dev.braid.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
