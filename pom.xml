@@ -26,6 +26,7 @@
     <module>cli</module>
     <module>examples</module>
     <module>sim-world</module>
+    <module>sim</module>
     <module>bench</module>
     <module>bench-kafka</module>
     <module>fuzz</module>

@@ -1,0 +1,128 @@
+package dev.braid.sim.check;
+
+import dev.braid.protocol.model.Delivery;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What one group has handled, across all its workers. Checks promises 2 and 3. */
+public final class GroupHistory {
+  /** One position's first deliveries, and how far the latest pass through them has come. */
+  private static final class Run {
+    final Map<Long, Sent> latestByProducer = new HashMap<>();
+    Sent latestSent;
+    int length;
+    int next;
+  }
+
+  /** The first and last of a lane's first deliveries, as indexes into the group's. */
+  private record Span(int first, int last) {}
+
+  private final String topic;
+  private final String name;
+  private final boolean strict;
+  private final List<Sent> firstDeliveries = new ArrayList<>();
+  private final Map<Sent, Integer> placeInRun = new HashMap<>();
+  private final Map<Long, Run> runs = new HashMap<>();
+  private final Map<Long, Span> spans = new TreeMap<>();
+  private long owedSince;
+  private int owedFrom;
+  private int redeliveries;
+
+  public GroupHistory(String topic, String name, boolean strict) {
+    this.topic = topic;
+    this.name = name;
+    this.strict = strict;
+  }
+
+  public void onHandled(Sent sent, Delivery delivery) {
+    Run run = runs.computeIfAbsent(sent.position, position -> new Run());
+    int place = placeInRun.getOrDefault(sent, run.length);
+    Promise.NO_GAPS.require(place <= run.next, () -> name + " skipped to " + sent + " in a replay");
+    run.next = place + 1;
+    if (place < run.length) {
+      redeliveries++;
+      return;
+    }
+    requireOrder(run, sent);
+    placeInRun.put(sent, run.length++);
+    Span span = new Span(firstDeliveries.size(), firstDeliveries.size());
+    spans.merge(delivery.lane(), span, (old, now) -> new Span(old.first, now.last));
+    firstDeliveries.add(sent);
+  }
+
+  private void requireOrder(Run run, Sent sent) {
+    Sent previous = run.latestByProducer.put(sent.id.producer(), sent);
+    Promise.ORDERED.require(
+        previous == null || previous.id.counter() < sent.id.counter(),
+        () -> name + " got " + sent + " after " + previous);
+    Promise.ORDERED.require(
+        run.latestSent == null || !sent.isSaved() || sent.answeredAt >= run.latestSent.sentAt,
+        () -> name + " got " + sent + " after " + run.latestSent + ", sent after it was saved");
+    if (run.latestSent == null || sent.sentAt > run.latestSent.sentAt) {
+      run.latestSent = sent;
+    }
+    Sent ahead = sent.queuedBehind;
+    Promise.NO_GAPS.require(
+        ahead == null || ahead.sentAt < owedSince || placeInRun.containsKey(ahead),
+        () -> name + " got " + sent + " without " + ahead);
+  }
+
+  /** For a group that starts late: it is owed only what is sent from this time on. */
+  public void owedSince(long nanos) {
+    owedSince = nanos;
+  }
+
+  /** The first message that is known to be stored and that the group has yet to handle. */
+  public Optional<Sent> firstOwed(History history) {
+    List<Sent> sends = history.sends();
+    while (owedFrom < sends.size() && isSettled(sends.get(owedFrom))) {
+      owedFrom++;
+    }
+    return sends.subList(owedFrom, sends.size()).stream()
+        .filter(sent -> !isSettled(sent) && (sent.isSaved() || sent.stored != null))
+        .findFirst();
+  }
+
+  private boolean isSettled(Sent sent) {
+    return !sent.topic.equals(topic) || sent.sentAt < owedSince || placeInRun.containsKey(sent);
+  }
+
+  public void requireParentsFirst(Lineage lineage) {
+    if (!strict) {
+      return;
+    }
+    spans.forEach(
+        (lane, span) -> {
+          for (long ancestor : lineage.ancestorsOf(lane)) {
+            Span earlier = spans.get(ancestor);
+            Promise.PARENTS_FIRST.require(
+                earlier == null || earlier.last < span.first,
+                () ->
+                    "%s got %s before its ancestor's %s"
+                        .formatted(
+                            name,
+                            firstDeliveries.get(span.first),
+                            firstDeliveries.get(earlier.last)));
+          }
+        });
+  }
+
+  /** Each message once, in the order in which it was first handled. */
+  public List<Sent> handled() {
+    return Collections.unmodifiableList(firstDeliveries);
+  }
+
+  public int redeliveries() {
+    return redeliveries;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.braid.sim.check;
+
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What each worker of one group is entitled to believe, going by the frames that it has read and
+ * sent. While one may handle a position of a lane, no other does.
+ */
+public final class Leases {
+  /** One worker's beliefs. */
+  public final class Holder {
+    private final String name;
+    private final Clock clock;
+    private final Map<Long, Reply.Assign> grants = new HashMap<>();
+    private final Map<Long, Long> leasedUntil = new HashMap<>();
+    private final Map<Long, Long> returnedAt = new HashMap<>();
+
+    private Holder(String name, Clock clock) {
+      this.name = name;
+      this.clock = clock;
+    }
+
+    public void onRead(Reply reply) {
+      if (reply instanceof Reply.Assign assign) {
+        grants.put(assign.grant(), assign);
+      } else if (reply instanceof Reply.Lease lease) {
+        for (long grant : lease.grants()) {
+          if (grants.containsKey(grant) && lease.stampNanos() > returnedAt.getOrDefault(grant, 0L)) {
+            leasedUntil.merge(grant, lease.stampNanos() + Limits.LEASE_NANOS, Math::max);
+          }
+        }
+      }
+    }
+
+    public void onSent(Request request) {
+      if (request instanceof Request.Return returned) {
+        grants.remove(returned.grant());
+        leasedUntil.remove(returned.grant());
+        returnedAt.put(returned.grant(), clock.nanos() - Clock.MILLISECOND);
+      }
+    }
+
+    public void onHandled(Sent sent, Delivery delivery) {
+      for (Holder other : holders) {
+        Promise.LEASED.require(
+            other == this || !other.mayHandle(delivery.lane(), sent.position),
+            () -> name + " handled " + sent + " under " + other.name + "'s lease");
+      }
+    }
+
+    /** The worker will handle nothing more. */
+    public void onEnded() {
+      holders.remove(this);
+    }
+
+    private boolean mayHandle(long lane, long position) {
+      long now = clock.nanos();
+      leasedUntil.values().removeIf(until -> until <= now);
+      for (long grant : leasedUntil.keySet()) {
+        Reply.Assign slice = grants.get(grant);
+        if (slice.lane() == lane && slice.range().contains(position)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private final List<Holder> holders = new ArrayList<>();
+
+  public Holder join(String name, Clock clock) {
+    Holder holder = new Holder(name, clock);
+    holders.add(holder);
+    return holder;
+  }
+}

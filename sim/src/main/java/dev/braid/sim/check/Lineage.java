@@ -1,0 +1,76 @@
+package dev.braid.sim.check;
+
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/** Every lane and seal that any node has ever shown, which retention cannot erase. Promise 7. */
+public final class Lineage {
+  private final Map<Long, LaneInfo> lanes = new HashMap<>();
+  private final Map<Long, Seal> sealOf = new HashMap<>();
+  private final List<Seal> seals = new ArrayList<>();
+
+  public void onView(ClusterView view) {
+    view.lanes().forEach(this::onLane);
+    view.seals().forEach(this::onSeal);
+    for (TopicInfo topic : view.topics()) {
+      List<Range> open = view.openLanes(topic.id()).stream().map(LaneInfo::range).toList();
+      Promise.OWNED.require(
+          Range.ALL.isTiledBy(open), () -> topic.name() + "'s open lanes own " + open);
+    }
+  }
+
+  public void onLane(LaneInfo lane) {
+    LaneInfo known = lanes.putIfAbsent(lane.id(), lane);
+    Promise.OWNED.require(known == null || known.equals(lane), () -> lane + " was " + known);
+  }
+
+  public void onSeal(Seal seal) {
+    if (!sealOf.containsKey(seal.parents().getFirst())) {
+      seals.add(seal);
+      seal.children().forEach(this::onLane);
+    }
+    for (long parent : seal.parents()) {
+      Seal known = sealOf.putIfAbsent(parent, seal);
+      Promise.OWNED.require(
+          known == null || known.children().equals(seal.children()),
+          () -> "lane " + parent + " is sealed twice: " + known + " and " + seal);
+    }
+  }
+
+  /** Requires that a stored message lies in a lane that owns its position. */
+  public void requireOwner(Sent sent) {
+    LaneInfo lane = lanes.get(sent.stored.lane());
+    Promise.OWNED.require(
+        lane != null && lane.range().contains(sent.position),
+        () -> sent + " is outside its lane, " + lane);
+  }
+
+  public Set<Long> ancestorsOf(long lane) {
+    Set<Long> ancestors = new LinkedHashSet<>();
+    Queue<Long> unvisited = new ArrayDeque<>(lanes.get(lane).parents());
+    while (!unvisited.isEmpty()) {
+      long next = unvisited.remove();
+      if (ancestors.add(next) && lanes.containsKey(next)) {
+        unvisited.addAll(lanes.get(next).parents());
+      }
+    }
+    return ancestors;
+  }
+
+  /** In the order in which they were first seen. */
+  public List<Seal> seals() {
+    return Collections.unmodifiableList(seals);
+  }
+}

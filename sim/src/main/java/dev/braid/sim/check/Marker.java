@@ -1,0 +1,29 @@
+package dev.braid.sim.check;
+
+import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
+
+/** Numbered values that can be found among a disk's bytes without knowing the disk's format. */
+public final class Marker {
+  private static final long MAGIC = 0xB7A1D5EED0C0FFEEL;
+  private static final int BYTES = Long.BYTES + Integer.BYTES;
+
+  private Marker() {}
+
+  public static byte[] value(int number, int length) {
+    return ByteBuffer.allocate(Math.max(BYTES, length)).putLong(MAGIC).putInt(number).array();
+  }
+
+  /** Reports each number below the limit whose value starts within the bytes. */
+  public static void find(byte[] bytes, int limit, IntConsumer found) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    for (int at = 0; at + BYTES <= bytes.length; at++) {
+      if (bytes[at] == (byte) (MAGIC >>> 56) && buffer.getLong(at) == MAGIC) {
+        int number = buffer.getInt(at + Long.BYTES);
+        if (number >= 0 && number < limit) {
+          found.accept(number);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.braid.sim.check;
+
+import dev.braid.sim.world.Violation;
+import java.util.function.Supplier;
+
+/** The invariants of the whole system, by the names that a failure prints. */
+public enum Promise {
+  /** Promise 1: what is acknowledged or delivered has been synced on a majority. */
+  SYNCED,
+  /** Promise 1: what is acknowledged reaches every group. */
+  SAVED,
+  /** Promise 2: a sub-key's first deliveries follow send and acknowledgement order. */
+  ORDERED,
+  /** Promise 2: nothing is stored after a gap, and a replay skips nothing. */
+  NO_GAPS,
+  /** Promise 3. */
+  PARENTS_FIRST,
+  /** Promise 4: one message, one place. */
+  ONCE,
+  /** Promise 5: a send that failed as "not written" is never stored. */
+  NOT_WRITTEN,
+  /** Promise 7. */
+  OWNED,
+  /** What is delivered is what was sent. */
+  INTACT,
+  /** No worker handles a message while another of its group holds a lease on it. */
+  LEASED,
+  /** Once faults stop, everything is answered and delivered, lanes merge back and logs heal. */
+  RECOVERS;
+
+  public void require(boolean holds, Supplier<String> evidence) {
+    if (!holds) {
+      Violation.unless(false, name(), evidence);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.braid.sim.check;
+
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Position;
+import java.util.BitSet;
+import java.util.Optional;
+
+/** One message, and all that has been seen of it. */
+public final class Sent {
+  public enum Answer {
+    PENDING,
+    SAVED,
+    NOT_WRITTEN,
+    UNKNOWN
+  }
+
+  final String topic;
+  final MessageId id;
+  final Message message;
+  final long position;
+  final long sentAt;
+
+  /** The same producer's previous message of this sub-key, if it was unanswered at the time. */
+  final Sent queuedBehind;
+
+  /** The nodes whose disks it has been synced on. */
+  final BitSet syncedOn = new BitSet();
+
+  Answer answer = Answer.PENDING;
+  long answeredAt = Long.MAX_VALUE;
+
+  /** The first sighting of its stored copy, or null. */
+  Delivery stored;
+
+  Sent(String topic, MessageId id, Message message, long sentAt, Sent previous) {
+    this.topic = topic;
+    this.id = id;
+    this.message = message;
+    this.position = Position.of(message.key(), message.subKey());
+    this.sentAt = sentAt;
+    this.queuedBehind = previous != null && previous.answer == Answer.PENDING ? previous : null;
+  }
+
+  public MessageId id() {
+    return id;
+  }
+
+  public Message message() {
+    return message;
+  }
+
+  public Answer answer() {
+    return answer;
+  }
+
+  public boolean isSaved() {
+    return answer == Answer.SAVED;
+  }
+
+  /** From its send to its answer, once it has one. */
+  public long waitNanos() {
+    return answeredAt - sentAt;
+  }
+
+  /** Where it is stored, once any reader has seen it. */
+  public Optional<Delivery> stored() {
+    return Optional.ofNullable(stored);
+  }
+
+  @Override
+  public String toString() {
+    String place = stored == null ? "" : " at " + stored.lane() + "@" + stored.offset();
+    return "%s (%s/%s, sent at %.6f, %s%s)"
+        .formatted(id, message.key(), message.subKey(), sentAt / 1e9, answer, place);
+  }
+}
