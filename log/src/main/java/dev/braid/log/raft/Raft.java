@@ -1,5 +1,6 @@
 package dev.braid.log.raft;
 
+import io.microraft.report.RaftNodeReport;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.LogMessage;
@@ -93,6 +94,7 @@ public final class Raft {
   private final Handles handles;
   private final RaftNodeImpl node;
   private final RaftState state;
+private final RingGuard ringGuard;
   private final Map<ReplicaId, Follower> followers = new HashMap<>();
   private long syncAskedUpTo;
   private boolean probedByGap;
@@ -120,10 +122,17 @@ public final class Raft {
                 .setRandom(context.host().random())
                 .setStore(handles)
                 .setStateMachine(handles)
-                .setTransport(new Outlet())
+                .setTransport(new Outlet()).setRaftNodeReportListener(this::onReport)
                 .build();
     this.state = node.state();
-  }
+this.ringGuard = new RingGuard(state.log());
+}
+
+private void onReport(RaftNodeReport report) {
+if (report.getReason() == RaftNodeReport.RaftNodeReportReason.TAKE_SNAPSHOT) {
+ringGuard.afterSnapshot();
+}
+}
 
   public void start() {
     var unused = node.start();

@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.log.Point;
@@ -65,12 +66,12 @@ final class Inquiry {
     }
   }
 
-  /** Those that must still testify. */
-  Set<ReplicaId> missing(List<Members> own, List<ReplicaId> hints) {
+  /** Those that must still testify, given what the directory says at some version. */
+Set<ReplicaId> missing(List<Members> own, LogInfo info, long version) {
+List<ReplicaId> hints = info.replicas();
     List<Members> views = newest(own);
     Set<ReplicaId> witnesses = new TreeSet<>(views.isEmpty() ? hints : List.of());
-    boolean mayHaveVoted =
-        views.stream().anyMatch(members -> members.voters().contains(context.self()));
+    boolean mayHaveVoted = isVoter(context.self(), views);
     for (Members members : views) {
       // A majority that still has it as a learner proves that it was never more.
       boolean majority =
@@ -80,12 +81,21 @@ final class Inquiry {
         witnesses.addAll(members.voters().size() == 2 ? members.all() : members.voters());
       }
     }
-    witnesses.remove(context.self());
-    witnesses.removeAll(testimonies.keySet());
+    // A replica that the directory has dropped is deleted, and those that replaced it know more.
+if (info.term() > 0 && witnesses.removeIf(it -> it.generation() <= version && !hints.contains(it))) {
+context.marks().hit("log.witness_gone");
+witnesses.addAll(info.voters());
+}
+witnesses.remove(context.self());
+witnesses.removeAll(testimonies.keySet());
     return witnesses;
   }
 
-  private boolean knows(ReplicaId peer) {
+  private static boolean isVoter(ReplicaId replica, List<Members> views) {
+return views.stream().anyMatch(members -> members.voters().contains(replica));
+}
+
+private boolean knows(ReplicaId peer) {
     return testimonies.containsKey(peer) && !testimonies.get(peer).members().isEmpty();
   }
 
@@ -117,9 +127,10 @@ final class Inquiry {
     return testimonies.keySet().stream().filter(this::knows).toList();
   }
 
-  private Point highest() {
-    return testimonies.values().stream()
-        .map(LogMessage.Testimony::last)
+  /** A learner is in no quorum, and an entry that only it has would bar every candidate for good. */
+private Point highest() { return testimonies.entrySet().stream()
+.filter(it -> isVoter(it.getKey(), it.getValue().members()))
+.map(it -> it.getValue().last())
         .max(Comparator.naturalOrder())
         .orElse(Point.START);
   }

@@ -181,7 +181,7 @@ final class OpenLog implements Raft.Owner {
       machine.onLeading();
     }
     if (steward != null) {
-      steward.onChange();
+      steward.onChange(applier.members());
     }
     if (canPropose()) {
       machine.onRest();

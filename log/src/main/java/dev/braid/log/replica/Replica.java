@@ -224,7 +224,7 @@ public final class Replica {
       return;
     }
     inquiry.ask(views(), info.replicas());
-    boolean heard = inquiry.missing(views(), info.replicas()).isEmpty();
+    boolean heard = inquiry.missing(views(), info, infoVersion).isEmpty();
     if (open == null) {
       fill(heard);
     } else if (!open.hasJoined()
@@ -387,7 +387,7 @@ public final class Replica {
       detail =
           (open == null ? "has no log, and waits" : "restarted, and waits")
               + " to hear from nodes "
-              + inquiry.missing(views(), info.replicas()).stream().map(ReplicaId::node).toList();
+              + inquiry.missing(views(), info, infoVersion).stream().map(ReplicaId::node).toList();
     } else {
       role =
           isServing()

@@ -44,6 +44,9 @@ final class Steward {
   private ReplicaId successor;
   private long handOverAt;
 
+/** Waits for rest, or an earlier entry could commit on a replica that thinks itself a learner. */
+private ReplicaId promoting;
+
   Steward(ReplicaContext context, Raft raft, Tail tail) {
     this.context = context;
     this.raft = raft;
@@ -60,11 +63,15 @@ final class Steward {
     return List.copyOf(keepingUpSince.keySet());
   }
 
-  void onChange() {
-    if (successor != null) {
-      raft.tryTransfer(successor);
-    }
-  }
+  void onChange(Members members) {
+if (successor != null) {
+raft.tryTransfer(successor);
+} else if (promoting != null && raft.isAtRest() && members.learners().contains(promoting)) {
+ReplicaId learner = promoting;
+promoting = null;
+change(MemberChange.Step.PROMOTE, learner);
+}
+}
 
   void tick(Members members, List<ReplicaId> wanted, boolean fit) {
     long now = context.nanos();
@@ -79,7 +86,8 @@ final class Steward {
       }
     }
     lastIndexAtTick = tail.last().index();
-    if (successor != null && now - handOverAt > HAND_OVER_NANOS) {
+promoting = null;
+if (successor != null && now - handOverAt > HAND_OVER_NANOS) {
       context.marks().hit("log.hand_over_abandoned");
       successor = null;
       raft.abandonTransfer();
@@ -130,7 +138,7 @@ final class Steward {
     } else if (members.learners().isEmpty()) {
       absent.ifPresent(it -> change(MemberChange.Step.ADD_LEARNER, it));
     } else if (ready.isPresent() && members.voters().size() < wanted.size()) {
-      change(MemberChange.Step.PROMOTE, ready.get());
+      promoting = ready.get();
     } else if (ready.isPresent() && leaving.isPresent() && othersKeepUp(members, leaving.get())) {
       change(MemberChange.Step.REMOVE, leaving.get());
     }
