@@ -4,6 +4,7 @@ import dev.braid.sim.raft.LogScenario;
 import dev.braid.sim.run.Campaign;
 import dev.braid.sim.run.Outcome;
 import dev.braid.sim.run.Scenario;
+import dev.braid.sim.system.SystemScenario;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -48,7 +49,7 @@ public final class SimMain implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Scenario scenario = logOnly ? LogScenario::play : LogScenario::play;
+    Scenario scenario = logOnly ? LogScenario::play : SystemScenario::play;
     return (replayed == null ? search(scenario) : replay(scenario)) ? 0 : 1;
   }
 

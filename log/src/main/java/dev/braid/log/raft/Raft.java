@@ -1,6 +1,5 @@
 package dev.braid.log.raft;
 
-import io.microraft.report.RaftNodeReport;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.LogMessage;
@@ -27,6 +26,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,7 +94,7 @@ public final class Raft {
   private final Handles handles;
   private final RaftNodeImpl node;
   private final RaftState state;
-private final RingGuard ringGuard;
+  private final RingGuard ringGuard;
   private final Map<ReplicaId, Follower> followers = new HashMap<>();
   private long syncAskedUpTo;
   private boolean probedByGap;
@@ -122,17 +122,18 @@ private final RingGuard ringGuard;
                 .setRandom(context.host().random())
                 .setStore(handles)
                 .setStateMachine(handles)
-                .setTransport(new Outlet()).setRaftNodeReportListener(this::onReport)
+                .setTransport(new Outlet())
+                .setRaftNodeReportListener(this::onReport)
                 .build();
     this.state = node.state();
-this.ringGuard = new RingGuard(state.log());
-}
+    this.ringGuard = new RingGuard(state.log());
+  }
 
-private void onReport(RaftNodeReport report) {
-if (report.getReason() == RaftNodeReport.RaftNodeReportReason.TAKE_SNAPSHOT) {
-ringGuard.afterSnapshot();
-}
-}
+  private void onReport(RaftNodeReport report) {
+    if (report.getReason() == RaftNodeReport.RaftNodeReportReason.TAKE_SNAPSHOT) {
+      ringGuard.afterSnapshot();
+    }
+  }
 
   public void start() {
     var unused = node.start();

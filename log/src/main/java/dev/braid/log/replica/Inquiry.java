@@ -1,10 +1,10 @@
 package dev.braid.log.replica;
 
-import dev.braid.protocol.model.LogInfo;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
@@ -67,8 +67,8 @@ final class Inquiry {
   }
 
   /** Those that must still testify, given what the directory says at some version. */
-Set<ReplicaId> missing(List<Members> own, LogInfo info, long version) {
-List<ReplicaId> hints = info.replicas();
+  Set<ReplicaId> missing(List<Members> own, LogInfo info, long version) {
+    List<ReplicaId> hints = info.replicas();
     List<Members> views = newest(own);
     Set<ReplicaId> witnesses = new TreeSet<>(views.isEmpty() ? hints : List.of());
     boolean mayHaveVoted = isVoter(context.self(), views);
@@ -82,20 +82,21 @@ List<ReplicaId> hints = info.replicas();
       }
     }
     // A replica that the directory has dropped is deleted, and those that replaced it know more.
-if (info.term() > 0 && witnesses.removeIf(it -> it.generation() <= version && !hints.contains(it))) {
-context.marks().hit("log.witness_gone");
-witnesses.addAll(info.voters());
-}
-witnesses.remove(context.self());
-witnesses.removeAll(testimonies.keySet());
+    if (info.term() > 0
+        && witnesses.removeIf(it -> it.generation() <= version && !hints.contains(it))) {
+      context.marks().hit("log.witness_gone");
+      witnesses.addAll(info.voters());
+    }
+    witnesses.remove(context.self());
+    witnesses.removeAll(testimonies.keySet());
     return witnesses;
   }
 
   private static boolean isVoter(ReplicaId replica, List<Members> views) {
-return views.stream().anyMatch(members -> members.voters().contains(replica));
-}
+    return views.stream().anyMatch(members -> members.voters().contains(replica));
+  }
 
-private boolean knows(ReplicaId peer) {
+  private boolean knows(ReplicaId peer) {
     return testimonies.containsKey(peer) && !testimonies.get(peer).members().isEmpty();
   }
 
@@ -127,10 +128,13 @@ private boolean knows(ReplicaId peer) {
     return testimonies.keySet().stream().filter(this::knows).toList();
   }
 
-  /** A learner is in no quorum, and an entry that only it has would bar every candidate for good. */
-private Point highest() { return testimonies.entrySet().stream()
-.filter(it -> isVoter(it.getKey(), it.getValue().members()))
-.map(it -> it.getValue().last())
+  /**
+   * A learner is in no quorum, and an entry that only it has would bar every candidate for good.
+   */
+  private Point highest() {
+    return testimonies.entrySet().stream()
+        .filter(it -> isVoter(it.getKey(), it.getValue().members()))
+        .map(it -> it.getValue().last())
         .max(Comparator.naturalOrder())
         .orElse(Point.START);
   }

@@ -44,8 +44,8 @@ final class Steward {
   private ReplicaId successor;
   private long handOverAt;
 
-/** Waits for rest, or an earlier entry could commit on a replica that thinks itself a learner. */
-private ReplicaId promoting;
+  /** Waits for rest, or an earlier entry could commit on a replica that thinks itself a learner. */
+  private ReplicaId promoting;
 
   Steward(ReplicaContext context, Raft raft, Tail tail) {
     this.context = context;
@@ -64,14 +64,14 @@ private ReplicaId promoting;
   }
 
   void onChange(Members members) {
-if (successor != null) {
-raft.tryTransfer(successor);
-} else if (promoting != null && raft.isAtRest() && members.learners().contains(promoting)) {
-ReplicaId learner = promoting;
-promoting = null;
-change(MemberChange.Step.PROMOTE, learner);
-}
-}
+    if (successor != null) {
+      raft.tryTransfer(successor);
+    } else if (promoting != null && raft.isAtRest() && members.learners().contains(promoting)) {
+      ReplicaId learner = promoting;
+      promoting = null;
+      change(MemberChange.Step.PROMOTE, learner);
+    }
+  }
 
   void tick(Members members, List<ReplicaId> wanted, boolean fit) {
     long now = context.nanos();
@@ -86,8 +86,8 @@ change(MemberChange.Step.PROMOTE, learner);
       }
     }
     lastIndexAtTick = tail.last().index();
-promoting = null;
-if (successor != null && now - handOverAt > HAND_OVER_NANOS) {
+    promoting = null;
+    if (successor != null && now - handOverAt > HAND_OVER_NANOS) {
       context.marks().hit("log.hand_over_abandoned");
       successor = null;
       raft.abandonTransfer();

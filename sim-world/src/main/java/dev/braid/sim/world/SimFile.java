@@ -84,7 +84,6 @@ final class SimFile {
     for (Write write : unsynced) {
       if (dice.chance(landing)) {
         durable.write(write.at, write.bytes, 0, write.bytes.length);
-        onDurable.accept(write.bytes);
       } else if (dice.chance(0.3)) {
         tear(write, dice);
       }
@@ -92,10 +91,17 @@ final class SimFile {
     if (dice.chance(0.2)) {
       durable.resize(Math.max(durable.size, cached.size)); // The length landed without the bytes.
     }
+    unsynced.stream().filter(this::hasLanded).forEach(write -> onDurable.accept(write.bytes));
     unsynced.clear();
     existsDurably = true;
     cached = durable.copy();
     return true;
+  }
+
+  private boolean hasLanded(Write write) {
+    int end = write.at + write.bytes.length;
+    return end <= durable.size
+        && Arrays.equals(durable.bytes, write.at, end, write.bytes, 0, write.bytes.length);
   }
 
   private void tear(Write write, Dice dice) {

@@ -33,7 +33,8 @@ public final class Leases {
         grants.put(assign.grant(), assign);
       } else if (reply instanceof Reply.Lease lease) {
         for (long grant : lease.grants()) {
-          if (grants.containsKey(grant) && lease.stampNanos() > returnedAt.getOrDefault(grant, 0L)) {
+          if (grants.containsKey(grant)
+              && lease.stampNanos() > returnedAt.getOrDefault(grant, 0L)) {
             leasedUntil.merge(grant, lease.stampNanos() + Limits.LEASE_NANOS, Math::max);
           }
         }

@@ -111,7 +111,9 @@ public final class Nemesis {
     }
   }
 
-  /** Takes backups, notices when a disk has been made good, and restarts nodes that have stopped. */
+  /**
+   * Takes backups, notices when a disk has been made good, and restarts nodes that have stopped.
+   */
   private void watch() {
     if (unsound != null && !damaged && unsound.isUp() && target.isWhole()) {
       world.say(unsound + " has caught up");

@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A toy state machine: it counts entries, keeps a few segments, and tells the referee everything. */
+/**
+ * A toy state machine: it counts entries, keeps a few segments, and tells the referee everything.
+ */
 final class Tally implements StateMachine {
   private static final int KEPT_SEGMENTS = 4;
 

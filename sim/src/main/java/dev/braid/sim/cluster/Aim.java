@@ -1,0 +1,59 @@
+package dev.braid.sim.cluster;
+
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.SimNetwork.Frame;
+import dev.braid.sim.world.World;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Aims a fault at one frame, or at one step of a node's work. */
+public final class Aim {
+  private final World world;
+  private final Predicate<Machine> isClient;
+
+  Aim(World world, Predicate<Machine> isClient) {
+    this.world = world;
+    this.isClient = isClient;
+  }
+
+  /** At a request that a client sends. */
+  public <T extends Request> Trap atRequest(Class<T> type, Predicate<T> test) {
+    return atFrame(
+        frame ->
+            isClient.test(frame.from()) && is(Request.CODEC.decode(frame.bytes()), type, test));
+  }
+
+  /** At a reply that a node sends to a client. */
+  public <T extends Reply> Trap atReply(Class<T> type, Predicate<T> test) {
+    return atFrame(
+        frame -> isClient.test(frame.to()) && is(Reply.CODEC.decode(frame.bytes()), type, test));
+  }
+
+  /** At a frame from one node to another. */
+  public Trap atPeerFrame(Predicate<Frame> test) {
+    return atFrame(
+        frame -> !isClient.test(frame.from()) && !isClient.test(frame.to()) && test.test(frame));
+  }
+
+  public Trap atFrame(Predicate<Frame> test) {
+    return new Trap(world.network(), test);
+  }
+
+  /** Strikes once, in the midst of the task in which a machine next logs this text. */
+  public void atLogLine(String text, Consumer<Machine> fault) {
+    boolean[] struck = {false};
+    world.watch(
+        (machine, line) -> {
+          if (!struck[0] && line.contains(text)) {
+            struck[0] = true;
+            fault.accept(machine);
+          }
+        });
+  }
+
+  private static <T> boolean is(Object message, Class<T> type, Predicate<T> test) {
+    return type.isInstance(message) && test.test(type.cast(message));
+  }
+}

@@ -1,0 +1,48 @@
+package dev.braid.sim.cluster;
+
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeReport.OfReplica;
+import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.List;
+import java.util.Optional;
+
+/** Judges a cluster by what its nodes report, as an operator would. */
+record Health(List<SimNode> nodes) {
+  /** The first thing that is amiss, if any. */
+  Optional<String> ailment() {
+    for (SimNode node : nodes) {
+      if (!node.isReady()) {
+        return Optional.of(node + " is not ready: " + node.broker().report().replicas());
+      }
+    }
+    List<List<OfReplica>> reports =
+        nodes.stream().map(node -> node.broker().report().replicas()).toList();
+    return nodes.stream()
+        .flatMap(node -> node.broker().view().logs().stream())
+        .distinct()
+        .flatMap(log -> ailmentOf(log, reports).stream())
+        .findFirst();
+  }
+
+  private Optional<String> ailmentOf(LogInfo log, List<List<OfReplica>> reports) {
+    if (!log.isSettled() || log.voters().size() < (nodes.size() < 3 ? 1 : 3)) {
+      return Optional.of("not settled: " + log);
+    }
+    for (ReplicaId voter : log.voters()) {
+      List<OfReplica> found =
+          reports.get(voter.node() - 1).stream().filter(it -> it.log() == log.id()).toList();
+      if (found.size() != 1 || !isFit(found.getFirst(), voter.node() == log.leader(), log)) {
+        return Optional.of("node " + voter.node() + " has " + found + " of " + log);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isFit(OfReplica replica, boolean leader, LogInfo log) {
+    List<Integer> voters = log.voters().stream().map(ReplicaId::node).toList();
+    return replica.term() == log.term()
+        && replica.role() == (leader ? Role.LEADER : Role.FOLLOWER)
+        && (!leader || replica.inSync().containsAll(voters));
+  }
+}

@@ -1,0 +1,243 @@
+package dev.braid.sim.cluster;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+
+import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.Tuning;
+import dev.braid.client.ProducerOptions;
+import dev.braid.client.core.Contact;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.History;
+import dev.braid.sim.check.Lineage;
+import dev.braid.sim.check.Promise;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Real brokers and clients in a simulated world, with every {@link Promise} checked as it runs. A
+ * scripted test reads like this:
+ *
+ * <pre>
+ * SimCluster cluster = SimCluster.start(3);
+ * cluster.admin().createTopic("orders", 1, TopicSettings.DEFAULT);
+ * cluster.worker(cluster.group("orders", "ledger"));
+ * cluster.aim().atReply(Reply.Saved.class, saved -> true).drop();
+ * Sent sent = cluster.producer("orders").send("merchant", "order");
+ * cluster.finish();
+ * </pre>
+ *
+ * Time passes only in {@link #await}, {@link #finish}, the world's own methods and the admin's.
+ */
+public final class SimCluster {
+  private static final long PATIENCE_NANOS = 60 * SECOND;
+  private static final long POLL_NANOS = MILLISECOND;
+  private static final long SLOWEST_POLL_NANOS = 50 * MILLISECOND;
+
+  private final World world;
+  private final LogSettings log;
+  private final Tuning tuning;
+  private final History history;
+  private final Lineage lineage = new Lineage();
+  private final List<Address> seeds = new ArrayList<>();
+  private final List<SimNode> nodes = new ArrayList<>();
+  private final List<Machine> clients = new ArrayList<>();
+  private final List<SimGroup> groups = new ArrayList<>();
+  private final Contact contact;
+  private final SimAdmin admin;
+  private final Health health = new Health(nodes);
+
+  private SimCluster(World world, int size, LogSettings log, Tuning tuning) {
+    this.world = world;
+    this.log = log;
+    this.tuning = tuning;
+    this.history = new History(world, size < 3 ? 1 : 2);
+    List<Machine> founders = new ArrayList<>();
+    for (int id = 1; id <= size; id++) {
+      founders.add(world.machine("n" + id));
+      seeds.add(founders.getLast().address());
+    }
+    founders.forEach(machine -> enrol(machine, size));
+    this.contact = new Contact(seeds, "");
+    this.admin = new SimAdmin(world, client("admin"), contact);
+    new Owners(world, nodes, lineage).watch();
+  }
+
+  /** With the default settings. Set the property {@code braid.narrate} to see the logs. */
+  public static SimCluster start(int nodes) {
+    return start(nodes, LogSettings.DEFAULT, Tuning.DEFAULT);
+  }
+
+  public static SimCluster start(int nodes, LogSettings log, Tuning tuning) {
+    World world = new World(1);
+    if (Boolean.getBoolean("braid.narrate")) {
+      world.narrateTo(System.out::println);
+    }
+    return start(world, nodes, log, tuning);
+  }
+
+  /** Returns once every log has formed. */
+  public static SimCluster start(World world, int nodes, LogSettings log, Tuning tuning) {
+    SimCluster cluster = new SimCluster(world, nodes, log, tuning);
+    cluster.awaitWhole();
+    return cluster;
+  }
+
+  /** Starts one more node, which joins by itself. */
+  public SimNode addNode() {
+    return enrol(world.machine("n" + (nodes.size() + 1)), 0);
+  }
+
+  private SimNode enrol(Machine machine, int formatNodes) {
+    int id = nodes.size() + 1;
+    NodeInfo self = new NodeInfo(id, machine.address(), "", machine.toString());
+    SimNode node = new SimNode(machine, new BrokerSettings(self, seeds, formatNodes, log, tuning));
+    machine.disk().onDurable(bytes -> history.onSynced(id, bytes));
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  private Machine client(String name) {
+    clients.add(world.machine(name));
+    return clients.getLast();
+  }
+
+  /** Returns once it has its map, so that it goes stale with the next seal. */
+  public SimProducer producer(String topic) {
+    SimProducer producer = startProducer(topic, ProducerOptions.DEFAULT);
+    await("the producer has its map", producer::isReady);
+    return producer;
+  }
+
+  /** Returns at once. */
+  public SimProducer startProducer(String topic, ProducerOptions options) {
+    Machine machine = client("p" + clients.size());
+    machine.skewWallClock(world.dice().between(-3_600_000L, 3_600_000L));
+    return new SimProducer(machine, contact, history, topic, options);
+  }
+
+  /** Creates a strict group that starts at the beginning. */
+  public SimGroup group(String topic, String name) {
+    return group(topic, name, GroupSettings.DEFAULT);
+  }
+
+  public SimGroup group(String topic, String name, GroupSettings settings) {
+    admin.call(new Operation.EnsureGroup(topic, name, settings), Result.Done.class);
+    return expectGroup(topic, name, settings);
+  }
+
+  /** Returns at once, and leaves the group for its first worker to create. */
+  public SimGroup expectGroup(String topic, String name, GroupSettings settings) {
+    groups.add(new SimGroup(topic, name, settings, history));
+    return groups.getLast();
+  }
+
+  /** Returns at once. */
+  public SimWorker worker(SimGroup group) {
+    return new SimWorker(client("w" + clients.size()), contact, group);
+  }
+
+  /** Runs until the condition holds, and fails if that takes a simulated minute. */
+  public void await(String what, BooleanSupplier condition) {
+    await(Promise.RECOVERS, condition, () -> "waited in vain until " + what);
+  }
+
+  public void await(Promise promise, BooleanSupplier condition, Supplier<String> evidence) {
+    long start = world.now();
+    while (!condition.getAsBoolean()) {
+      long waited = world.now() - start;
+      promise.require(waited < PATIENCE_NANOS, evidence);
+      world.runFor(Math.clamp(waited / 20, POLL_NANOS, SLOWEST_POLL_NANOS));
+    }
+  }
+
+  public void awaitWhole() {
+    await(Promise.RECOVERS, this::isWhole, () -> health.ailment().orElseThrow());
+  }
+
+  /** Whether every log has all its replicas, each running, trusted and caught up. */
+  public boolean isWhole() {
+    return health.ailment().isEmpty();
+  }
+
+  /**
+   * Waits until every send is answered and every group, which must have a worker, has caught up.
+   * Then reads every lane to its end, and makes the checks that need the whole history.
+   */
+  public void finish() {
+    await("every send is answered", () -> history.pending() == 0);
+    awaitGroups();
+    admin.view().lanes().forEach(lane -> admin.read(lane.id()).forEach(history::onRead));
+    awaitGroups();
+    lineage.onView(admin.view());
+    history.sends().stream().filter(it -> it.stored().isPresent()).forEach(lineage::requireOwner);
+    groups.forEach(group -> group.requireParentsFirst(lineage));
+  }
+
+  private void awaitGroups() {
+    groups.forEach(group -> await(Promise.SAVED, group::hasCaughtUp, group::debt));
+  }
+
+  /** The node that leads a log, once exactly one believes so. {@code Ids.logOf} gives a lane's. */
+  public SimNode leaderOf(int log) {
+    await("log " + log + " has one leader", () -> leaders(log).size() == 1);
+    return leaders(log).getFirst();
+  }
+
+  private List<SimNode> leaders(int log) {
+    return nodes.stream().filter(node -> node.leads(log)).toList();
+  }
+
+  public SimNode nodeOn(Machine machine) {
+    return nodes.stream().filter(node -> node.machine() == machine).findFirst().orElseThrow();
+  }
+
+  /** How often each rare branch has been reached, on all nodes and through all their restarts. */
+  public Map<String, Long> marks() {
+    Map<String, Long> marks = new TreeMap<>();
+    nodes.forEach(node -> node.addAllMarks(marks));
+    return marks;
+  }
+
+  public Aim aim() {
+    return new Aim(world, clients::contains);
+  }
+
+  public List<SimNode> nodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  /** The machines of the admin, and of every producer and worker there has been. */
+  public List<Machine> clients() {
+    return Collections.unmodifiableList(clients);
+  }
+
+  public SimAdmin admin() {
+    return admin;
+  }
+
+  public History history() {
+    return history;
+  }
+
+  public Lineage lineage() {
+    return lineage;
+  }
+
+  public World world() {
+    return world;
+  }
+}

@@ -1,0 +1,77 @@
+package dev.braid.sim.cluster;
+
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.sim.check.GroupHistory;
+import dev.braid.sim.check.History;
+import dev.braid.sim.check.Leases;
+import dev.braid.sim.check.Lineage;
+import dev.braid.sim.check.Sent;
+import java.util.List;
+
+/** A consumer group, and the checks on all that its workers handle. */
+public final class SimGroup {
+  private final String topic;
+  private final String name;
+  private final GroupSettings settings;
+  private final History history;
+  private final GroupHistory handled;
+  private final Leases leases = new Leases();
+
+  SimGroup(String topic, String name, GroupSettings settings, History history) {
+    this.topic = topic;
+    this.name = name;
+    this.settings = settings;
+    this.history = history;
+    this.handled = new GroupHistory(topic, name, settings.strict());
+  }
+
+  public String topic() {
+    return topic;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Each message once, in the order in which any worker first handled it. */
+  public List<Sent> handled() {
+    return handled.handled();
+  }
+
+  public int redeliveries() {
+    return handled.redeliveries();
+  }
+
+  /** Whether it has handled every message that is known to be stored. */
+  public boolean hasCaughtUp() {
+    return handled.firstOwed(history).isEmpty();
+  }
+
+  /** Excuses it from what was sent before this time, as for a group that starts at the end. */
+  public void owedSince(long nanos) {
+    handled.owedSince(nanos);
+  }
+
+  String debt() {
+    return name + " never got " + handled.firstOwed(history).orElseThrow();
+  }
+
+  void requireParentsFirst(Lineage lineage) {
+    handled.requireParentsFirst(lineage);
+  }
+
+  Sent onHandled(Delivery delivery) {
+    Sent sent = history.onRead(delivery);
+    handled.onHandled(sent, delivery);
+    return sent;
+  }
+
+  GroupSettings settings() {
+    return settings;
+  }
+
+  Leases leases() {
+    return leases;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.braid.sim.cluster;
+
+import dev.braid.broker.Broker;
+import dev.braid.broker.BrokerSettings;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.port.Host;
+import dev.braid.sim.world.Machine;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A real broker on a simulated machine, through all its restarts. */
+public final class SimNode {
+  private final Machine machine;
+  private final BrokerSettings settings;
+  private final Map<String, Long> earlierMarks = new TreeMap<>();
+  private Host host;
+  private Broker broker;
+  private boolean stopping;
+
+  SimNode(Machine machine, BrokerSettings settings) {
+    this.machine = machine;
+    this.settings = settings;
+  }
+
+  /** Starts its process. Only the first start of a founding node formats. */
+  public void start() {
+    int formatNodes = broker == null ? settings.formatNodes() : 0;
+    if (broker != null) {
+      addMarks(earlierMarks);
+    }
+    stopping = false;
+    host = machine.boot();
+    broker =
+        new Broker(
+            host,
+            machine.disk(),
+            new BrokerSettings(
+                settings.self(), settings.seeds(), formatNodes, settings.log(), settings.tuning()));
+    machine.listen(broker);
+    host.loop().execute(broker::start);
+  }
+
+  /** Asks it to hand its work over and stop. */
+  public void stop() {
+    if (machine.isUp() && !stopping) {
+      stopping = true;
+      Broker running = broker;
+      host.loop().execute(() -> running.stop(machine::kill));
+    }
+  }
+
+  public int id() {
+    return settings.self().id();
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  /** The one that runs now, or that ran last. */
+  public Broker broker() {
+    return broker;
+  }
+
+  public boolean isReady() {
+    return machine.isUp() && !stopping && broker.isReady();
+  }
+
+  /** Whether it is up and believes that it leads the log. */
+  public boolean leads(int log) {
+    return machine.isUp()
+        && broker.report().replicas().stream()
+            .anyMatch(it -> it.log() == log && it.role() == NodeReport.Role.LEADER);
+  }
+
+  void addAllMarks(Map<String, Long> marks) {
+    earlierMarks.forEach((mark, count) -> marks.merge(mark, count, Long::sum));
+    addMarks(marks);
+  }
+
+  private void addMarks(Map<String, Long> marks) {
+    broker.report().counts().stream()
+        .filter(count -> count.value() > 0)
+        .forEach(count -> marks.merge(count.name(), count.value(), Long::sum));
+  }
+
+  @Override
+  public String toString() {
+    return machine.toString();
+  }
+}

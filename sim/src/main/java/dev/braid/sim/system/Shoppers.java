@@ -1,0 +1,101 @@
+package dev.braid.sim.system;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+
+import dev.braid.client.ProducerOptions;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.Dice;
+import dev.braid.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The load: a trickle over many merchants, and sales that flood one merchant or one order. */
+final class Shoppers {
+  /** The most that a seed sends in its sales, which keeps it cheap. */
+  private static final int SALE_MESSAGES = 3_000;
+
+  private static final int MERCHANTS = 12;
+
+  private final SimCluster cluster;
+  private final World world;
+  private final Dice dice;
+  private final long laneMessagesPerSecond;
+  private final int mostValueBytes;
+  private final List<SimProducer> producers = new ArrayList<>();
+  private int saleMessagesLeft = SALE_MESSAGES;
+
+  Shoppers(SimCluster cluster, Dice dice, long laneMessagesPerSecond) {
+    this.cluster = cluster;
+    this.world = cluster.world();
+    this.dice = dice;
+    this.laneMessagesPerSecond = laneMessagesPerSecond;
+    this.mostValueBytes = (int) dice.scale(16, 2_000);
+    for (int i = dice.between(1, 4); i > 0; i--) {
+      producers.add(newProducer());
+    }
+  }
+
+  private SimProducer newProducer() {
+    ProducerOptions options =
+        ProducerOptions.DEFAULT
+            .withDeadline(Duration.ofMillis(dice.chance(0.3) ? dice.scale(100, 3_000) : 40_000))
+            .withDirectConnections(dice.chance(0.25) ? 2 : 32);
+    return cluster.startProducer(SystemScenario.TOPIC, options);
+  }
+
+  void shopUntil(long end) {
+    trickle(SECOND / dice.scale(10, 100), end);
+    for (int sales = dice.between(0, 3); sales > 0; sales--) {
+      String merchant = "m" + dice.nextInt(MERCHANTS);
+      int orders = dice.pick(List.of(1, 8, 50, 50, 1_000));
+      long gapNanos = SECOND / dice.scale(laneMessagesPerSecond, 5 * laneMessagesPerSecond);
+      long start = dice.between(world.now(), end);
+      long stop = Math.min(end, start + dice.scale(100 * MILLISECOND, 2 * SECOND));
+      world.after(start - world.now(), () -> sale(merchant, orders, gapNanos, stop));
+    }
+    // One producer sleeps through it all, and wakes with a map that is generations old.
+    SimProducer sleeper = newProducer();
+    for (int i = 0; i < MERCHANTS; i++) {
+      String merchant = "m" + i;
+      world.after(end - world.now(), () -> sleeper.send(merchant, "o0"));
+    }
+  }
+
+  private void trickle(long gapNanos, long end) {
+    if (world.now() < end) {
+      send("m" + dice.nextInt(MERCHANTS), 3);
+      if (dice.chance(0.003)) {
+        stopOne();
+      }
+      world.after(dice.between(0, 2 * gapNanos), () -> trickle(gapNanos, end));
+    }
+  }
+
+  private void sale(String merchant, int orders, long gapNanos, long end) {
+    if (world.now() < end && saleMessagesLeft-- > 0) {
+      send(merchant, orders);
+      world.after(dice.between(0, 2 * gapNanos), () -> sale(merchant, orders, gapNanos, end));
+    }
+  }
+
+  private void send(String merchant, int orders) {
+    int index = dice.nextInt(producers.size());
+    if (producers.get(index).isStopped()) {
+      producers.set(index, newProducer());
+    }
+    int bytes = (int) dice.scale(16, mostValueBytes);
+    producers.get(index).send(merchant, "o" + dice.nextInt(orders), bytes);
+  }
+
+  private void stopOne() {
+    SimProducer producer = dice.pick(producers);
+    if (dice.nextBoolean()) {
+      producer.crash();
+    } else {
+      producer.abort();
+    }
+  }
+}

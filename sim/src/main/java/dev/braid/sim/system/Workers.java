@@ -1,0 +1,95 @@
+package dev.braid.sim.system;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimGroup;
+import dev.braid.sim.cluster.SimWorker;
+import dev.braid.sim.world.Dice;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Groups of different speeds, whose workers join, leave, pause, throw and crash. */
+final class Workers {
+  private record Team(SimGroup group, long costNanos, List<SimWorker> workers) {}
+
+  private final SimCluster cluster;
+  private final World world;
+  private final Dice dice;
+  private final List<Team> teams = new ArrayList<>();
+  private double throwChance;
+
+  /** A group that starts late is owed the whole history only if retention keeps it. */
+  Workers(SimCluster cluster, Dice dice, boolean historyIsKept) {
+    this.cluster = cluster;
+    this.world = cluster.world();
+    this.dice = dice;
+    this.throwChance = dice.pick(List.of(0.0, 0.0, 0.01));
+    form(cluster.group(SystemScenario.TOPIC, "ledger"));
+    GroupSettings settings = new GroupSettings(GroupSettings.BEGINNING, dice.nextBoolean());
+    if (dice.chance(0.3)) {
+      form(cluster.group(SystemScenario.TOPIC, "fraud", settings));
+    } else if (historyIsKept && dice.chance(0.5)) {
+      world.after(
+          dice.between(0, 2 * SECOND),
+          () -> form(cluster.expectGroup(SystemScenario.TOPIC, "audit", settings)));
+    }
+  }
+
+  private void form(SimGroup group) {
+    Team team = new Team(group, dice.scale(20_000, 5 * MILLISECOND), new ArrayList<>());
+    teams.add(team);
+    for (int i = dice.between(0, 4); i > 0; i--) {
+      hire(team);
+    }
+  }
+
+  private void hire(Team team) {
+    SimWorker worker = cluster.worker(team.group).costing(team.costNanos);
+    team.workers.add(worker.accepting(delivery -> !dice.chance(throwChance)));
+  }
+
+  void churnUntil(long end) {
+    churn(dice.scale(200 * MILLISECOND, 10 * SECOND), end);
+  }
+
+  private void churn(long gapNanos, long end) {
+    long delay = dice.between(0, 2 * gapNanos);
+    if (world.now() + delay < end) {
+      world.after(
+          delay,
+          () -> {
+            change(dice.pick(teams));
+            churn(gapNanos, end);
+          });
+    }
+  }
+
+  private void change(Team team) {
+    if (team.workers.isEmpty() || (team.workers.size() < 5 && dice.chance(0.4))) {
+      hire(team);
+      return;
+    }
+    int index = dice.nextInt(team.workers.size());
+    switch (dice.nextInt(3)) {
+      case 0 -> team.workers.remove(index).leave();
+      case 1 -> team.workers.remove(index).crash();
+      default -> team.workers.get(index).setPaused(dice.nextBoolean());
+    }
+  }
+
+  /** Leaves every group with a worker that works. */
+  void settle() {
+    throwChance = 0;
+    for (Team team : teams) {
+      team.workers.removeIf(SimWorker::isStopped);
+      if (team.workers.isEmpty()) {
+        hire(team);
+      }
+      team.workers.getFirst().setPaused(false);
+    }
+  }
+}
