@@ -38,7 +38,7 @@ public final class SimProducer {
     this.topic = topic;
     this.deadlineNanos = options.deadline().toNanos();
     this.core = new ProducerCore(host, contact, topic, options.directConnections());
-    this.id = host.random().nextLong();
+    this.id = host.random().nextLong(1, Long.MAX_VALUE);
     host.loop()
         .execute(
             () ->
