@@ -26,6 +26,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ import java.util.function.Consumer;
 /**
  * One MicroRaft node, behind a narrow interface and its guards.
  *
- * <p>Two gates let entries share syncs. Every outgoing message but an append waits until all that
+ * <p>Two gates let entries share syncs. Every outgoing reply and vote request waits until all that
  * was written before it is synced. And a leader's own copy counts towards a commit only once it is
  * synced, so any two disks commit: a leader's slow disk delays nothing.
  */
@@ -358,6 +359,8 @@ public final class Raft {
                 to,
                 new LogMessage.Mismatched(
                     term, failure.getFlowControlSequenceNumber(), tail.last(), commitIndex()));
+        // It promises nothing, and a leader with a slow disk must be able to leave.
+        case TriggerLeaderElectionRequest _ -> context.send(to, Translation.outgoing(message));
         default -> {
           LogMessage.OfRaft translated = Translation.outgoing(message);
           if (!(translated instanceof LogMessage.Canvass canvass)
