@@ -161,6 +161,10 @@ public final class Replica {
       syncTimelyAt = context.nanos();
     }
     advance();
+    if (damaged && isCaughtUp()) {
+      damaged = false;
+      open.tail.whenDurable(() -> bulk.delete(Recovery.LOSS_FILE));
+    }
     if (refill != null) {
       refill.tick();
     }
@@ -176,11 +180,24 @@ public final class Replica {
     bulk.read(
         files -> new Recovery(log, files),
         recovery -> {
-          if (!closed) {
+          if (!closed && recovery.isOnlyCopyDamaged()) {
+            LOG.error("log {}: its only copy is damaged; leaving the files as they are", log);
+            damaged = true;
+            recovering = false;
+          } else if (!closed) {
+            damaged |= recovery.isDamaged() || recovery.remembersLoss();
+            noteAnyLoss();
             recovery.tidy(bulk);
             bulk.sync(() -> onRecovered(recovery));
           }
         });
+  }
+
+  /** Once its files are tidied or refilled they look sound, though entries are still missing. */
+  private void noteAnyLoss() {
+    if (damaged) {
+      SmallFile.replace(bulk, Recovery.LOSS_FILE, new byte[1]);
+    }
   }
 
   private void onRecovered(Recovery recovery) {
@@ -194,7 +211,6 @@ public final class Replica {
           "log {}: the disk is damaged; what it lost will come from the other replicas",
           context.log());
       context.marks().hit("log.damage_at_recovery");
-      damaged = true;
       inquiry = new Inquiry(context);
     } else if (recovery.isTorn()) {
       context.marks().hit("log.torn_tail");
@@ -270,6 +286,7 @@ public final class Replica {
                 Files::list,
                 names -> {
                   if (!closed) {
+                    noteAnyLoss();
                     String first = Segment.logFile(checkpoint.nextSegment());
                     names.reversed().stream()
                         .filter(name -> name.endsWith(".log") && name.compareTo(first) >= 0)

@@ -25,6 +25,9 @@ public final class Recovery {
   /** The ending of a file that a refill has fetched and checked, and its checkpoint will adopt. */
   public static final String FETCHED = ".fetched";
 
+  /** There while a replica knows that it has lost something, so that a restart does not forget. */
+  public static final String LOSS_FILE = "loss";
+
   static final String TERM_FILE = "term";
   static final Codec<Integer> TERM = Codec.of(Integer.class);
 
@@ -38,6 +41,7 @@ public final class Recovery {
   private int at;
   private boolean torn;
   private boolean damaged;
+  private boolean lostCommitted;
 
   /** Reads the folder, off the loop. */
   public Recovery(int log, Files files) {
@@ -101,7 +105,7 @@ public final class Recovery {
         return true;
       }
     }
-    damaged |=
+    lostCommitted =
         provesCommitted(files, file, at) || provesCommitted(files, Segment.logFile(segment + 1), 0);
     return false;
   }
@@ -148,7 +152,7 @@ public final class Recovery {
 
   /** Queues the changes that make the folder hold just what was recovered. */
   public void tidy(Folder folder) {
-    Set<String> kept = new HashSet<>(List.of(Checkpoint.FILE, TERM_FILE));
+    Set<String> kept = new HashSet<>(List.of(Checkpoint.FILE, TERM_FILE, LOSS_FILE));
     Set<String> listed = new HashSet<>();
     checkpoint.ifPresent(it -> it.parts().forEach(part -> listed.add(part.name())));
     checkpoint.ifPresent(
@@ -189,7 +193,19 @@ public final class Recovery {
   }
 
   public boolean isDamaged() {
-    return damaged;
+    return damaged || lostCommitted;
+  }
+
+  /** Whether an earlier life found the disk empty or damaged, and had yet to catch up. */
+  public boolean remembersLoss() {
+    return names.contains(LOSS_FILE);
+  }
+
+  /** Whether committed entries lie beyond the damage, and the log has no other replica. */
+  public boolean isOnlyCopyDamaged() {
+    return lostCommitted
+        && checkpoint.orElseThrow().members().all().size() == 1
+        && entries.stream().noneMatch(entry -> entry.kind() == Entry.Kind.MEMBERS);
   }
 
   /** Files of closed segments that are missing or of the wrong size. */
