@@ -27,6 +27,7 @@
     <module>examples</module>
     <module>sim-world</module>
     <module>sim</module>
+    <module>log-tests</module>
     <module>bench</module>
     <module>bench-kafka</module>
     <module>fuzz</module>

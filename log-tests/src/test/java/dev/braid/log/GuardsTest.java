@@ -1,0 +1,184 @@
+package dev.braid.log;
+
+import static dev.braid.log.Cluster.CRAMPED;
+import static dev.braid.log.Cluster.ROOMY;
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.log.store.Recovery;
+import dev.braid.sim.world.SimDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A test for each guard around MicroRaft. Each was seen to fail with its guard taken out: the
+ * record is in journal/guards.md. Times are simulated, so they are exact.
+ */
+class GuardsTest {
+  private static final long SLOW_SYNC_NANOS = 200 * MILLISECOND;
+
+  @Test
+  void aReplacementNeverHasFourVoters() {
+    Cluster cluster = new Cluster(CRAMPED);
+    Node leader = cluster.node(1);
+    Node fresh = cluster.add();
+    cluster.write(100);
+    cluster.offer(Integer.MAX_VALUE);
+    cluster.want(List.of(leader, cluster.node(2), fresh));
+    fresh.start();
+    List<Integer> sizes = new ArrayList<>(List.of(3));
+    cluster.await(
+        "the replacement",
+        () -> {
+          if (leader.replica.voters().size() != sizes.getLast()) {
+            sizes.add(leader.replica.voters().size());
+          }
+          return leader.replica.voters().contains(fresh.id);
+        });
+    assertThat(sizes).containsExactly(3, 2, 3);
+
+    leader.machine.kill();
+    cluster.node(3).machine.kill();
+    cluster.write(10);
+  }
+
+  @Test
+  void aNewLeaderFindsALaggingFollowersPlaceAtOnce() {
+    Cluster cluster = new Cluster(ROOMY);
+    cluster.isolate(cluster.node(3));
+    cluster.write(5000);
+    cluster.node(1).machine.kill();
+    cluster.heal();
+    cluster.write(1);
+    assertThat(cluster.longestStallNanos).isLessThan(1500 * MILLISECOND);
+  }
+
+  @Test
+  void aLeaderResendsWhatAFollowerHasForgotten() {
+    Cluster cluster = new Cluster(ROOMY);
+    Node follower = cluster.node(3);
+    SimDisk.Backup old = follower.disk.backUp();
+    cluster.write(50);
+    cluster.awaitAgreement();
+    follower.machine.kill();
+    follower.disk.restore(old);
+    follower.start();
+    cluster.awaitAgreement();
+    assertThat(cluster.node(1).replica.term()).isEqualTo(1);
+  }
+
+  @Test
+  void aHandOverUnderLoadTakesAFewRoundTrips() {
+    for (int seed = 0; seed < 10; seed++) {
+      Cluster cluster = new Cluster(seed, 3, ROOMY);
+      cluster.node(2).disk.syncTime(3 * MILLISECOND);
+      cluster.offer(Integer.MAX_VALUE);
+      cluster.want(List.of(cluster.node(2), cluster.node(1), cluster.node(3)));
+      cluster.await("the hand-over", cluster.node(2)::isServing);
+      cluster.world.runFor(50 * MILLISECOND);
+      assertThat(cluster.longestStallNanos).as("seed %d", seed).isLessThan(45 * MILLISECOND);
+    }
+  }
+
+  @Test
+  void aFollowerAcknowledgesOnlyWhatItHasSynced() {
+    Cluster cluster = new Cluster(ROOMY);
+    cluster.isolate(cluster.node(3));
+    cluster.node(2).disk.syncTime(SLOW_SYNC_NANOS);
+    assertAcknowledgedOnlyOnceSyncedOn(cluster, cluster.node(2));
+  }
+
+  @Test
+  void aLeaderCountsItsOwnCopyOnlyOnceSynced() {
+    Cluster cluster = new Cluster(ROOMY);
+    cluster.isolate(cluster.node(3));
+    cluster.node(1).disk.syncTime(SLOW_SYNC_NANOS);
+    assertAcknowledgedOnlyOnceSyncedOn(cluster, cluster.node(1));
+  }
+
+  @Test
+  void aLoneVoterCommitsOnlyWhatItHasSynced() {
+    Cluster cluster = new Cluster(1, 1, ROOMY);
+    cluster.node(1).disk.syncTime(SLOW_SYNC_NANOS);
+    assertAcknowledgedOnlyOnceSyncedOn(cluster, cluster.node(1));
+  }
+
+  private static void assertAcknowledgedOnlyOnceSyncedOn(Cluster cluster, Node node) {
+    List<byte[]> durable = new ArrayList<>();
+    node.disk.onDurable(durable::add);
+    for (int entries = 1; entries <= 3; entries++) {
+      cluster.write(1);
+      assertThat(durable).filteredOn(write -> write.length == Node.FRAME_BYTES).hasSize(entries);
+    }
+  }
+
+  @Test
+  void aVoteLeavesOnlyOnceItsTermIsSynced() {
+    Cluster cluster = new Cluster(ROOMY);
+    List<Boolean> votes = new ArrayList<>();
+    cluster.nodes.forEach(node -> node.disk.syncTime(20 * MILLISECOND));
+    cluster.lose =
+        letter -> {
+          if (letter.message() instanceof LogMessage.Ballot vote
+              && vote.granted()
+              && !vote.trial()) {
+            votes.add(
+                letter.from().read(files -> new Recovery(Cluster.LOG, files)).term()
+                    >= vote.term());
+          }
+          return false;
+        };
+    cluster.node(1).machine.kill();
+    cluster.write(1);
+    assertThat(votes).containsOnly(true);
+  }
+
+  @Test
+  void aLeadersSlowDiskDelaysNothingAndItHandsOver() {
+    Cluster cluster = new Cluster(ROOMY);
+    cluster.node(1).disk.syncTime(2 * SECOND);
+    cluster.offer(Integer.MAX_VALUE);
+    cluster.await(
+        "the hand-over", () -> cluster.node(2).isServing() || cluster.node(3).isServing());
+    cluster.world.runFor(SECOND);
+    assertThat(cluster.longestStallNanos).isLessThan(45 * MILLISECOND);
+  }
+
+  @Test
+  void aLongTailIsKeptOnDiskAndNotInMemory() {
+    Cluster cluster = new Cluster(new LogSettings(1 << 20, 32_768, 1000, 1 << 20, 1 << 20, false));
+    cluster.isolate(cluster.node(3));
+    cluster.write(3000);
+    assertThat(cluster.node(1).replica.cached(1, 2900 * Node.FRAME_BYTES)).isNull();
+    cluster.heal();
+    cluster.awaitAgreement();
+    assertThat(cluster.node(3).count("log.refilled")).isZero();
+  }
+
+  @Test
+  void aFollowerHoldsTheSegmentsBeforeItTakesTheirCheckpoint() {
+    Cluster cluster = new Cluster(CRAMPED);
+    Node follower = cluster.node(3);
+    cluster.isolate(follower);
+    cluster.write(300);
+    cluster.heal();
+    cluster.await("the checkpoint", () -> follower.applied.size() > 200);
+    follower.machine.losePower();
+    Map<String, String> kept = follower.segments();
+    assertThat(kept).hasSizeGreaterThan(40);
+    assertThat(cluster.node(1).segments()).containsAllEntriesOf(kept);
+  }
+
+  @Test
+  void aLostLeaderIsReplacedWithinASecondAndAHalf() {
+    for (int seed = 0; seed < 30; seed++) {
+      Cluster cluster = new Cluster(seed, 3, ROOMY);
+      cluster.node(1).machine.losePower();
+      cluster.write(1);
+      assertThat(cluster.longestStallNanos).as("seed %d", seed).isLessThan(1500 * MILLISECOND);
+    }
+  }
+}
