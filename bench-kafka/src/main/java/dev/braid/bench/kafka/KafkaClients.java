@@ -1,11 +1,11 @@
 package dev.braid.bench.kafka;
 
+import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Positions;
 import dev.braid.bench.history.Send;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.load.Payloads;
-import dev.braid.bench.target.Clients;
-import dev.braid.bench.target.Target;
 import dev.braid.bench.workload.Workload;
 import java.time.Duration;
 import java.util.HashMap;

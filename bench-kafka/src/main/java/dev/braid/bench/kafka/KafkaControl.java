@@ -1,13 +1,13 @@
 package dev.braid.bench.kafka;
 
+import dev.braid.bench.driver.Control;
+import dev.braid.bench.driver.Snapshot;
+import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Lineage;
 import dev.braid.bench.history.Lineage.Lane;
 import dev.braid.bench.history.Positions;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
-import dev.braid.bench.target.Control;
-import dev.braid.bench.target.Snapshot;
-import dev.braid.bench.target.Target;
 import dev.braid.bench.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;

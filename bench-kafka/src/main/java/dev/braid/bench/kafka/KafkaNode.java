@@ -1,6 +1,6 @@
 package dev.braid.bench.kafka;
 
-import dev.braid.bench.target.Servers;
+import dev.braid.bench.driver.Servers;
 import kafka.Kafka;
 import kafka.tools.StorageTool;
 

@@ -1,7 +1,7 @@
 package dev.braid.bench.kafka;
 
-import dev.braid.bench.target.Ports;
-import dev.braid.bench.target.Servers;
+import dev.braid.bench.driver.Ports;
+import dev.braid.bench.driver.Servers;
 import dev.braid.bench.workload.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;

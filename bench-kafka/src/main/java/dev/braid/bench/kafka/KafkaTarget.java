@@ -1,9 +1,9 @@
 package dev.braid.bench.kafka;
 
-import dev.braid.bench.target.Clients;
-import dev.braid.bench.target.Control;
-import dev.braid.bench.target.Servers;
-import dev.braid.bench.target.Target;
+import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Control;
+import dev.braid.bench.driver.Servers;
+import dev.braid.bench.driver.Target;
 import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Fault.Action;
 import dev.braid.bench.workload.Workload;

@@ -1,11 +1,11 @@
 package dev.braid.bench.cli;
 
+import dev.braid.bench.driver.Snapshot;
 import dev.braid.bench.history.Lineage.Lane;
 import dev.braid.bench.history.Lineage.Seal;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.run.Watcher;
-import dev.braid.bench.target.Snapshot;
 import dev.braid.bench.workload.Workload;
 import java.util.List;
 import java.util.Locale;

@@ -1,10 +1,10 @@
 package dev.braid.bench.load;
 
+import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Targets;
 import dev.braid.bench.history.HistoryWriter;
 import dev.braid.bench.history.Json;
 import dev.braid.bench.history.Time;
-import dev.braid.bench.target.Clients;
-import dev.braid.bench.target.Targets;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -1,10 +1,10 @@
 package dev.braid.bench.load;
 
+import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Clients.Reader;
 import dev.braid.bench.history.HistoryWriter;
 import dev.braid.bench.history.Sighting;
 import dev.braid.bench.history.Time;
-import dev.braid.bench.target.Clients;
-import dev.braid.bench.target.Clients.Reader;
 import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Workload;
 import dev.braid.bench.workload.Workload.Group;

@@ -1,11 +1,11 @@
 package dev.braid.bench.load;
 
+import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Clients.Routing;
 import dev.braid.bench.history.HistoryWriter;
 import dev.braid.bench.history.Send;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.load.ProducerPool.Member;
-import dev.braid.bench.target.Clients;
-import dev.braid.bench.target.Clients.Routing;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;

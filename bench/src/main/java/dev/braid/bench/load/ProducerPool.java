@@ -1,9 +1,9 @@
 package dev.braid.bench.load;
 
+import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Clients.Routing;
+import dev.braid.bench.driver.Clients.Sender;
 import dev.braid.bench.history.Time;
-import dev.braid.bench.target.Clients;
-import dev.braid.bench.target.Clients.Routing;
-import dev.braid.bench.target.Clients.Sender;
 import dev.braid.bench.workload.Workload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.braid.bench.load;
 
-import dev.braid.bench.target.Clients.Routing;
+import dev.braid.bench.driver.Clients.Routing;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,8 +1,8 @@
 package dev.braid.bench.run;
 
+import dev.braid.bench.driver.Snapshot;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.load.RunClock;
-import dev.braid.bench.target.Snapshot;
 import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Fault.Action;
 import dev.braid.bench.workload.Fault.Aim;

@@ -1,6 +1,9 @@
 package dev.braid.bench.run;
 
 import dev.braid.bench.check.Backlog;
+import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Control;
+import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Lineage;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
@@ -8,9 +11,6 @@ import dev.braid.bench.history.Timeline;
 import dev.braid.bench.load.Plan;
 import dev.braid.bench.load.RunClock;
 import dev.braid.bench.load.Status;
-import dev.braid.bench.target.Clients;
-import dev.braid.bench.target.Control;
-import dev.braid.bench.target.Target;
 import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Workload;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.braid.bench.run;
 
-import dev.braid.bench.target.Servers;
+import dev.braid.bench.driver.Servers;
 import dev.braid.bench.workload.Fault.Action;
 import java.nio.file.Path;
 import java.util.ArrayList;

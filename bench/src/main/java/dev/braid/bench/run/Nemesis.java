@@ -1,5 +1,6 @@
 package dev.braid.bench.run;
 
+import dev.braid.bench.driver.Snapshot;
 import dev.braid.bench.history.Lineage.Lane;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
@@ -8,7 +9,6 @@ import dev.braid.bench.load.Instruction;
 import dev.braid.bench.load.Plan;
 import dev.braid.bench.load.RunClock;
 import dev.braid.bench.load.Status;
-import dev.braid.bench.target.Snapshot;
 import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Fault.Action;
 import dev.braid.bench.workload.Fault.Victim;

@@ -1,13 +1,13 @@
 package dev.braid.bench.run;
 
+import dev.braid.bench.driver.Control;
+import dev.braid.bench.driver.Snapshot;
 import dev.braid.bench.history.Lineage;
 import dev.braid.bench.history.Lineage.Lane;
 import dev.braid.bench.history.Lineage.Seal;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.load.RunClock;
-import dev.braid.bench.target.Control;
-import dev.braid.bench.target.Snapshot;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -2,6 +2,8 @@ package dev.braid.bench.run;
 
 import dev.braid.bench.check.Checker;
 import dev.braid.bench.check.Tally;
+import dev.braid.bench.driver.Target;
+import dev.braid.bench.driver.Targets;
 import dev.braid.bench.history.History;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline;
@@ -10,8 +12,6 @@ import dev.braid.bench.load.Plan;
 import dev.braid.bench.load.RunClock;
 import dev.braid.bench.load.Status;
 import dev.braid.bench.report.Report;
-import dev.braid.bench.target.Target;
-import dev.braid.bench.target.Targets;
 import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Workload;
 import dev.braid.bench.workload.WorkloadException;

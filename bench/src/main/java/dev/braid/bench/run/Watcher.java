@@ -1,9 +1,9 @@
 package dev.braid.bench.run;
 
+import dev.braid.bench.driver.Snapshot;
 import dev.braid.bench.history.Timeline;
 import dev.braid.bench.load.Plan;
 import dev.braid.bench.load.Status;
-import dev.braid.bench.target.Snapshot;
 import java.util.List;
 
 /** Shows a run as it goes. */

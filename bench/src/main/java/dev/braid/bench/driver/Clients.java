@@ -1,0 +1,65 @@
+package dev.braid.bench.driver;
+
+import dev.braid.bench.history.Send;
+
+/** Makes a target's real producers and workers, through its public client. */
+public interface Clients {
+  Sender sender();
+
+  /** A worker. Only one made {@code freezable} can be frozen. */
+  Reader reader(String group, String name, boolean freezable, Sink sink);
+
+  /** A producer with its own identity, map and connections. */
+  interface Sender {
+    /** Blocks until it has its map. */
+    void awaitReady();
+
+    /** Never blocks or throws. The receipt is settled once, on any thread. */
+    void send(String key, String subKey, byte[] payload, Receipt receipt);
+
+    /** Null if the target has no such counts. */
+    Routing routing();
+
+    void abort();
+
+    void close();
+  }
+
+  /** What a producer has had to do to keep its map true. */
+  record Routing(long mapFetches, long redirects) {
+    public static Routing sum(Routing one, Routing other) {
+      if (one == null || other == null) {
+        return one == null ? other : one;
+      }
+      return new Routing(one.mapFetches + other.mapFetches, one.redirects + other.redirects);
+    }
+  }
+
+  /** Hears how a send ended. */
+  interface Receipt {
+    void settle(Send.Outcome outcome, int id);
+  }
+
+  /** One member of a group. */
+  interface Reader {
+    void awaitReady();
+
+    void setPaused(boolean paused);
+
+    /** Stops its network thread, as SIGSTOP would, for as long as {@code wait} blocks. */
+    void freeze(Runnable wait);
+
+    /** Stops with nothing committed. */
+    void abort();
+  }
+
+  /** A worker's handler. */
+  interface Sink {
+    void handle(String key, String subKey, byte[] payload, long lane, long offset, int id);
+  }
+
+  /** Folds a message's ID into the 32 bits that a history keeps. */
+  static int fingerprint(long high, long low) {
+    return Long.hashCode((high * 0x9E3779B97F4A7C15L + low) * 0xC2B2AE3D27D4EB4FL);
+  }
+}

@@ -1,0 +1,158 @@
+package dev.braid.bench.driver.braid;
+
+import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Target;
+import dev.braid.bench.history.Send;
+import dev.braid.client.Braid;
+import dev.braid.client.Producer;
+import dev.braid.client.ProducerOptions;
+import dev.braid.client.SendException;
+import dev.braid.client.Worker;
+import dev.braid.client.WorkerOptions;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Braid's producers and workers, on their defaults but for one: a send never waits for room. */
+final class BraidClients implements Clients {
+  private static final ProducerOptions OPEN_LOOP =
+      ProducerOptions.DEFAULT.withMaxBlock(Duration.ZERO);
+
+  private final List<Address> seeds;
+  private final Braid shared;
+
+  BraidClients(List<Address> seeds, int threads) {
+    this.seeds = seeds;
+    this.shared = Braid.builder().seeds(seeds).threads(threads).build();
+  }
+
+  @Override
+  public Sender sender() {
+    return new BraidSender(shared.producer(Target.TOPIC, OPEN_LOOP));
+  }
+
+  @Override
+  public Reader reader(String group, String name, boolean freezable, Sink sink) {
+    Braid braid = freezable ? Braid.builder().seeds(seeds).threads(1).build() : shared;
+    Worker worker =
+        braid.worker(
+            Target.TOPIC,
+            group,
+            WorkerOptions.DEFAULT.withName(name),
+            delivery -> {
+              Message message = delivery.message();
+              sink.handle(
+                  message.key(),
+                  message.subKey(),
+                  message.value(),
+                  delivery.lane(),
+                  delivery.offset(),
+                  fingerprint(delivery.id()));
+            });
+    return new BraidReader(braid, worker);
+  }
+
+  private static int fingerprint(MessageId id) {
+    return Clients.fingerprint(id.producer(), id.counter());
+  }
+
+  private record BraidSender(Producer producer) implements Sender {
+    @Override
+    public void awaitReady() {
+      producer.ready().join();
+    }
+
+    @Override
+    public void send(String key, String subKey, byte[] payload, Receipt receipt) {
+      try {
+        var _ =
+            producer
+                .send(Message.of(key, subKey, payload))
+                .whenComplete(
+                    (id, failure) -> {
+                      if (failure == null) {
+                        receipt.settle(Send.Outcome.ACKED, fingerprint(id));
+                      } else {
+                        receipt.settle(outcome(failure), 0);
+                      }
+                    });
+      } catch (SendException e) {
+        receipt.settle(outcome(e), 0);
+      }
+    }
+
+    private static Send.Outcome outcome(Throwable failure) {
+      Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+      return cause instanceof SendException refusal
+              && refusal.outcome() == SendException.Outcome.NOT_WRITTEN
+          ? Send.Outcome.NOT_WRITTEN
+          : Send.Outcome.UNKNOWN;
+    }
+
+    @Override
+    public Routing routing() {
+      Producer.Stats stats = producer.stats();
+      return new Routing(stats.mapFetches(), stats.redirects());
+    }
+
+    @Override
+    public void abort() {
+      producer.abort();
+    }
+
+    @Override
+    public void close() {
+      producer.close();
+    }
+  }
+
+  private record BraidReader(Braid braid, Worker worker) implements Reader {
+    @Override
+    public void awaitReady() {
+      worker.ready().join();
+    }
+
+    @Override
+    public void setPaused(boolean paused) {
+      if (paused) {
+        worker.pause();
+      } else {
+        worker.resume();
+      }
+    }
+
+    /**
+     * Callbacks run on the one thread that this worker has, so a callback that blocks freezes it.
+     */
+    @Override
+    public void freeze(Runnable wait) {
+      Thread caller = Thread.currentThread();
+      CompletableFuture<Boolean> frozen;
+      do {
+        CompletableFuture<Boolean> attempt = new CompletableFuture<>();
+        Producer bait = braid.producer(Target.TOPIC);
+        var _ =
+            bait.ready()
+                .whenComplete(
+                    (_, _) -> {
+                      boolean onLoop = !Thread.currentThread().equals(caller);
+                      attempt.complete(onLoop);
+                      if (onLoop) {
+                        wait.run();
+                      }
+                      bait.abort();
+                    });
+        frozen = attempt;
+      } while (!frozen.join());
+    }
+
+    @Override
+    public void abort() {
+      worker.abort();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.braid.bench.driver.braid;
+
+import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Control;
+import dev.braid.bench.driver.Ports;
+import dev.braid.bench.driver.Servers;
+import dev.braid.bench.driver.Target;
+import dev.braid.bench.workload.Workload;
+import dev.braid.protocol.model.Address;
+import dev.braid.server.Server;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Braid, on its default settings and its usual JVM flags. */
+public final class BraidTarget implements Target {
+  @Override
+  public String name() {
+    return "braid";
+  }
+
+  @Override
+  public Servers servers(Workload workload, Path folder) {
+    return new Nodes(workload.cluster(), folder, new ConcurrentHashMap<>());
+  }
+
+  @Override
+  public Control control(String seeds) {
+    return new BraidControl(Address.parseAll(seeds));
+  }
+
+  @Override
+  public Clients clients(Workload workload, String seeds, int threads) {
+    return new BraidClients(Address.parseAll(seeds), threads);
+  }
+
+  private record Nodes(Workload.Layout layout, Path folder, Map<Integer, Integer> ports)
+      implements Servers {
+    /** Enough that one is up whichever zone is lost. */
+    private static final int SEEDS = 9;
+
+    @Override
+    public String seeds() {
+      return IntStream.rangeClosed(1, Math.min(SEEDS, layout.brokers()))
+          .mapToObj(this::address)
+          .collect(Collectors.joining(","));
+    }
+
+    private String address(int node) {
+      return "127.0.0.1:" + ports.computeIfAbsent(node, _ -> Ports.free());
+    }
+
+    @Override
+    public Path disk(int node) {
+      return folder.resolve("node-" + node);
+    }
+
+    @Override
+    public List<String> launch(int node, boolean founding) {
+      List<String> arguments = new ArrayList<>(jvmFlags());
+      arguments.addAll(
+          List.of(
+              FaultyNode.class.getName(),
+              "--id=" + node,
+              "--listen=" + address(node),
+              "--seeds=" + seeds(),
+              "--zone=zone-" + layout.zoneOf(node),
+              "--machine=local-" + node,
+              "--data=" + disk(node)));
+      if (founding) {
+        arguments.add("--format=" + layout.brokers());
+      }
+      return arguments;
+    }
+
+    /**
+     * As {@code braid server} has them, with {@code NODE_JAVA_OPTS} last for profilers and trials.
+     */
+    private static List<String> jvmFlags() {
+      try (InputStream file = Server.class.getResourceAsStream("node.options")) {
+        return Stream.concat(
+                new String(file.readAllBytes(), StandardCharsets.UTF_8).lines(),
+                Stream.of(System.getenv().getOrDefault("NODE_JAVA_OPTS", "").split(" ", -1)))
+            .filter(flag -> flag.startsWith("-"))
+            .toList();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

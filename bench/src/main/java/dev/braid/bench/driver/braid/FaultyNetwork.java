@@ -1,0 +1,120 @@
+package dev.braid.bench.driver.braid;
+
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Network;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Cuts a node off from its peers, and leaves its clients alone. A cut is silent, as a real one is.
+ * A stream that has lost a frame cannot go on, so it breaks at its first use after the healing.
+ */
+final class FaultyNetwork {
+  private final Impairments impairments;
+
+  FaultyNetwork(Impairments impairments) {
+    this.impairments = impairments;
+  }
+
+  /** Whatever a node dials is a peer. */
+  Network dialling(Network real) {
+    return (address, listener) -> {
+      Link link = new Link(listener, true);
+      link.real = real.connect(address, link);
+      return link;
+    };
+  }
+
+  /** An accepted connection is a client's, until the node expedites it. */
+  Connection.Listener accepting(Connection.Listener node) {
+    Map<Connection, Link> links = new HashMap<>();
+    return new Connection.Listener() {
+      @Override
+      public void onFrame(Connection connection, byte[] frame) {
+        linkOf(connection).onFrame(connection, frame);
+      }
+
+      @Override
+      public void onOversized(Connection connection, long bytes) {
+        linkOf(connection).onOversized(connection, bytes);
+      }
+
+      @Override
+      public void onClosed(Connection connection) {
+        linkOf(connection).onClosed(connection);
+        links.remove(connection);
+      }
+
+      private Link linkOf(Connection connection) {
+        Link link = links.get(connection);
+        if (link == null) {
+          link = new Link(node, false);
+          link.real = connection;
+          links.put(connection, link);
+        }
+        return link;
+      }
+    };
+  }
+
+  private final class Link implements Connection, Connection.Listener {
+    private final Connection.Listener listener;
+    private Connection real;
+    private boolean peer;
+    private boolean lostOutgoing;
+    private boolean lostIncoming;
+
+    Link(Connection.Listener listener, boolean peer) {
+      this.listener = listener;
+      this.peer = peer;
+    }
+
+    @Override
+    public void send(byte[] frame) {
+      if (peer && impairments.isMute()) {
+        lostOutgoing = true;
+      } else if (lostOutgoing) {
+        real.close();
+      } else {
+        real.send(frame);
+      }
+    }
+
+    @Override
+    public void onFrame(Connection connection, byte[] frame) {
+      if (peer && impairments.isDeaf()) {
+        lostIncoming = true;
+      } else if (lostIncoming) {
+        real.close();
+      } else {
+        listener.onFrame(this, frame);
+      }
+    }
+
+    @Override
+    public void expedite() {
+      peer = true;
+      real.expedite();
+    }
+
+    @Override
+    public boolean isWritable() {
+      return real.isWritable();
+    }
+
+    @Override
+    public void close() {
+      real.close();
+    }
+
+    @Override
+    public void onOversized(Connection connection, long bytes) {
+      listener.onOversized(this, bytes);
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+      listener.onClosed(this);
+    }
+  }
+}
