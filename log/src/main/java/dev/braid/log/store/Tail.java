@@ -263,6 +263,7 @@ public final class Tail {
       List<Entry> old = entries.subList(0, (int) surplus);
       cachedBytes -=
           old.stream().filter(entry -> entry.frame != null).mapToLong(Entry::length).sum();
+      old.forEach(entry -> entry.frame = null);
       base = old.getLast().point();
       firstCached = Math.max(firstCached, base.index() + 1);
       old.clear();

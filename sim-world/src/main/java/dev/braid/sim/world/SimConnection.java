@@ -177,6 +177,10 @@ final class SimConnection implements Connection {
     }
     if (tellPeer) {
       launch(0, null);
+    } else if (peer != null) {
+      // What had arrived unread was acknowledged, so the peer's window is open again.
+      peer.unreadBytes =
+          peer.inFlight.stream().mapToLong(it -> it.bytes == null ? 0 : it.bytes.length).sum();
     }
     shut();
   }

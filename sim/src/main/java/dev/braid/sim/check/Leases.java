@@ -21,6 +21,7 @@ public final class Leases {
     private final Clock clock;
     private final Map<Long, Reply.Assign> grants = new HashMap<>();
     private final Map<Long, Long> leasedUntil = new HashMap<>();
+    private final Map<Long, Long> receivedTo = new HashMap<>();
     private final Map<Long, Long> returnedAt = new HashMap<>();
 
     private Holder(String name, Clock clock) {
@@ -31,6 +32,8 @@ public final class Leases {
     public void onRead(Reply reply) {
       if (reply instanceof Reply.Assign assign) {
         grants.put(assign.grant(), assign);
+      } else if (reply instanceof Reply.Deliver deliver) {
+        receivedTo.merge(deliver.grant(), deliver.page().to(), Math::max);
       } else if (reply instanceof Reply.Lease lease) {
         for (long grant : lease.grants()) {
           if (grants.containsKey(grant)
@@ -52,7 +55,7 @@ public final class Leases {
     public void onHandled(Sent sent, Delivery delivery) {
       for (Holder other : holders) {
         Promise.LEASED.require(
-            other == this || !other.mayHandle(delivery.lane(), sent.position),
+            other == this || !other.mayHandle(delivery, sent.position),
             () -> name + " handled " + sent + " under " + other.name + "'s lease");
       }
     }
@@ -62,12 +65,15 @@ public final class Leases {
       holders.remove(this);
     }
 
-    private boolean mayHandle(long lane, long position) {
+    /** A lease may outlive its slice, provided that the slice has nothing from this offset on. */
+    private boolean mayHandle(Delivery delivery, long position) {
       long now = clock.nanos();
       leasedUntil.values().removeIf(until -> until <= now);
       for (long grant : leasedUntil.keySet()) {
         Reply.Assign slice = grants.get(grant);
-        if (slice.lane() == lane && slice.range().contains(position)) {
+        if (slice.lane() == delivery.lane()
+            && slice.range().contains(position)
+            && receivedTo.getOrDefault(grant, 0L) > delivery.offset()) {
           return true;
         }
       }

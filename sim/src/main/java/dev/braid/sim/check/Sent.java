@@ -59,6 +59,11 @@ public final class Sent {
     return answer == Answer.SAVED;
   }
 
+  /** Whether the send that it was queued behind has failed. */
+  public boolean isDoomed() {
+    return queuedBehind != null && queuedBehind.answer != Answer.PENDING && !queuedBehind.isSaved();
+  }
+
   /** From its send to its answer, once it has one. */
   public long waitNanos() {
     return answeredAt - sentAt;

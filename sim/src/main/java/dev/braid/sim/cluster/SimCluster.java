@@ -159,7 +159,11 @@ public final class SimCluster {
     long start = world.now();
     while (!condition.getAsBoolean()) {
       long waited = world.now() - start;
-      promise.require(waited < PATIENCE_NANOS, evidence);
+      if (waited >= PATIENCE_NANOS) {
+        nodes.forEach(node -> world.say(node + " knows " + node.broker().view().logs()));
+        nodes.forEach(node -> world.say(node + " reports " + node.broker().report()));
+        promise.require(false, evidence);
+      }
       world.runFor(Math.clamp(waited / 20, POLL_NANOS, SLOWEST_POLL_NANOS));
     }
   }

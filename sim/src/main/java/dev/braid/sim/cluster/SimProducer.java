@@ -71,7 +71,16 @@ public final class SimProducer {
             answer(sent, mayBeWritten ? Answer.UNKNOWN : Answer.NOT_WRITTEN);
           }
         };
-    host.loop().execute(() -> core.send(send));
+    // As in the threaded producer, a send fails with the one ahead even on its way to the loop.
+    host.loop()
+        .execute(
+            () -> {
+              if (sent.isDoomed()) {
+                answer(sent, Answer.NOT_WRITTEN);
+              } else {
+                core.send(send);
+              }
+            });
     return sent;
   }
 
