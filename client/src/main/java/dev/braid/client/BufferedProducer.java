@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * Hands sends from any thread to a {@link ProducerCore} on its loop, within a bound on their
@@ -177,9 +176,15 @@ final class BufferedProducer implements Producer {
 
   @Override
   public Stats stats() {
-    Supplier<Stats> read =
-        () -> new Stats(core.mapFetches(), core.redirects(), core.resends(), core.connections());
-    return closers.contains(closer) ? CompletableFuture.supplyAsync(read, loop).join() : read.get();
+    if (!closers.contains(closer)) {
+      // The loop may still be closing its connections, so they cannot be counted from here.
+      return stats(0);
+    }
+    return CompletableFuture.supplyAsync(() -> stats(core.connections()), loop).join();
+  }
+
+  private Stats stats(int connections) {
+    return new Stats(core.mapFetches(), core.redirects(), core.resends(), connections);
   }
 
   @Override
