@@ -114,6 +114,12 @@ public abstract sealed class KafkaTarget implements Target {
     return new Fault(at, null, fault.action(), fault.aim(), fault.forSeconds());
   }
 
+  /** Nearly every send wakes its producer's own thread, which has cost up to 100 µs. */
+  @Override
+  public int sendsPerThread() {
+    return 4_000;
+  }
+
   @Override
   public Servers servers(Workload workload, Path folder) {
     return new KafkaServers(workload.cluster(), folder, syncs);

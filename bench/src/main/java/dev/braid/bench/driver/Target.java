@@ -10,6 +10,9 @@ public interface Target {
 
   String name();
 
+  /** How many messages a second one thread can hand to its producers, with room to spare. */
+  int sendsPerThread();
+
   /** Whether it places messages by {@link Positions#salted}. */
   default boolean salts() {
     return false;

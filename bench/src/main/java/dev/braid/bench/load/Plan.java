@@ -1,5 +1,6 @@
 package dev.braid.bench.load;
 
+import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Positions;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.workload.Workload;
@@ -13,8 +14,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * What every process of a run is told. The work is divided by the workload alone, and never by the
- * machine, so that a seed gives the same traffic everywhere.
+ * What every process of a run is told. The work is divided by the workload and the target, and
+ * never by the machine, so that a seed gives the same traffic everywhere.
  *
  * @param keys every key, the hot ones first
  * @param generators threads, dealt out to the generator processes in turn
@@ -35,13 +36,13 @@ public record Plan(
   private static final int SOCKETS_PER_PRODUCER = 32;
 
   private static final int SENDS_PER_PROCESS = 100_000;
-  private static final int SENDS_PER_THREAD = 25_000;
+
   private static final int DELIVERIES_PER_PROCESS = 150_000;
   private static final int WORKERS_PER_PROCESS = 200;
 
   /** Plans for a topic that starts with these lanes, and for this many machines. */
   public static Plan of(
-      Workload workload, String target, String seeds, List<Span> lanes, int machines) {
+      Workload workload, Target target, String seeds, List<Span> lanes, int machines) {
     long brokers = workload.cluster().brokers() + 2L;
     int workers = workload.groups().stream().mapToInt(Workload.Group::workers).sum();
     double needed =
@@ -58,10 +59,11 @@ public record Plan(
                 (double) workers * brokers / SOCKETS_PER_PROCESS));
     int awake = workload.producers().count() - workload.producers().sleepers();
     int processes = Math.min(awake, roundUp(needed, machines));
-    int generators = Math.min(awake, roundUp(workload.peakRate() / SENDS_PER_THREAD, processes));
+    int generators =
+        Math.min(awake, roundUp(workload.peakRate() / target.sendsPerThread(), processes));
     return new Plan(
         workload,
-        target,
+        target.name(),
         seeds,
         keys(workload, lanes),
         generators,

@@ -54,7 +54,7 @@ final class Agents {
         List.of(
             "-XX:+UseZGC",
             "-Xms" + heapMegabytes + "m",
-            "-XX:MaxRAMPercentage=40",
+            "-Xmx8g",
             "-XX:+AlwaysPreTouch",
             "-XX:-ZUncommit",
             "-XX:+ExitOnOutOfMemoryError",

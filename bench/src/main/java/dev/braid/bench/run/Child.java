@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** A process that this one started: told things on its input, and heard on its output. */
 final class Child {
-  private static final int LAST_LINES = 15;
+  private static final int LAST_LINES = 40;
 
   private final String name;
   private final Process process;

@@ -100,7 +100,7 @@ final class Conductor implements AutoCloseable {
     observer = new Observer(control);
     List<Span> lanes =
         observer.latest().lineage().roots().stream().map(Lineage.Lane::range).toList();
-    plan = Plan.of(workload, target.name(), brokers.seeds(), lanes, peers.count());
+    plan = Plan.of(workload, target, brokers.seeds(), lanes, peers.count());
     observer.watch(plan.hotKeys());
     watcher.announce("connecting " + workload.producers().count() + " producers");
     return plan;

@@ -3,6 +3,7 @@ package dev.braid.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.braid.bench.driver.braid.BraidTarget;
 import dev.braid.bench.history.Positions;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
@@ -42,7 +43,8 @@ class TrafficTest {
   private static final List<Span> LANES =
       LongStream.range(0, 64).mapToObj(lane -> new Span(lane << 56, (lane + 1) << 56)).toList();
   private static final Plan PLAN =
-      new Plan(WORKLOAD, "", "", Plan.of(WORKLOAD, "", "", LANES, 1).keys(), 1, 1, 1);
+      new Plan(
+          WORKLOAD, "", "", Plan.of(WORKLOAD, new BraidTarget(), "", LANES, 1).keys(), 1, 1, 1);
   private static final List<Event> EVENTS = events(1);
 
   private static List<Event> events(long seed) {

@@ -29,6 +29,11 @@ public final class BraidTarget implements Target {
   }
 
   @Override
+  public int sendsPerThread() {
+    return 25_000;
+  }
+
+  @Override
   public Servers servers(Workload workload, Path folder) {
     return new Nodes(workload.cluster(), folder, new ConcurrentHashMap<>());
   }
