@@ -88,7 +88,7 @@ public final class Intake {
     } else if (lane == null
         ? term.lanes().isGone(append.lane()) || term.lanes().isDeleted(append.topic())
         : lane.isSealed()) {
-      arrival.refuse(ended(arrival));
+      refuseEnded(arrival);
     } else if (lane == null) {
       hold(arrival);
     } else if (append.sequence() < lane.sequences().next(arrival.producer)) {
@@ -179,6 +179,14 @@ public final class Intake {
     queues.values().forEach(queue -> drain(queue).forEach(arrival -> arrival.onLost(false)));
   }
 
+  private void refuseEnded(Arrival arrival) {
+    // A gone lane's refusal settles only the append that it names, so each of those needs one.
+    if (term.lanes().get(arrival.append.lane()) == null
+        || successors.isNews(arrival.producer, arrival.append)) {
+      arrival.refuse(ended(arrival));
+    }
+  }
+
   /** The answer for a lane that is sealed, or gone. */
   private Refusal ended(Arrival arrival) {
     Request.Append append = arrival.append;
@@ -249,7 +257,7 @@ public final class Intake {
           term.mark("intake.duplicate");
           client.send(new Reply.Saved(append.lane(), append.sequence()));
         }
-        case ENDED -> refuse(ended(this));
+        case ENDED -> refuseEnded(this);
         case OUT_OF_ORDER -> {
           term.mark("intake.out_of_order");
           refuse(new Refusal.OutOfOrder());

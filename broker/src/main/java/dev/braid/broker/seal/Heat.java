@@ -17,6 +17,8 @@ record Heat(Meter meter, double perMessage, double perByte) {
 
   private static final List<Span> SPANS =
       List.of(new Span(1, 1.0), new Span(5, 0.85), new Span(25, 0.7), new Span(250, 0.6));
+  private static final int LONG_STEPS = 25;
+  private static final double SUDDEN_FACTOR = 5;
   private static final int SLOPE_STEPS = 5;
   private static final double SLOPE_FROM = 0.3;
   private static final double SOON_SECONDS = 0.3;
@@ -40,27 +42,46 @@ record Heat(Meter meter, double perMessage, double perByte) {
   }
 
   Optional<Alarm> alarm() {
-    double rise =
-        Math.min(
-            surely(0, SLOPE_STEPS) - over(SLOPE_STEPS, SLOPE_STEPS),
-            over(SLOPE_STEPS, SLOPE_STEPS) - over(2 * SLOPE_STEPS, SLOPE_STEPS));
-    double slope = meter.age() <= 3 * SLOPE_STEPS ? 0 : Math.max(0, rise) / seconds(SLOPE_STEPS);
     double now = over(0, SLOPE_STEPS);
-    double planned = Math.min(now + slope * PLAN_SECONDS, now * PLAN_GROWTH);
+    boolean sudden = isSudden();
+    double slope = sudden ? slope(SLOPE_STEPS) : slope(5 * SLOPE_STEPS);
     for (Span span : SPANS) {
       if (Math.min(surely(0, span.steps), surely(span.steps, span.steps)) > span.limit
+          && (span.steps >= LONG_STEPS || sudden)
           && isMoreThanCatchingUp(2 * span.steps)) {
         double heat = Math.max(over(0, span.steps), over(span.steps, span.steps));
-        return Optional.of(new Alarm(Math.max(heat, planned), describe(heat, span.steps)));
+        return Optional.of(new Alarm(ahead(heat, slope), describe(heat, span.steps)));
       }
     }
-    if (now > SLOPE_FROM
+    if (sudden
+        && now > SLOPE_FROM
         && now + slope * SOON_SECONDS > SOON_LIMIT
         && slope > 0
         && isMoreThanCatchingUp(SLOPE_STEPS)) {
-      return Optional.of(new Alarm(planned, describe(now, SLOPE_STEPS) + ", and rising"));
+      return Optional.of(new Alarm(ahead(now, slope), describe(now, SLOPE_STEPS) + ", and rising"));
     }
     return Optional.empty();
+  }
+
+  private static double ahead(double heat, double slope) {
+    return Math.min(heat + slope * PLAN_SECONDS, heat * PLAN_GROWTH);
+  }
+
+  /** The lesser of two rises in a row, so that a step is not taken for a ramp. */
+  private double slope(int steps) {
+    double rise =
+        Math.min(
+            surely(0, steps) - over(steps, steps), over(steps, steps) - over(2 * steps, steps));
+    return meter.age() <= 3 * steps ? 0 : Math.max(0, rise) / seconds(steps);
+  }
+
+  /**
+   * Whether the lane is at several times its usual load. A lane that is already warm swings widely
+   * from moment to moment on a busy machine, so only longer spans can say that it has grown.
+   */
+  private boolean isSudden() {
+    int before = Math.min(meter.age() - 3 * SLOPE_STEPS, 200);
+    return before >= SLOPE_STEPS && over(0, 2) > SUDDEN_FACTOR * over(3 * SLOPE_STEPS, before);
   }
 
   /** Whether the messages of just now already come faster than the lane can take them. */
@@ -80,7 +101,7 @@ record Heat(Meter meter, double perMessage, double perByte) {
    */
   private boolean isMoreThanCatchingUp(int steps) {
     int before = Math.min(meter.age() - 100, 200);
-    if (steps >= 50 || before <= 0) {
+    if (steps > 50 || before <= 0) {
       return true;
     }
     double usual = meter.messages(100, before) * 100.0 / before;
