@@ -3,7 +3,7 @@
  *
  *        /- 1 - 3 -\        A split, a move and a merge, each at any time. A lane gets one message
  *     0 <           > 4     or none. Workers crash and start again from committed progress; a change
- *        \--- 2 ---/        of leader loses uncommitted progress and notices on their way.
+ *        \--- 2 ---/        of leader loses all that is not committed.
  *
  * Always:     a message is handled only once all of its ancestors' have been, and never again after
  *             a descendant's.
@@ -17,16 +17,16 @@ byte parents[LANES]   = { 0, 1, 1, 2, 12 }; /* Sets of lanes, one bit each. */
 byte ancestors[LANES] = { 0, 1, 1, 3, 15 };
 
 /* Committed. */
-byte sealed;          /* A set of lanes. */
+byte sealed; /* A set of lanes. */
 bit length[LANES], progress[LANES];
-byte finished;        /* The lanes that the group is done with. */
-byte cleared[LANES];  /* The parents that each lane has been told are finished. */
+bit releaseRecorded[LANES];
 
 /* Lost in a fault. */
 bit handled[LANES];   /* By the lane's worker. */
 bit reported[LANES];  /* To the lane's leader. */
-byte notices[LANES];  /* On their way to each lane, from these parents. */
-byte told[LANES];     /* What those parents' leaders believe they have sent. */
+byte asked[LANES];    /* The parents that hold a question from each lane. */
+byte answered[LANES]; /* The parents whose answers are on their way to it. */
+byte cleared[LANES];  /* The parents that its leader knows to be finished. */
 
 byte everHandled, faults;
 hidden byte i;
@@ -47,10 +47,8 @@ hidden byte i;
 #define readToEnd(l) (progress[l] == length[l])
 #endif
 
-#if defined(BROKEN_PARENT_NEED_NOT_BE_RELEASED)
+#ifdef BROKEN_PARENT_NEED_NOT_BE_RELEASED
 #define done(l) (sealed & only(l) && readToEnd(l))
-#elif defined(BROKEN_PARENT_NEED_NOT_BE_SEALED)
-#define done(l) (exists(l) && released(l) && readToEnd(l))
 #else
 #define done(l) (sealed & only(l) && released(l) && readToEnd(l))
 #endif
@@ -67,7 +65,22 @@ inline seal(lanes) {
   printf("lanes %d are sealed\n", lanes)
 }
 
-#define untold(l) (parents[l] & finished & ~told[l] & ~cleared[l])
+#define awaited(l) (parents[l] & ~(asked[l] | answered[l] | cleared[l]))
+
+inline answer(parent) {
+  d_step { asked[_pid] & only(parent) && done(parent) ->
+    printf("lane %d tells lane %d that it is finished\n", parent, _pid);
+    asked[_pid] = asked[_pid] & ~only(parent); answered[_pid] = answered[_pid] | only(parent) }
+}
+
+#ifdef BROKEN_ASKS_ONLY_ONCE
+byte everAsked;
+#define mayAsk(l) ((everAsked & only(l)) == 0)
+#define noteAsked(l) everAsked = everAsked | only(l)
+#else
+#define mayAsk(l) true
+#define noteAsked(l) skip
+#endif
 
 active [LANES] proctype Lane() {
 end:
@@ -80,23 +93,22 @@ end:
        handled[_pid] = 1; everHandled = everHandled | only(_pid) }
   :: d_step { reported[_pid] < handled[_pid] -> reported[_pid] = 1 }
   :: d_step { progress[_pid] < reported[_pid] -> progress[_pid] = 1 }
-  :: d_step { done(_pid) && (finished & only(_pid)) == 0 ->
-       finished = finished | only(_pid); printf("lane %d is finished\n", _pid) }
 
-  /* A parent's leader tells the child's log, until that has committed the fact. */
-  :: d_step { untold(_pid) -> notices[_pid] = notices[_pid] | untold(_pid); told[_pid] = notices[_pid] }
-  :: d_step { notices[_pid] && exists(_pid) ->
-       cleared[_pid] = cleared[_pid] | notices[_pid]; notices[_pid] = 0 }
+  /* The child's leader asks until it hears. It delivers at once, and records the release later. */
+  :: d_step { exists(_pid) && awaited(_pid) && mayAsk(_pid) ->
+       asked[_pid] = asked[_pid] | awaited(_pid); noteAsked(_pid) }
+  :: answer(0) :: answer(1) :: answer(2) :: answer(3)
+  :: d_step { answered[_pid] -> cleared[_pid] = cleared[_pid] | answered[_pid]; answered[_pid] = 0 }
+  :: d_step { parents[_pid] && released(_pid) && !releaseRecorded[_pid] -> releaseRecorded[_pid] = 1 }
 
-  :: d_step { faults < FAULTS && handled[_pid] > progress[_pid] ->
+  :: d_step { faults < FAULTS && exists(_pid) ->
        printf("lane %d loses its worker and its leader\n", _pid);
-       faults++; handled[_pid] = 0; reported[_pid] = 0 }
-  :: d_step { faults < FAULTS && notices[_pid] ->
-       printf("a notice to lane %d is lost\n", _pid);
-#ifndef BROKEN_NOTICE_SENT_ONCE
-       told[_pid] = 0;
-#endif
-       faults++; notices[_pid] = 0 }
+       handled[_pid] = progress[_pid]; reported[_pid] = progress[_pid];
+       cleared[_pid] = (releaseRecorded[_pid] -> cleared[_pid] : 0);
+       faults++ }
+  :: d_step { faults < FAULTS && (asked[_pid] || answered[_pid]) ->
+       printf("what lane %d asked is lost\n", _pid);
+       asked[_pid] = 0; answered[_pid] = 0; faults++ }
   od
 }
 

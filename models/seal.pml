@@ -169,7 +169,7 @@ end:
        printf("log %d opens lane %d\n", me.log, l);
        me.state = OPEN; checkOwned() }
 
-  /* The holder of a reservation asks about it, and reaches the leader of any term. */
+  /* The holder asks about it again, and reaches the leader of any term. That may cancel it. */
   :: d_step { me.state == RESERVED && !me.cancelSent && (cancels(0) || cancels(1) || cancels(2)) ->
        me.cancelSent = 1 }
   :: d_step { me.state == RESERVED && me.cancelSent && serving[me.log] ->

@@ -61,7 +61,7 @@ class GuardsTest {
     Cluster cluster = new Cluster(ROOMY);
     Node follower = cluster.node(3);
     SimDisk.Backup old = follower.disk.backUp();
-    cluster.write(50);
+    cluster.write(1000); // More than one append can carry.
     cluster.awaitAgreement();
     follower.machine.kill();
     follower.disk.restore(old);
@@ -80,7 +80,30 @@ class GuardsTest {
       cluster.await("the hand-over", cluster.node(2)::isServing);
       cluster.world.runFor(50 * MILLISECOND);
       assertThat(cluster.longestStallNanos).as("seed %d", seed).isLessThan(45 * MILLISECOND);
+      assertThat(cluster.node(1).count("log.hand_over")).as("attempts, seed %d", seed).isOne();
     }
+  }
+
+  /** MicroRaft snapshots at entry 64, and then believes that it has kept the six before. */
+  @Test
+  void aRestoredLeaderDoesNotOfferEntriesThatItNeverLoaded() {
+    Cluster cluster = new Cluster(CRAMPED);
+    Node lagging = cluster.node(3);
+    cluster.write(57);
+    cluster.awaitAgreement();
+    cluster.lose =
+        letter -> letter.to() == lagging && letter.message() instanceof LogMessage.OfRaft;
+    cluster.write(2);
+    cluster.node(1).replica.closeSegment();
+    cluster.write(1);
+    cluster.world.runFor(300 * MILLISECOND);
+    for (Node node : List.of(cluster.node(1), cluster.node(2))) {
+      node.machine.kill();
+      node.start();
+    }
+    cluster.write(5);
+    cluster.heal();
+    cluster.awaitAgreement();
   }
 
   @Test

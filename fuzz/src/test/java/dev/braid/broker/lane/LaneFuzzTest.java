@@ -1,0 +1,86 @@
+package dev.braid.broker.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.braid.fuzz.Corpus;
+import dev.braid.fuzz.Decoders;
+import dev.braid.fuzz.FixedFiles;
+import dev.braid.log.store.Entry;
+import dev.braid.log.store.Segment;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.params.provider.ArgumentsSource;
+
+class LaneFuzzTest {
+  private static final int MESSAGES = 4;
+
+  @ArgumentsSource(Corpus.class)
+  @FuzzTest(maxDuration = Decoders.DURATION)
+  void batch(byte[] body) {
+    ByteWriter out = new ByteWriter();
+    out.claim(Entry.HEADER_BYTES);
+    byte[] frame = out.raw(body, 0, body.length).finish();
+    try {
+      Batch.read(
+          frame,
+          new Batch.Visitor() {
+            @Override
+            public void onAppend(
+                long lane, long sequence, long floor, long stamp, int at, int length) {
+              assertThat(at + length).isBetween(Entry.HEADER_BYTES, frame.length);
+            }
+
+            @Override
+            public void onCommand(Command command) {
+              Decoders.refusesOrRoundTrips(Command.CODEC, Command.CODEC.encode(command));
+            }
+          });
+    } catch (MalformedException refused) {
+      // The one failure that a decoder is allowed.
+    }
+  }
+
+  /** Pairs of bytes say where to damage an index or its segment. A read is right, or is refused. */
+  @ArgumentsSource(Corpus.class)
+  @FuzzTest(maxDuration = Decoders.DURATION)
+  void index(byte[] damage) {
+    Run run = new Run(1, 0, 0);
+    ByteWriter records = new ByteWriter();
+    for (int i = 0; i < MESSAGES; i++) {
+      byte[] record =
+          Records.encode(new MessageId(1, i), Message.of("k", "s" + i % 2, new byte[3]));
+      run.add(Records.position(record, 0, record.length), records.size(), record.length, i);
+      records.raw(record, 0, record.length);
+    }
+    List<byte[]> blocks = new ArrayList<>();
+    run.close(blocks, 0);
+    run.forgetBlocks();
+    byte[] index = blocks.getFirst();
+    byte[] segment = records.finish();
+    byte[] sound = read(run, index, segment).orElseThrow();
+
+    for (int i = 0; i + 1 < damage.length; i += 2) {
+      byte[] file = damage[i] < 0 ? index : segment;
+      file[(damage[i] & 0x7F) % file.length] ^= damage[i + 1];
+    }
+    read(run, index, segment).ifPresent(items -> assertThat(items).isEqualTo(sound));
+  }
+
+  private static Optional<byte[]> read(Run run, byte[] index, byte[] segment) {
+    FixedFiles files =
+        new FixedFiles(Map.of(Segment.indexFile(1), index, Segment.logFile(1), segment));
+    return new Scan(run, 0, MESSAGES)
+        .fromDisk(new PageRequest(1, Range.ALL, 0, MESSAGES, 0), files)
+        .map(Page::items);
+  }
+}
