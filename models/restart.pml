@@ -31,7 +31,7 @@ typedef Term {
   byte asking[3]; /* For each candidate, 1 + the log that it stands on. */
   byte granted;   /* The candidates that another replica has voted for. */
   byte appended;  /* The leader's log. */
-  bit acknowledged;
+  byte acked;     /* The followers that have acknowledged it. */
   bit inBackup    /* Whether replica 0 has ever held that log. */
 }
 
@@ -129,7 +129,7 @@ inline inTerm(t) {
   :: vote(t, other(2))
   :: d_step { me.role != WAITING && t >= me.term && sent[t].appended && me.log != sent[t].appended ->
        enter(t); me.role = FOLLOWER; me.log = sent[t].appended;
-       sent[t].acknowledged = 1; sent[t].inBackup = sent[t].inBackup || _pid == 0;
+       sent[t].acked = sent[t].acked | 1 << _pid; sent[t].inBackup = sent[t].inBackup || _pid == 0;
        if :: me.log >= me.floor -> me.floor = 0 :: else fi;
        printf("%d acknowledges the entry of term %d\n", _pid, t) }
   :: d_step { _pid == 0 && restarts < RESTARTS && t <= me.term && sent[t].inBackup ->
@@ -137,10 +137,12 @@ inline inTerm(t) {
   fi
 }
 
+#define onTwoDisks (sent[me.term].acked == (7 & ~(1 << _pid)) || sent[me.term].acked && !me.unsynced)
+
 active [3] proctype Run() {
 end:
   do
-  /* Raft. A vote request waits for the sync, and so does the leader before it counts a reply. */
+  /* Raft. All but appends wait for the sync. A leader counts its own copy only once synced. */
   :: d_step { me.role == CANDIDATE && sent[me.term].granted & 1 << _pid ->
        printf("%d leads term %d\n", _pid, me.term);
        assert(sent[me.term].appended == 0);
@@ -148,7 +150,7 @@ end:
        sent[me.term].appended = me.log; sent[me.term].inBackup = _pid == 0;
        checkCommitted() }
   :: d_step { me.unsynced -> me.unsynced = 0 }
-  :: d_step { me.role == LEADER && !me.unsynced && sent[me.term].acknowledged &&
+  :: d_step { me.role == LEADER && onTwoDisks &&
               (committed & entry(me.term)) == 0 ->
        printf("%d commits the entry of term %d\n", _pid, me.term);
        committed = committed | entry(me.term); checkCommitted() }

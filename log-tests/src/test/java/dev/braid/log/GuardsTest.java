@@ -6,6 +6,8 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.log.store.Entry;
+import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.Recovery;
 import dev.braid.sim.world.SimDisk;
 import java.util.ArrayList;
@@ -43,6 +45,49 @@ class GuardsTest {
     leader.machine.kill();
     cluster.node(3).machine.kill();
     cluster.write(10);
+  }
+
+  /** Or an earlier entry could be committed by a replica that still thinks itself a learner. */
+  @Test
+  void aLearnerIsPromotedOnlyWithNothingUncommitted() {
+    Cluster cluster = new Cluster(ROOMY);
+    Node fresh = cluster.add();
+    List<Entry> sent = new ArrayList<>();
+    cluster.lose =
+        letter -> {
+          if (letter.message() instanceof LogMessage.Append append) {
+            append.frames().forEach(frame -> sent.add(Entry.parse(Cluster.LOG, frame)));
+          }
+          return false;
+        };
+    cluster.offer(Integer.MAX_VALUE);
+    cluster.want(List.of(cluster.node(1), cluster.node(2), fresh));
+    fresh.start();
+    cluster.await("the promotion", () -> cluster.node(1).replica.voters().contains(fresh.id));
+    assertThat(sent)
+        .filteredOn(
+            entry -> entry.change() != null && entry.change().step() == MemberChange.Step.PROMOTE)
+        .isNotEmpty()
+        .allMatch(entry -> entry.commitIndex() == entry.index() - 1);
+  }
+
+  @Test
+  void theAnswerToAResendIsFollowedUpAtOnce() {
+    Cluster cluster = new Cluster(ROOMY);
+    cluster.node(3).machine.kill();
+    List<Cluster.Letter> held = new ArrayList<>();
+    cluster.lose =
+        letter ->
+            letter.message() instanceof LogMessage.Appended answer
+                && answer.flow() > 0
+                && held.add(letter);
+    cluster.offer(2);
+    cluster.await("a resend", () -> held.size() == 2);
+    long before = cluster.acknowledged;
+    cluster.heal();
+    held.forEach(cluster::deliver);
+    cluster.world.runFor(5 * MILLISECOND);
+    assertThat(cluster.acknowledged).isEqualTo(before + 2);
   }
 
   @Test
