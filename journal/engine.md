@@ -37,19 +37,20 @@ are reproduced in [T.java](trials/microraft/flaws/T.java).
 | Flaw | Seen | Remedy |
 | --- | --- | --- |
 | With four voters it commits on two copies | two sides each acknowledged a different entry at index 5 | never have four: remove the old voter before promoting the learner |
-| A new leader probes a lagging follower one entry a round trip | no commit for 20 s | the follower answers from its commit index |
+| A new leader probes a lagging follower one entry a round trip | no commit for 20 s | the follower says where its log ends, and the leader goes straight there |
 | A leadership transfer waits on entries in flight | writes refused for a heartbeat period | hold proposals until the target matches, then transfer |
-| `flush()` is meant to block | p99 of 21 ms rather than 2.7 | return at once, and hold replies and acknowledgements until the sync |
+| `flush()` is meant to block | p99 of 21 ms rather than 2.7 | return at once; replies, and the leader's own copy, wait for the sync |
 | Its log lives on the heap | a follower stopped for 5 s never saw 26 MB of each log | entries are handles into our store; segments are copied before a snapshot is installed |
 | Timeouts are whole seconds | failover in 2.3 s; 0.5 s with a faster clock | scale the clock |
 | It trusts any disk it restarts from | by reading | a restarted replica is silent until both others have told it where they are |
 
 It also has no pipelining, so slow disks and long links will widen the gap to the floor. If the simulation finds a flaw
-that cannot be closed from outside, the way out is Ratis.
+that cannot be closed from outside, the way out is Ratis. Each remedy has [a test that fails without it](guards.md).
 
 ## Wrong guesses
 
 - Holding outgoing messages until the sync looked like enough for group commit. It is not: the leader counts its own
-  unsynced copy, so incoming acknowledgements must wait too. That puts the leader's disk in every quorum.
+  unsynced copy, so incoming acknowledgements must wait too. That put the leader's disk in every quorum. The
+  product instead tells MicroRaft when the leader's copy is synced, so any two disks commit.
 - Kafka keyed by merchant is an easy mark: 65 s for the hot merchant's lane-mates. Keyed by merchant and order it holds
   [46 ms](trials/kafka/RESULTS.md) without fsync (1,597 ms with). That is the rival to beat.

@@ -1,0 +1,8 @@
+# Bugs, and how each was found
+
+| What | How it was found | Now held by |
+| --- | --- | --- |
+| As first designed, a witness told a restarted replica its last *synced* entry. A leader could then commit a later one on the strength of an acknowledgement that the replica had forgotten, and the replica would vote for a log without it. | Spin, before the code was written. | `models/restart.pml`; `RestartTest.aTestimonyCoversWhatIsStillBeingSynced` |
+| A leader with a slow disk never handed over. Its request to take over waited for that very disk, and each attempt was given up after 100 ms. | The first run of the guard's own test. | `GuardsTest.aLeadersSlowDiskDelaysNothingAndItHandsOver` |
+| A replica knew only in memory that its disk had been empty or damaged. After one more restart its files looked sound, so an operator's word, or `trust-disk`, let it elect a log that lacked acknowledged entries. It now keeps a file named `loss` until it has caught up. | Reading the code, then a scripted test, which lost 20 entries. | `RestartTest.norAfterItHasCopiedALogAndRestarted`; `StoreTest.damageAmongCommittedEntriesIsRefilledAndCannotBeVouchedFor` |
+| An unreplicated log with a damaged entry cut off everything after it, and served on. It now leaves the files alone, and does not serve. | Reading the code, then a scripted test, which lost 12 entries. | `StoreTest.aLoneReplicaDoesNotServePastDamage` |

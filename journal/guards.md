@@ -1,0 +1,38 @@
+# Does each guard's test fail without it?
+
+**Problem.** A guard around [MicroRaft](engine.md) is a line or two, and matters only in a rare order of events. A test can
+pass beside it for ever without reaching it.
+
+**What we did.** We took each guard out of a copy of the code, one at a time, and ran the scripted tests in `log-tests`. We did not
+add switches to the product. Do this again at any upgrade of MicroRaft.
+
+| Taken out | The test that failed (often among others) |
+| --- | --- |
+| remove the old voter before promoting | `aReplacementNeverHasFourVoters` |
+| promote only at rest | `aLearnerIsPromotedOnlyWithNothingUncommitted` |
+| jump to a lagging follower's place | `aNewLeaderFindsALaggingFollowersPlaceAtOnce` |
+| lower a follower's match index | `aLeaderResendsWhatAFollowerHasForgotten` |
+| follow up the answer to a resend | `theAnswerToAResendIsFollowedUpAtOnce` |
+| hold proposals; wait for rest; wait for the target to match (each alone) | `aHandOverUnderLoadTakesAFewRoundTrips` |
+| acknowledgements wait for the sync | `aFollowerAcknowledgesOnlyWhatItHasSynced` |
+| votes wait for the sync | `aVoteLeavesOnlyOnceItsTermIsSynced` |
+| a leader counts its own copy once synced | `aLeaderCountsItsOwnCopyOnlyOnceSynced` |
+| a lone voter serves once synced | `aTornTailIsCutOffAndAllThatWasAcknowledgedIsKept` |
+| a slow disk makes a leader unfit; its request to take over skips the sync (each alone) | `aLeadersSlowDiskDelaysNothingAndItHandsOver` |
+| entries leave memory | `aLongTailIsKeptOnDiskAndNotInMemory` |
+| segments before their checkpoint | `aFollowerHoldsTheSegmentsBeforeItTakesTheirCheckpoint` |
+| put the ring's head back | `aRestoredLeaderDoesNotOfferEntriesThatItNeverLoaded` |
+| the faster clock | `aLostLeaderIsReplacedWithinASecondAndAHalf` |
+| wait for both witnesses | `itWaitsForBothOthers` |
+| do not vote, or stand, behind them (each alone) | `itHelpsElectNoLogBehindTheirs` |
+| testify to what is written, once synced | `aTestimonyCoversWhatIsStillBeingSynced` |
+| the inquiry's nonce | `aTestimonyFromBeforeTheRestartIsNotBelieved` |
+| adopt their term; count as having voted (each alone) | `itDoesNotVoteAgainInATermThatItHasForgotten` |
+| only a format founds a log | `emptyDisksNeverFoundALogAgain` |
+| remember a loss across restarts | `norAfterItHasCopiedALogAndRestarted` |
+
+**Wrong guesses.** Two tests passed at first without their guards. A rolled-back follower that is only 50 entries behind is refilled by
+one append, which hides a match index that is too high; it takes more than a batch. And a hand-over that does not hold proposals
+still succeeds by luck after some tries, with no long stall; the test now counts the tries.
+
+**Not shown.** That MicroRaft's own entries hold no bytes: there is no way to take that out short of rewriting the adapter.
