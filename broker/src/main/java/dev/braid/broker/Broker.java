@@ -1,5 +1,7 @@
 package dev.braid.broker;
 
+import dev.braid.broker.access.Guard;
+import dev.braid.broker.access.Rules;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -36,6 +38,7 @@ public final class Broker implements Connection.Listener {
   private static final long LINGER_NANOS = 300 * Clock.MILLISECOND;
 
   private final NodeContext node;
+  private final Guard guard;
   private final Roster roster;
   private final Follower follower;
   private final Replicas replicas;
@@ -49,12 +52,18 @@ public final class Broker implements Connection.Listener {
     Directory directory = new Directory();
     Peers peers = new Peers(host, settings.self(), directory, this::onOwnMessage);
     node = new NodeContext(host, settings, disk, new Marks(), directory, peers);
+    guard = new Guard(node);
     roster = new Roster(node);
     follower = new Follower(node);
     replicas = new Replicas(node, roster, follower);
     dispatcher = new Dispatcher(node, replicas, roster, follower);
     // Far from those of any earlier life, whose relayed replies may still be on their way.
     lastSession = host.random().nextLong(1L << 48);
+  }
+
+  /** Holds clients to these rules, and to this many connections. Call it first before starting. */
+  public void enforce(Rules rules, int connections) {
+    guard.enforce(rules, connections);
   }
 
   public void start() {
@@ -144,6 +153,6 @@ public final class Broker implements Connection.Listener {
 
   private Session sessionOf(Connection connection) {
     return sessions.computeIfAbsent(
-        connection, it -> new Session(node, dispatcher, it, ++lastSession));
+        connection, it -> new Session(node, dispatcher, it, guard.passFor(it), ++lastSession));
   }
 }

@@ -3,10 +3,17 @@ package dev.braid.client;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.net.Threads;
+import dev.braid.net.Tls;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Identities;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -22,16 +29,20 @@ import java.util.concurrent.ConcurrentHashMap;
  * }</pre>
  */
 public final class Braid implements AutoCloseable {
+  private static final int SECRET_BYTES = 16;
+
   private final Contact contact;
+  private final boolean secure;
   private final Threads threads;
   private final Duration timeout;
   private final SecureRandom identities = new SecureRandom();
   private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
 
   private Braid(Builder builder) {
-    this.contact = new Contact(builder.seeds, "");
+    this.contact = new Contact(builder.seeds, builder.tokenToSend());
+    this.secure = builder.credentials.isPresent();
     this.timeout = builder.timeout;
-    this.threads = Threads.start("braid", builder.threads);
+    this.threads = Threads.start("braid", builder.threads, builder.credentials.map(Tls::read));
   }
 
   /** With default settings, given {@code host:port} of one or more nodes, separated by commas. */
@@ -48,7 +59,8 @@ public final class Braid implements AutoCloseable {
   }
 
   public Producer producer(String topic, ProducerOptions options) {
-    return new BufferedProducer(threads.next(), contact, topic, newIdentity(), options, closers);
+    Contact own = newContact();
+    return new BufferedProducer(threads.next(), own, topic, identityOf(own), options, closers);
   }
 
   public Worker worker(String topic, String group, Handler handler) {
@@ -56,24 +68,34 @@ public final class Braid implements AutoCloseable {
   }
 
   public Worker worker(String topic, String group, WorkerOptions options, Handler handler) {
+    Contact own = newContact();
     var spec =
         new WorkerCore.Spec(
-            newIdentity(),
+            identityOf(own),
             options.name(),
             topic,
             group,
             options.group(),
             options.handlerTimeout().toNanos(),
             options.bufferBytes());
-    return new ThreadedWorker(threads.next(), contact, spec, handler, timeout, closers);
+    return new ThreadedWorker(threads.next(), own, spec, handler, timeout, closers);
   }
 
   public Admin admin() {
     return new BlockingAdmin(threads.next(), contact, timeout);
   }
 
-  private long newIdentity() {
-    return identities.nextLong(1, Long.MAX_VALUE);
+  private Contact newContact() {
+    if (!secure) {
+      return contact;
+    }
+    byte[] secret = new byte[SECRET_BYTES];
+    identities.nextBytes(secret);
+    return new Contact(contact.seeds(), contact.token(), HexFormat.of().formatHex(secret));
+  }
+
+  private long identityOf(Contact own) {
+    return secure ? Identities.idOf(own.secret()) : identities.nextLong(1, Long.MAX_VALUE);
   }
 
   /** Closes the producers and workers that are still open, then ends the threads. */
@@ -86,6 +108,8 @@ public final class Braid implements AutoCloseable {
   /** Settings for a {@link Braid}. Only the seeds are required. */
   public static final class Builder {
     private List<Address> seeds = List.of();
+    private Optional<Path> credentials = Optional.empty();
+    private String token = "";
     private int threads = 1;
     private Duration timeout = Duration.ofSeconds(30);
 
@@ -107,6 +131,33 @@ public final class Braid implements AutoCloseable {
     public Builder timeout(Duration value) {
       timeout = value;
       return this;
+    }
+
+    /**
+     * Uses TLS, with the files in a folder: {@code ca.crt}, to trust; and either {@code tls.crt}
+     * and {@code tls.key}, or {@code token}, to be known by.
+     */
+    public Builder credentials(Path folder) {
+      credentials = Optional.of(folder);
+      return this;
+    }
+
+    /** A token, in place of any in the {@linkplain #credentials folder}. */
+    public Builder token(String value) {
+      token = value.strip();
+      return this;
+    }
+
+    private String tokenToSend() {
+      if (credentials.isEmpty() && !token.isEmpty()) {
+        throw new IllegalArgumentException("a token is only sent over TLS: give credentials too");
+      }
+      Optional<Path> file = credentials.map(it -> it.resolve("token")).filter(Files::exists);
+      try {
+        return token.isEmpty() && file.isPresent() ? Files.readString(file.get()).strip() : token;
+      } catch (IOException e) {
+        throw new IllegalArgumentException("cannot read " + file.get(), e);
+      }
     }
 
     public Braid build() {

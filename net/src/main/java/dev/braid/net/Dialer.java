@@ -4,11 +4,14 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Network;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -27,7 +30,10 @@ final class Dialer implements Network {
   private final NettyLoop loop;
   private final Bootstrap sockets;
 
-  Dialer(NettyLoop loop) {
+  private final Optional<Tls> tls;
+
+  Dialer(NettyLoop loop, Optional<Tls> tls) {
+    this.tls = tls;
     this.loop = loop;
     this.sockets =
         new Bootstrap()
@@ -47,7 +53,7 @@ final class Dialer implements Network {
         () -> {
           InetSocketAddress found = new InetSocketAddress(address.host(), address.port());
           if (!loop.thread.isShuttingDown()) {
-            loop.execute(found.isUnresolved() ? link::onClosed : () -> dial(found, link));
+            loop.execute(found.isUnresolved() ? link::onClosed : () -> dial(address, found, link));
           }
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
@@ -62,14 +68,46 @@ final class Dialer implements Network {
     return link;
   }
 
-  private void dial(InetSocketAddress address, Link link) {
-    ChannelFuture dialled = sockets.clone().handler(new FrameReader(link)).connect(address);
+  private void dial(Address address, InetSocketAddress found, Link link) {
+    if (tls.isPresent()) {
+      dialTls(address, found, link);
+      return;
+    }
+    ChannelFuture dialled = sockets.clone().handler(new FrameReader(link)).connect(found);
     dialled.addListener(
         done -> {
           if (done.isSuccess()) {
             link.attach(dialled.channel());
           } else if (!loop.thread.isShuttingDown()) {
             loop.execute(link::onClosed);
+          }
+        });
+  }
+
+  private void dialTls(Address address, InetSocketAddress found, Link link) {
+    ChannelInitializer<Channel> pipeline =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel socket) {
+            socket
+                .pipeline()
+                .addLast(
+                    tls.get().dial(address), new Handshake(address, link), new FrameReader(link));
+          }
+        };
+    ChannelFuture dialled = sockets.clone().handler(pipeline).connect(found);
+    Runnable lost =
+        () -> {
+          if (!loop.thread.isShuttingDown()) {
+            loop.execute(link::onClosed);
+          }
+        };
+    dialled.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            dialled.channel().closeFuture().addListener(closed -> lost.run());
+          } else {
+            lost.run();
           }
         });
   }

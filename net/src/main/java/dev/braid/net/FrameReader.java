@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.util.Arrays;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
   private long length;
   private byte[] frame;
   private int filled;
+  private long frames;
 
   FrameReader(Sink sink) {
     this.sink = sink;
@@ -39,6 +41,15 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
   /** Only while the socket belongs to no thread. */
   void redirect(Sink sink) {
     this.sink = sink;
+  }
+
+  long frames() {
+    return frames;
+  }
+
+  /** The memory taken by a frame that has yet to arrive in full. */
+  int heldBytes() {
+    return frame == null ? 0 : frame.length;
   }
 
   @Override
@@ -86,6 +97,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
       filled = 0;
       length = 0;
       lengthBytes = 0;
+      frames++;
       sink.onFrame(whole);
     }
   }
@@ -93,7 +105,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The link watches for the close.
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
       LOG.warn("closing the connection with {}: {}", context.channel().remoteAddress(), cause + "");
     }
     context.close();

@@ -1,12 +1,15 @@
 package dev.braid.net;
 
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Makes the system calls for a share of a node's clients, so that its loop need not. Frames and
@@ -15,6 +18,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class IoThread {
   /** With this much waiting for the loop, a socket that delivers more is no longer read. */
   static final long OUTSTANDING_BYTES = 2 << 20;
+
+  /** Each socket is read once more before it is paused. With this much waiting, none is. */
+  private static final long MOST_OUTSTANDING_BYTES = 8 * OUTSTANDING_BYTES;
 
   /** What a frame costs beyond its bytes, so that tiny ones are bounded too. */
   private static final int EVENT_BYTES = 96;
@@ -28,6 +34,7 @@ final class IoThread {
   private final AtomicLong outstandingBytes = new AtomicLong();
 
   // Owned by this thread.
+  private final Hoards hoards;
   private final Pace pace = new Pace();
   private final List<Client> paused = new ArrayList<>();
   private final Runnable endTurn = this::endTurn;
@@ -38,7 +45,8 @@ final class IoThread {
   // Owned by the loop.
   private List<Runnable> posted = new ArrayList<>();
 
-  IoThread(String name, NettyLoop loop, Inbox inbox) {
+  IoThread(String name, NettyLoop loop, Inbox inbox, Hoards hoards) {
+    this.hoards = hoards;
     this.thread = Transport.newThread(name);
     this.loop = loop;
     this.inbox = inbox;
@@ -48,6 +56,9 @@ final class IoThread {
   void adopt(Channel socket, Connection.Listener listener) {
     Client client = new Client(socket, Link.accepted(loop, listener, socket, this));
     socket.attr(CLIENT).set(client);
+    if (socket.pipeline().get(SslHandler.class) != null) {
+      socket.pipeline().addLast(hoards.new Watch(client.reader));
+    }
     socket.pipeline().addLast(client.reader);
     thread.register(socket).addListener(registered -> client.watch());
   }
@@ -92,6 +103,18 @@ final class IoThread {
 
   private void endTurn() {
     inTurn = false;
+    handOver();
+    pace.endTurn();
+  }
+
+  private void awaitLoop() {
+    handOver();
+    while (outstandingBytes.get() > OUTSTANDING_BYTES && !loop.thread.isShuttingDown()) {
+      LockSupport.parkNanos(Clock.MILLISECOND);
+    }
+  }
+
+  private void handOver() {
     if (!events.isEmpty()) {
       long bytes = eventBytes;
       boolean anyPaused = !paused.isEmpty();
@@ -102,7 +125,6 @@ final class IoThread {
       events = new ArrayList<>();
       eventBytes = 0;
     }
-    pace.endTurn();
   }
 
   /** On the loop. */
@@ -155,6 +177,9 @@ final class IoThread {
         isPaused = true;
         paused.add(this);
         socket.config().setAutoRead(false);
+        if (outstandingBytes.get() + eventBytes > MOST_OUTSTANDING_BYTES) {
+          awaitLoop();
+        }
       }
     }
 
@@ -167,6 +192,9 @@ final class IoThread {
 
     void leave() {
       halt();
+      if (socket.pipeline().get(Hoards.Watch.class) != null) {
+        socket.pipeline().remove(Hoards.Watch.class);
+      }
       socket
           .deregister()
           .addListener(

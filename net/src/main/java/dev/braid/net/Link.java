@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -32,6 +33,7 @@ final class Link implements Connection, FrameReader.Sink {
   private final Runnable flush = this::flush;
   private final AtomicLong writtenBytes = new AtomicLong();
 
+  private Optional<String> certifiedName = Optional.empty();
   private Channel socket;
   private IoThread ioThread;
   private List<byte[]> unsent = new ArrayList<>();
@@ -57,6 +59,7 @@ final class Link implements Connection, FrameReader.Sink {
 
   static Link accepted(NettyLoop loop, Listener listener, Channel socket, IoThread ioThread) {
     Link link = new Link(loop, listener);
+    link.certifiedName = Tls.peerName(socket);
     link.socket = socket;
     link.ioThread = ioThread;
     return link;
@@ -89,6 +92,11 @@ final class Link implements Connection, FrameReader.Sink {
       ioThread = null;
       socket = null;
     }
+  }
+
+  @Override
+  public Optional<String> certifiedName() {
+    return certifiedName;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -28,8 +29,8 @@ final class NettyLoop implements Loop {
     this.onFailure = onFailure;
   }
 
-  Host newHost() {
-    return new Host(this, new Dialer(this), new WideRandom());
+  Host newHost(Optional<Tls> tls) {
+    return new Host(this, new Dialer(this, tls), new WideRandom());
   }
 
   @Override

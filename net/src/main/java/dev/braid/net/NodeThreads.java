@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * its clients' sockets.
  *
  * <pre>
- * clients ── I/O threads ══ batches ══ loop ── peers
+ * clients ── (with TLS: lobby) ── I/O threads ══ batches ══ loop ── peers
  * </pre>
  */
 public final class NodeThreads implements AutoCloseable {
@@ -36,16 +37,22 @@ public final class NodeThreads implements AutoCloseable {
 
   private static final int ACCEPTS_PER_TURN = 128;
 
+  /** With TLS, the most connections that may be waiting to say who they are. */
+  public static final int STRANGERS = 1_024;
+
   private final NettyLoop loop;
   private final Host host;
+  private final Optional<Lobby> lobby;
   private final List<IoThread> ioThreads = new ArrayList<>();
 
-  private NodeThreads(int ioThreadCount, Consumer<Throwable> onFailure) {
+  private NodeThreads(int ioThreadCount, Optional<Tls> tls, Consumer<Throwable> onFailure) {
+    lobby = tls.map(it -> new Lobby(it, ioThreadCount));
     loop = new NettyLoop("braid-loop", onFailure);
-    host = loop.newHost();
+    host = loop.newHost(tls);
     Inbox inbox = new Inbox(loop);
     for (int i = 0; i < ioThreadCount; i++) {
-      ioThreads.add(new IoThread("braid-io-" + i, loop, inbox));
+      Hoards hoards = new Hoards(Hoards.NODE_BYTES / ioThreadCount);
+      ioThreads.add(new IoThread("braid-io-" + i, loop, inbox, hoards));
     }
   }
 
@@ -55,10 +62,15 @@ public final class NodeThreads implements AutoCloseable {
    * @param onFailure given whatever escapes a task or a listener
    */
   public static NodeThreads start(int ioThreads, Consumer<Throwable> onFailure) {
+    return start(ioThreads, Optional.empty(), onFailure);
+  }
+
+  /** Threads that accept and dial only TLS, if it is given. */
+  public static NodeThreads start(int ioThreads, Optional<Tls> tls, Consumer<Throwable> onFailure) {
     if (ioThreads < 1) {
       throw new IllegalArgumentException("at least one I/O thread is needed, not " + ioThreads);
     }
-    return new NodeThreads(ioThreads, onFailure);
+    return new NodeThreads(ioThreads, tls, onFailure);
   }
 
   public Host host() {
@@ -78,7 +90,7 @@ public final class NodeThreads implements AutoCloseable {
         .config()
         .setRecvByteBufAllocator(
             new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
-    ioThreads.get(0).thread.register(socket).syncUninterruptibly();
+    lobby.map(it -> it.door).orElse(ioThreads.get(0).thread).register(socket).syncUninterruptibly();
     ChannelFuture bound = socket.bind(new InetSocketAddress(address.host(), address.port()));
     if (!bound.awaitUninterruptibly().isSuccess()) {
       socket.close().awaitUninterruptibly();
@@ -93,6 +105,7 @@ public final class NodeThreads implements AutoCloseable {
 
   @Override
   public void close() {
+    lobby.ifPresent(Lobby::close);
     loop.stop();
     ioThreads.forEach(ioThread -> Transport.stop(ioThread.thread));
   }
@@ -112,7 +125,9 @@ public final class NodeThreads implements AutoCloseable {
       socket.config().setOption(ChannelOption.SO_KEEPALIVE, true);
       socket.config().setRecvByteBufAllocator(Transport.READS);
       turn = (turn + 1) % ioThreads.size();
-      ioThreads.get(turn).adopt(socket, listener);
+      IoThread ioThread = ioThreads.get(turn);
+      Runnable adopt = () -> ioThread.adopt(socket, listener);
+      lobby.ifPresentOrElse(it -> it.enter(socket, adopt), adopt);
     }
 
     /** Most likely the process is out of files, and trying again at once would spin. */

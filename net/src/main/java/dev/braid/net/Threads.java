@@ -3,6 +3,7 @@ package dev.braid.net;
 import dev.braid.protocol.port.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,11 @@ public final class Threads implements AutoCloseable {
 
   /** What a task throws is logged, and its loop goes on, since other clients share it. */
   public static Threads start(String name, int count) {
+    return start(name, count, Optional.empty());
+  }
+
+  /** Threads that dial by TLS, if it is given. */
+  public static Threads start(String name, int count, Optional<Tls> tls) {
     if (count < 1) {
       throw new IllegalArgumentException("at least one thread is needed, not " + count);
     }
@@ -26,7 +32,7 @@ public final class Threads implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       NettyLoop loop = new NettyLoop(name + "-" + i, e -> LOG.error("a task failed", e));
       threads.loops.add(loop);
-      threads.hosts.add(loop.newHost());
+      threads.hosts.add(loop.newHost(tls));
     }
     return threads;
   }

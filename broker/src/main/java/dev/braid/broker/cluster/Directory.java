@@ -342,6 +342,10 @@ public final class Directory {
     return lanes.values();
   }
 
+  public Optional<LaneInfo> lane(long id) {
+    return Optional.ofNullable(lanes.get(id));
+  }
+
   public boolean hasLane(long id) {
     return lanes.containsKey(id);
   }

@@ -54,7 +54,9 @@ public final class Dispatcher {
       case Request.Status status -> onStatus(session, status);
       case Request.Call call ->
           operations.perform(
-              call.operation(), result -> session.send(new Reply.Answer(call.id(), result)));
+              call.operation(),
+              result -> session.send(new Reply.Answer(call.id(), session.pass.censor(result))));
+      case Request.Prove _ -> {} // It is for the session's pass.
       case Request.Hello _ -> throw new MalformedException("a second hello");
     }
   }

@@ -1,5 +1,6 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.access.Pass;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -10,8 +11,11 @@ import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +29,7 @@ public final class Session implements Client {
   private final Dispatcher dispatcher;
   private final Connection connection;
   private final long id;
+  final Pass pass;
   private boolean greeted;
   private boolean open = true;
 
@@ -37,7 +42,9 @@ public final class Session implements Client {
   long nodesVersion;
   long answeredAt;
 
-  public Session(NodeContext node, Dispatcher dispatcher, Connection connection, long id) {
+  public Session(
+      NodeContext node, Dispatcher dispatcher, Connection connection, Pass pass, long id) {
+    this.pass = pass;
     this.node = node;
     this.dispatcher = dispatcher;
     this.connection = connection;
@@ -55,12 +62,39 @@ public final class Session implements Client {
       } else if (peer != Ids.NO_NODE) {
         dispatcher.onPeerMessage(peer, PeerMessage.CODEC.decode(frame));
       } else if (greeted) {
-        dispatcher.onRequest(this, Request.CODEC.decode(frame));
+        onRequest(Request.CODEC.decode(frame));
       } else {
         greet(frame);
       }
     } catch (MalformedException e) {
       end(Problem.Code.MALFORMED, "a malformed frame: " + e.getMessage());
+    }
+  }
+
+  private void onRequest(Request request) {
+    Optional<Problem> problem = pass.check(request);
+    if (problem.isEmpty()) {
+      dispatcher.onRequest(this, request);
+    } else {
+      refuse(
+          request instanceof Request.Relay relay ? Request.CODEC.decode(relay.request()) : request,
+          problem.get());
+    }
+  }
+
+  /** A refusal tells a producer that nothing was written, which a goodbye would leave in doubt. */
+  private void refuse(Request request, Problem problem) {
+    switch (request) {
+      case Request.Append append when !pass.isFlooding() -> {
+        Refusal refusal =
+            problem.code() == Problem.Code.UNAVAILABLE
+                ? new Refusal.Busy(problem.message())
+                : new Refusal.Rejected(problem);
+        send(new Reply.Refused(append.lane(), append.sequence(), append.round(), refusal));
+      }
+      case Request.Call call when !pass.isFlooding() ->
+          send(new Reply.Answer(call.id(), new Result.Failed(problem)));
+      default -> end(problem.code(), problem.message());
     }
   }
 
@@ -81,6 +115,11 @@ public final class Session implements Client {
       return;
     }
     Request.Hello hello = (Request.Hello) Request.CODEC.decode(frame);
+    Optional<Problem> unwelcome = pass.greet(hello, connection.certifiedName());
+    if (unwelcome.isPresent()) {
+      end(unwelcome.get().code(), unwelcome.get().message());
+      return;
+    }
     long clusterId = node.directory().clusterId();
     if (hello.clusterId() != 0 && clusterId != 0 && hello.clusterId() != clusterId) {
       end(Problem.Code.DENIED, "this node belongs to another cluster");
@@ -104,6 +143,7 @@ public final class Session implements Client {
 
   public void onClosed() {
     open = false;
+    pass.onClosed();
     dispatcher.onClosed(this);
   }
 

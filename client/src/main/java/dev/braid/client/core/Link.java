@@ -34,6 +34,9 @@ final class Link implements Connection.Listener {
     this.heardAt = clock.nanos();
     this.connection = host.network().connect(address, this);
     send(new Request.Hello(Limits.PROTOCOL_VERSION, Ids.NO_NODE, 0, contact.token()));
+    if (node != Ids.NO_NODE && !contact.secret().isEmpty()) {
+      send(new Request.Prove(contact.secret()));
+    }
   }
 
   int node() {

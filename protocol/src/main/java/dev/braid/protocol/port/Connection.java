@@ -1,5 +1,7 @@
 package dev.braid.protocol.port;
 
+import java.util.Optional;
+
 /** An ordered stream of frames in each direction, which may break at any point. */
 public interface Connection {
   /** Queues a frame, which must not be changed afterwards. Does nothing once closed. */
@@ -10,6 +12,11 @@ public interface Connection {
 
   /** Declares that a node is at the other end: its frames may be large, and must not wait. */
   void expedite();
+
+  /** On an accepted connection, the name in the certificate that the other end has shown. */
+  default Optional<String> certifiedName() {
+    return Optional.empty();
+  }
 
   /**
    * Sends what is queued if it can, then closes. The listener hears of it later, as of any close.

@@ -14,7 +14,12 @@ public sealed interface Request {
    * @param clusterId 0 if not known
    */
   @Tag(1)
-  record Hello(int version, int node, long clusterId, String token) implements Request {}
+  record Hello(int version, int node, long clusterId, String token) implements Request {
+    @Override
+    public String toString() {
+      return "Hello[version=" + version + ", node=" + node + ", clusterId=" + clusterId + "]";
+    }
+  }
 
   /**
    * Stores a record, if it is the next in its producer's sequence for this lane.
@@ -83,4 +88,13 @@ public sealed interface Request {
    */
   @Tag(8)
   record Return(long grant, long handled) implements Request {}
+
+  /** Shows that the client owns the producer's or worker's ID that is derived from the secret. */
+  @Tag(9)
+  record Prove(String secret) implements Request {
+    @Override
+    public String toString() {
+      return "Prove[]";
+    }
+  }
 }

@@ -1,0 +1,24 @@
+package dev.braid.broker.access;
+
+import dev.braid.protocol.port.Clock;
+
+/** So much each second. */
+final class Allowance {
+  private final long perSecond;
+  private long spent;
+  private long renewedAt;
+
+  Allowance(long perSecond) {
+    this.perSecond = perSecond;
+  }
+
+  /** False if that is more than is left. */
+  boolean spend(long amount, long now) {
+    if (now - renewedAt >= Clock.SECOND) {
+      renewedAt = now;
+      spent = 0;
+    }
+    spent += amount;
+    return spent <= perSecond;
+  }
+}

@@ -1,0 +1,276 @@
+package dev.braid.broker.access;
+
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Holds one connection to the rules. An append like the last costs four comparisons.
+ *
+ * <p>A relayed request is judged here, by the node that knows who sent it. Nodes trust each other.
+ */
+final class CheckedPass implements Pass {
+  /** Of requests other than allowed appends, which the intake paces. */
+  private static final int REQUESTS_PER_SECOND = 50_000;
+
+  /** Every producer and worker starts with a cheap call. The others may cost milliseconds. */
+  private static final int CHEAP_CALL_POINTS = 2;
+
+  private static final int DEAR_CALL_POINTS = 50;
+  private static final int PRODUCER_END_BYTE = 12;
+  private static final Optional<Problem> ALLOWED = Optional.empty();
+
+  private final Guard guard;
+  private final Connection connection;
+  private final Allowance requests = new Allowance(REQUESTS_PER_SECOND);
+  private Optional<String> certifiedName = Optional.empty();
+  private String token = "";
+  private String principal = "";
+  private Guard.Share share;
+  private boolean flooding;
+
+  /** The one producer or worker that it may act as, or 0. */
+  private long provenId;
+
+  // What these rules have been found to allow.
+  private Rules rules;
+  private Integer producingTo;
+  private Request.Status joined;
+
+  CheckedPass(Guard guard, Connection connection) {
+    this.guard = guard;
+    this.connection = connection;
+  }
+
+  @Override
+  public Optional<Problem> greet(Request.Hello hello, Optional<String> name) {
+    if (hello.node() != Ids.NO_NODE) {
+      return name.equals(Optional.of(Identities.ofNode(hello.node())))
+          ? ALLOWED
+          : audit(deny("only the certificate of node " + hello.node() + " may speak for it"));
+    }
+    certifiedName = name;
+    token = hello.token();
+    rules = guard.rules();
+    principal = rules.principal(certifiedName, token).orElse("");
+    if (principal.isEmpty()) {
+      return audit(deny(token.isEmpty() ? "a certificate or a token is needed" : "unknown token"));
+    } else if (!rules.knows(principal)) {
+      return audit(deny("no rule names " + principal));
+    }
+    share = guard.seat(principal).orElse(null);
+    return share != null ? ALLOWED : audit(defer(principal + " has too many connections"));
+  }
+
+  @Override
+  public Optional<Problem> check(Request sent) {
+    Request request = sent instanceof Request.Relay relay ? unwrap(relay) : sent;
+    Optional<Problem> problem = rules == guard.rules() ? ALLOWED : recheck();
+    if (problem.isEmpty()) {
+      problem = judge(request);
+    }
+    if (problem.isPresent() || !(request instanceof Request.Append)) {
+      flooding |= !requests.spend(1, guard.nanos());
+    }
+    return audit(flooding ? defer(principal + " is flooding this connection") : problem);
+  }
+
+  /** The rules have changed. Until it passes them, they are tried again at every request. */
+  private Optional<Problem> recheck() {
+    Rules earlier = rules;
+    rules = guard.rules();
+    producingTo = null;
+    Optional<Problem> problem =
+        !rules.principal(certifiedName, token).equals(Optional.of(principal))
+            ? deny("the token of " + principal + " has been revoked")
+            : joined == null ? ALLOWED : judgeStatus(joined);
+    rules = problem.isEmpty() ? rules : earlier;
+    return problem;
+  }
+
+  private Optional<Problem> judge(Request request) {
+    return switch (request) {
+      case Request.Append append -> judgeAppend(append);
+      case Request.Relay relay -> judge(unwrap(relay));
+      case Request.Status status -> judgeStatus(status);
+      case Request.Progress _, Request.Return _ ->
+          joined != null ? ALLOWED : deny(principal + " has not said which worker it is");
+      case Request.Call call -> judgeCall(call.operation());
+      case Request.Prove prove -> prove(prove.secret());
+      case Request.Hello _, Request.Locate _ -> ALLOWED;
+    };
+  }
+
+  private Optional<Problem> prove(String secret) {
+    if (provenId != 0) {
+      throw new MalformedException("a second proof");
+    }
+    provenId = Identities.idOf(secret);
+    return ALLOWED;
+  }
+
+  private static Request unwrap(Request.Relay relay) {
+    Request request = Request.CODEC.decode(relay.request());
+    if (!(request instanceof Request.Append || request instanceof Request.Locate)) {
+      throw new MalformedException("only an append or a locate can be relayed");
+    }
+    return request;
+  }
+
+  private Optional<Problem> judgeAppend(Request.Append append) {
+    if (append.record().length < PRODUCER_END_BYTE) {
+      throw new MalformedException("a record ends before its ID");
+    } else if (provenId == 0 || Records.producer(append.record(), 0) != provenId) {
+      return deny(principal + " has not proved that it is this message's producer");
+    } else if (producingTo != null && producingTo == append.topic()) {
+      return ALLOWED;
+    }
+    Optional<TopicInfo> topic = guard.directory().topic(append.topic());
+    Optional<Problem> problem =
+        topic.isPresent() ? need(Action.PRODUCE, topic.get().name()) : unknown(append.topic());
+    producingTo = problem.isEmpty() ? append.topic() : null;
+    return problem;
+  }
+
+  private Optional<Problem> unknown(int topic) {
+    return topic <= guard.directory().lastId()
+        ? Optional.of(new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic was deleted"))
+        : defer("this node has yet to hear of topic " + topic);
+  }
+
+  private Optional<Problem> judgeStatus(Request.Status status) {
+    if (provenId == 0 || status.worker() != provenId) {
+      return deny(principal + " has not proved that it is this worker");
+    }
+    // If the topic is unknown here, so is the group, and that will be the answer.
+    Optional<Problem> problem =
+        guard
+            .directory()
+            .topic(status.topic())
+            .flatMap(topic -> needToJoin(topic.name(), status.group()));
+    joined = problem.isEmpty() ? status : joined;
+    return problem;
+  }
+
+  private Optional<Problem> judgeCall(Operation operation) {
+    boolean cheap =
+        operation instanceof Operation.FetchMap || operation instanceof Operation.EnsureGroup;
+    if (!connection.isWritable()
+        || !share.calls.spend(cheap ? CHEAP_CALL_POINTS : DEAR_CALL_POINTS, guard.nanos())) {
+      return defer(principal + " is making too many calls");
+    }
+    return switch (operation) {
+      case Operation.FetchMap it ->
+          rules.allowsSeeing(principal, it.topic()) ? ALLOWED : mayNot("use topic " + it.topic());
+      case Operation.DescribeCluster _ -> ALLOWED; // It is censored.
+      case Operation.Inspect _ -> need(Action.OBSERVE, Rules.ALL);
+      case Operation.Vouch _, Operation.DrainNode _ -> need(Action.ADMINISTER, Rules.ALL);
+      case Operation.CreateTopic it -> need(Action.ADMINISTER, it.topic());
+      case Operation.AlterTopic it -> need(Action.ADMINISTER, it.topic());
+      case Operation.DeleteTopic it -> need(Action.ADMINISTER, it.topic());
+      case Operation.SeekGroup it -> need(Action.ADMINISTER, it.topic());
+      case Operation.DeleteGroup it -> need(Action.ADMINISTER, it.topic());
+      case Operation.EnsureGroup it ->
+          need(Action.ADMINISTER, it.topic()).flatMap(_ -> needToJoin(it.topic(), it.group()));
+      case Operation.ReadLane it -> needOnLane(Action.CONSUME, it.lane());
+      case Operation.SplitLane it -> needOnLane(Action.ADMINISTER, it.lane());
+      case Operation.MoveLane it -> needOnLane(Action.ADMINISTER, it.lane());
+      case Operation.MergeLanes it ->
+          Stream.concat(Stream.of(it.lane()), it.others().stream())
+              .flatMap(lane -> needOnLane(Action.ADMINISTER, lane).stream())
+              .findFirst();
+    };
+  }
+
+  private Optional<Problem> needOnLane(Action action, long lane) {
+    if (rules.allows(principal, action, Rules.ALL)) {
+      return ALLOWED;
+    }
+    Optional<TopicInfo> topic =
+        guard.directory().lane(lane).map(LaneInfo::topic).flatMap(guard.directory()::topic);
+    return topic.isPresent()
+        ? need(action, topic.get().name())
+        : defer("this node knows of no lane " + lane);
+  }
+
+  private Optional<Problem> need(Action action, String topic) {
+    return rules.allows(principal, action, topic)
+        ? ALLOWED
+        : mayNot(action + (topic.equals(Rules.ALL) ? " the whole cluster" : " topic " + topic));
+  }
+
+  private Optional<Problem> needToJoin(String topic, String group) {
+    return rules.allowsJoining(principal, topic, group)
+        ? ALLOWED
+        : mayNot("consume topic " + topic + " in group " + group);
+  }
+
+  private Optional<Problem> mayNot(String what) {
+    return deny(principal + " may not " + what);
+  }
+
+  private static Optional<Problem> deny(String why) {
+    return Optional.of(new Problem(Problem.Code.DENIED, why));
+  }
+
+  private static Optional<Problem> defer(String why) {
+    return Optional.of(new Problem(Problem.Code.UNAVAILABLE, why));
+  }
+
+  private Optional<Problem> audit(Optional<Problem> problem) {
+    if (problem.isPresent()) {
+      guard.audit(connection, problem.get());
+    }
+    return problem;
+  }
+
+  @Override
+  public boolean isFlooding() {
+    return flooding;
+  }
+
+  @Override
+  public Result censor(Result result) {
+    if (!(result instanceof Result.Cluster(ClusterView view))
+        || rules.allowsSeeing(principal, Rules.ALL)) {
+      return result;
+    }
+    List<TopicInfo> topics =
+        view.topics().stream().filter(it -> rules.allowsSeeing(principal, it.name())).toList();
+    Set<Integer> ids = topics.stream().map(TopicInfo::id).collect(Collectors.toSet());
+    return new Result.Cluster(
+        new ClusterView(
+            view.clusterId(),
+            view.version(),
+            view.nodes(),
+            view.logs(),
+            topics,
+            view.groups().stream().filter(it -> ids.contains(it.topic())).toList(),
+            view.lanes().stream().filter(it -> ids.contains(it.topic())).toList(),
+            view.seals().stream()
+                .filter(it -> it.children().stream().anyMatch(lane -> ids.contains(lane.topic())))
+                .toList()));
+  }
+
+  @Override
+  public void onClosed() {
+    if (share != null) {
+      guard.unseat(share);
+      share = null;
+    }
+  }
+}

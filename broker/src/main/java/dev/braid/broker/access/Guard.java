@@ -1,0 +1,97 @@
+package dev.braid.broker.access;
+
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.Problem;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds a node's rules, and shares its connections and its time among principals. */
+public final class Guard {
+  private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
+
+  /** A principal may hold this many seats for each that is free, so it can never take the last. */
+  private static final int SEATS_PER_FREE_SEAT = 8;
+
+  private static final int CALL_POINTS_PER_SECOND = 10_000;
+  private static final int AUDIT_LINES_PER_SECOND = 2;
+  private static final int AUDIT_LINE_CHARS = 300;
+
+  /** What one principal's connections have between them. */
+  static final class Share {
+    final Allowance calls = new Allowance(CALL_POINTS_PER_SECOND);
+    private int seats;
+  }
+
+  private final NodeContext node;
+
+  /** Bounded by the names that rules have had. */
+  private final Map<String, Share> shares = new HashMap<>();
+
+  private final Allowance auditLines = new Allowance(AUDIT_LINES_PER_SECOND);
+  private Rules rules;
+  private int seats;
+  private int seatsTaken;
+  private long unlogged;
+
+  public Guard(NodeContext node) {
+    this.node = node;
+  }
+
+  /** Until this is first called, anyone may do anything. Later calls bind open connections too. */
+  public void enforce(Rules rules, int seats) {
+    this.rules = rules;
+    this.seats = seats;
+  }
+
+  public Pass passFor(Connection connection) {
+    return rules == null ? Pass.FREE : new CheckedPass(this, connection);
+  }
+
+  Rules rules() {
+    return rules;
+  }
+
+  Directory directory() {
+    return node.directory();
+  }
+
+  long nanos() {
+    return node.nanos();
+  }
+
+  Optional<Share> seat(String principal) {
+    Share share = shares.computeIfAbsent(principal, _ -> new Share());
+    if (share.seats >= (long) SEATS_PER_FREE_SEAT * (seats - seatsTaken)) {
+      return Optional.empty();
+    }
+    share.seats++;
+    seatsTaken++;
+    return Optional.of(share);
+  }
+
+  void unseat(Share share) {
+    share.seats--;
+    seatsTaken--;
+  }
+
+  /** Every refusal is counted, and a few each second are logged. */
+  void audit(Connection from, Problem problem) {
+    node.marks().hit(problem.code() == Problem.Code.DENIED ? "access.denied" : "access.deferred");
+    if (!auditLines.spend(1, nanos())) {
+      unlogged++;
+      return;
+    }
+    String text = problem.message();
+    LOG.warn(
+        "AUDIT: refused {}: {}{}",
+        from,
+        text.substring(0, Math.min(text.length(), AUDIT_LINE_CHARS)).replaceAll("[^ -~]", "?"),
+        unlogged == 0 ? "" : " (and " + unlogged + " more since the last such line)");
+    unlogged = 0;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.braid.broker.access;
+
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.Optional;
+
+/** What one connection may do. Its defaults are for a node without credentials: anything. */
+public interface Pass {
+  Pass FREE = new Pass() {};
+
+  /** Why this hello is not welcome, if it is not. */
+  default Optional<Problem> greet(Request.Hello hello, Optional<String> certifiedName) {
+    return Optional.empty();
+  }
+
+  /** Why this request may not be carried out, if it may not. */
+  default Optional<Problem> check(Request request) {
+    return Optional.empty();
+  }
+
+  /** Whether it has sent so much that it should be closed. */
+  default boolean isFlooding() {
+    return false;
+  }
+
+  /** As much of a result as it may see. */
+  default Result censor(Result result) {
+    return result;
+  }
+
+  default void onClosed() {}
+}

@@ -1,0 +1,78 @@
+package dev.braid.net;
+
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Reply;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import javax.net.ssl.SSLException;
+
+/**
+ * The dialling end of TLS. Nothing is sent, least of all a token, until the other end has proved to
+ * be a node. If it does not, the link's listener is told why, as if the node had said goodbye.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The dialler watches for the close.
+final class Handshake extends ChannelInboundHandlerAdapter {
+  private final Address address;
+  private final Link link;
+  private boolean trusted;
+  private boolean failed;
+
+  Handshake(Address address, Link link) {
+    this.address = address;
+    this.link = link;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof SslHandshakeCompletionEvent ended)) {
+      return;
+    } else if (!ended.isSuccess()) {
+      exceptionCaught(context, ended.cause());
+    } else if (Tls.peerName(context.channel()).filter(Identities::isNode).isPresent()) {
+      trusted = true;
+      link.attach(context.channel());
+    } else {
+      fail(context, "its certificate is not a node's");
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (trusted) {
+      context.fireChannelRead(bytes);
+    } else {
+      ReferenceCountUtil.release(bytes);
+    }
+  }
+
+  /** In TLS 1.3, word that our own certificate was refused comes after the handshake. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    Throwable cause = thrown instanceof IOException ? thrown : thrown.getCause();
+    if (cause instanceof NotSslRecordException) {
+      fail(context, "it does not use TLS");
+    } else if (cause instanceof SSLException) {
+      String why = cause.getCause() == null ? "" : ": " + cause.getCause().getMessage();
+      fail(context, cause.getMessage() + why);
+    } else {
+      context.fireExceptionCaught(thrown);
+    }
+  }
+
+  /** Worth trying again, since one node's bad certificate says nothing of the others'. */
+  private void fail(ChannelHandlerContext context, String why) {
+    if (!failed) {
+      failed = true;
+      String message = "TLS with " + address + " failed: " + why;
+      link.onFrame(
+          Reply.CODEC.encode(new Reply.Goodbye(new Problem(Problem.Code.UNAVAILABLE, message))));
+    }
+    context.close();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.braid.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Bounds the memory that one I/O thread's clients tie up by being slow: in requests that they have
+ * half sent, and in replies that they have not read. Past the bound, whoever has gone longest
+ * without finishing one is cut off.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
+final class Hoards {
+  /** Shared out among the I/O threads. */
+  static final long NODE_BYTES = 128 << 20;
+
+  private final long limitBytes;
+
+  /** Those that are not empty, the longest stalled first. */
+  private final Set<Hoard> hoards = new LinkedHashSet<>();
+
+  private long totalBytes;
+
+  Hoards(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  private static final class Hoard {
+    final Watch owner;
+    long bytes;
+
+    Hoard(Watch owner) {
+      this.owner = owner;
+    }
+  }
+
+  private void set(Hoard hoard, long bytes, boolean moved) {
+    if (hoard.bytes > 0 && (moved || bytes == 0)) {
+      hoards.remove(hoard);
+    }
+    if (bytes > 0) {
+      hoards.add(hoard);
+    }
+    totalBytes += bytes - hoard.bytes;
+    hoard.bytes = bytes;
+  }
+
+  private void trim() {
+    while (totalBytes > limitBytes) {
+      hoards.iterator().next().owner.cutOff();
+    }
+  }
+
+  /** Stands between one socket's TLS and its reader. */
+  final class Watch extends ChannelDuplexHandler {
+    private final FrameReader reader;
+    private final Hoard request = new Hoard(this);
+    private final Hoard replies = new Hoard(this);
+    private ChannelHandlerContext context;
+    private long unsentBytes;
+    private boolean gone;
+
+    Watch(FrameReader reader) {
+      this.reader = reader;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext added) {
+      context = added;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext unused, Object bytes) {
+      long frames = reader.frames();
+      context.fireChannelRead(bytes);
+      if (!gone) {
+        set(request, reader.heldBytes(), reader.frames() > frames);
+        trim();
+      }
+    }
+
+    @Override
+    public void write(ChannelHandlerContext unused, Object bytes, ChannelPromise promise) {
+      int size = ((ByteBuf) bytes).readableBytes();
+      unsentBytes += size;
+      context
+          .write(bytes, promise)
+          .addListener(
+              sent -> {
+                unsentBytes -= size;
+                if (!gone && replies.bytes > 0) {
+                  set(replies, unsentBytes, true);
+                }
+              });
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext unused) {
+      context.flush();
+      if (!gone) {
+        set(replies, unsentBytes, false);
+        trim();
+      }
+    }
+
+    /** Closes beneath TLS, whose farewell would wait behind the unread replies. */
+    private void cutOff() {
+      handlerRemoved(context);
+      context.pipeline().firstContext().close();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext unused) {
+      gone = true;
+      set(request, 0, true);
+      set(replies, 0, true);
+    }
+  }
+}

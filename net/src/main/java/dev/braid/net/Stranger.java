@@ -1,0 +1,130 @@
+package dev.braid.net;
+
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Reply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.SslContext;
+
+/**
+ * A connection that has yet to be welcomed. It may send one small frame, its hello. Whatever
+ * follows waits, unread, until the broker has answered that and left the connection open.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
+final class Stranger extends ChannelDuplexHandler {
+  private static final int HELLO_BYTES = 1024;
+
+  /** Each byte counts towards this, even if it is one of a handshake that never ends. */
+  private static final int LOBBY_BYTES = 256 << 10;
+
+  private enum Stage {
+    IN_LOBBY,
+    LEAVING_LOBBY,
+    ASKING,
+    ANSWERED
+  }
+
+  private final Runnable onHello;
+  private final ByteBuf held = Unpooled.buffer(0);
+  private Stage stage = Stage.IN_LOBBY;
+
+  Stranger(Runnable onHello) {
+    this.onHello = onHello;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    held.writeBytes(bytes);
+    bytes.release();
+    if (stage != Stage.IN_LOBBY) {
+      context.channel().config().setAutoRead(false);
+    } else if (held.readableBytes() < Integer.BYTES) {
+      return;
+    } else if (held.getUnsignedInt(0) > HELLO_BYTES) {
+      context.close();
+    } else if (held.readableBytes() >= helloEnd()) {
+      stage = Stage.LEAVING_LOBBY;
+      context.channel().config().setAutoRead(false);
+      context.executor().execute(onHello);
+    }
+  }
+
+  private int helloEnd() {
+    return Integer.BYTES + held.getInt(0);
+  }
+
+  /** It has reached an I/O thread. */
+  @Override
+  public void channelRegistered(ChannelHandlerContext context) {
+    context.fireChannelRegistered();
+    if (stage == Stage.LEAVING_LOBBY) {
+      stage = Stage.ASKING;
+      context.pipeline().remove(Sniffer.class);
+      context.fireChannelRead(held.readRetainedSlice(helloEnd()));
+    }
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+    context.write(bytes, promise);
+    if (stage == Stage.ASKING) {
+      stage = Stage.ANSWERED;
+      context.executor().execute(() -> admit(context)); // After the close, if one comes with it.
+    }
+  }
+
+  private void admit(ChannelHandlerContext context) {
+    if (context.channel().isActive()) {
+      context.channel().config().setAutoRead(true);
+      context.fireChannelRead(held);
+      context.pipeline().remove(this);
+    }
+  }
+
+  /** Not logged, or any stranger could fill the log. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
+  /** Starts TLS at the first byte, so that silence costs no engine, and plain text gets a reply. */
+  static final class Sniffer extends ChannelInboundHandlerAdapter {
+    private static final byte HANDSHAKE_RECORD = 22;
+    private static final byte[] GOODBYE =
+        Reply.CODEC.encode(
+            new Reply.Goodbye(
+                new Problem(Problem.Code.DENIED, "this node needs TLS: give credentials")));
+
+    private final SslContext tls;
+    private long seenBytes;
+
+    Sniffer(SslContext tls) {
+      this.tls = tls;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf bytes = (ByteBuf) message;
+      boolean first = seenBytes == 0;
+      seenBytes += bytes.readableBytes();
+      if (first && bytes.getByte(bytes.readerIndex()) != HANDSHAKE_RECORD) {
+        bytes.release();
+        context.writeAndFlush(Unpooled.buffer().writeInt(GOODBYE.length).writeBytes(GOODBYE));
+        context.close();
+      } else if (seenBytes > LOBBY_BYTES) {
+        bytes.release();
+        context.close();
+      } else {
+        if (first) {
+          context.pipeline().addAfter(context.name(), null, tls.newHandler(context.alloc()));
+        }
+        context.fireChannelRead(bytes);
+      }
+    }
+  }
+}

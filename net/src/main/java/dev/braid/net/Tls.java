@@ -1,0 +1,138 @@
+package dev.braid.net;
+
+import dev.braid.protocol.model.Address;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Optional;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+
+/** TLS 1.3 from a folder of PEM files: by BoringSSL where that loads, and by the JDK elsewhere. */
+public final class Tls {
+  /** The authorities to trust. No others are. */
+  public static final String AUTHORITY = "ca.crt";
+
+  /** With {@link #KEY}, who this end is. A client that has a token needs neither. */
+  public static final String CERTIFICATE = "tls.crt";
+
+  public static final String KEY = "tls.key";
+
+  private static final String PROTOCOL = "TLSv1.3";
+
+  private final Path folder;
+  private final SslContext dialling;
+
+  private Tls(Path folder) throws SSLException {
+    this.folder = folder;
+    SslContextBuilder builder = SslContextBuilder.forClient().trustManager(file(AUTHORITY));
+    if (Files.exists(folder.resolve(CERTIFICATE))) {
+      builder.keyManager(file(CERTIFICATE), file(KEY));
+    }
+    dialling = builder.protocols(PROTOCOL).endpointIdentificationAlgorithm("HTTPS").build();
+  }
+
+  /** Throws {@link IllegalArgumentException} if a file is missing or unusable. */
+  public static Tls read(Path folder) {
+    try {
+      return new Tls(folder);
+    } catch (SSLException e) {
+      throw unusable(folder, e);
+    }
+  }
+
+  /** This end's own certificate. */
+  public X509Certificate certificate() {
+    try (InputStream in = Files.newInputStream(file(CERTIFICATE).toPath())) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    } catch (IOException | CertificateException e) {
+      throw unusable(folder, e);
+    }
+  }
+
+  /** The same credentials, for a server that is not built on Netty. */
+  public SSLContext jdkContext() {
+    return ((JdkSslContext) accepting(SslProvider.JDK)).context();
+  }
+
+  /** The name that the other end has proved by a certificate, if it has. */
+  public static Optional<String> peerName(SSLSession session) {
+    try {
+      return nameIn((X509Certificate) session.getPeerCertificates()[0]);
+    } catch (SSLPeerUnverifiedException showedNone) {
+      return Optional.empty();
+    }
+  }
+
+  /** The subject's common name, if it has exactly one. */
+  public static Optional<String> nameIn(X509Certificate certificate) {
+    try {
+      List<Rdn> names =
+          new LdapName(certificate.getSubjectX500Principal().getName())
+              .getRdns().stream().filter(part -> part.getType().equals("CN")).toList();
+      return names.size() == 1 && names.get(0).getValue() instanceof String name
+          ? Optional.of(name)
+          : Optional.empty();
+    } catch (InvalidNameException e) {
+      return Optional.empty();
+    }
+  }
+
+  static Optional<String> peerName(Channel socket) {
+    return Optional.ofNullable(socket.pipeline().get(SslHandler.class))
+        .flatMap(handler -> peerName(handler.engine().getSession()));
+  }
+
+  SslHandler dial(Address address) {
+    return dialling.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port());
+  }
+
+  SslContext accepting() {
+    return accepting(SslContext.defaultServerProvider());
+  }
+
+  private SslContext accepting(SslProvider provider) {
+    try {
+      return SslContextBuilder.forServer(file(CERTIFICATE), file(KEY))
+          .sslProvider(provider)
+          .trustManager(file(AUTHORITY))
+          .clientAuth(ClientAuth.OPTIONAL)
+          .protocols(PROTOCOL)
+          .build();
+    } catch (SSLException e) {
+      throw unusable(folder, e);
+    }
+  }
+
+  private File file(String name) {
+    Path file = folder.resolve(name);
+    if (!Files.isReadable(file)) {
+      throw new IllegalArgumentException("cannot read " + file);
+    }
+    return file.toFile();
+  }
+
+  private static IllegalArgumentException unusable(Path folder, Exception e) {
+    return new IllegalArgumentException(
+        "the credentials in " + folder + " are unusable: " + e.getMessage(), e);
+  }
+}

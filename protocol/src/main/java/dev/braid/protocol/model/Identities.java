@@ -1,0 +1,43 @@
+package dev.braid.protocol.model;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** How nodes, producers and workers show who they are, in a cluster that has credentials. */
+public final class Identities {
+  private static final String NODE_PREFIX = "braid-node-";
+
+  /** An ID has only 63 bits, so each guess at its secret is made this many times dearer. */
+  private static final int ROUNDS = 256;
+
+  private Identities() {}
+
+  /** The common name in a node's certificate. */
+  public static String ofNode(int node) {
+    return NODE_PREFIX + node;
+  }
+
+  public static boolean isNode(String name) {
+    return name.startsWith(NODE_PREFIX);
+  }
+
+  /** The producer's or worker's ID that belongs to whoever knows the secret. */
+  public static long idOf(String secret) {
+    MessageDigest sha256 = sha256();
+    byte[] hash = secret.getBytes(StandardCharsets.UTF_8);
+    for (int round = 0; round < ROUNDS; round++) {
+      hash = sha256.digest(hash);
+    }
+    return Math.max(1, ByteBuffer.wrap(hash).getLong() >>> 1);
+  }
+
+  public static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}
