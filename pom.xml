@@ -31,6 +31,7 @@
     <module>bench</module>
     <module>bench-kafka</module>
     <module>fuzz</module>
+    <module>system-tests</module>
     <module>architecture</module>
   </modules>
 

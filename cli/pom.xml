@@ -25,7 +25,7 @@
           <execution>
             <phase>package</phase>
             <goals><goal>copy-dependencies</goal></goals>
-            <configuration><includeScope>runtime</includeScope><outputDirectory>${project.build.directory}/lib</outputDirectory></configuration>
+            <configuration><includeScope>runtime</includeScope><silent>true</silent><outputDirectory>${project.build.directory}/lib</outputDirectory></configuration>
           </execution>
         </executions>
       </plugin>

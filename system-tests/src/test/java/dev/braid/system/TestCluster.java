@@ -1,0 +1,77 @@
+package dev.braid.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cli.view.Health;
+import dev.braid.cli.view.Snapshot;
+import dev.braid.client.Admin;
+import dev.braid.client.Braid;
+import dev.braid.protocol.model.Address;
+import dev.braid.server.local.Launch;
+import dev.braid.server.local.LocalCluster;
+import dev.braid.server.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** A cluster for one test, and a client of it. No node may log an error. */
+final class TestCluster implements BeforeEachCallback, AfterEachCallback {
+  LocalCluster processes;
+  Braid braid;
+  Admin admin;
+
+  private Path folder;
+
+  @Override
+  public void beforeEach(ExtensionContext test) throws IOException {
+    Path clusters = Files.createDirectories(Path.of("target", "clusters"));
+    folder = Files.createTempDirectory(clusters, test.getRequiredTestMethod().getName() + "-");
+  }
+
+  void start(int nodes, Map<String, String> settings) {
+    processes = LocalCluster.found(folder, nodes, Launch.DEFAULT.withSettings(settings));
+    braid = Braid.builder().seeds(processes.seeds()).threads(2).timeout(Wait.LIMIT).build();
+    admin = braid.admin();
+    awaitHealthy();
+  }
+
+  String seeds() {
+    return processes.seeds().stream().map(Address::toString).collect(Collectors.joining(","));
+  }
+
+  Snapshot snapshot() {
+    return Snapshot.take(admin, processes.seeds());
+  }
+
+  void awaitHealthy() {
+    Wait.until(
+        () -> {
+          Health health = Health.of(snapshot());
+          assertThat(health.status()).as("%s", health.text()).isEqualTo(Health.Status.HEALTHY);
+        });
+  }
+
+  @Override
+  public void afterEach(ExtensionContext test) throws IOException {
+    if (processes == null) {
+      return;
+    }
+    processes.close();
+    braid.close();
+    for (LocalNode node : processes.nodes()) {
+      assertThat(Files.readAllLines(node.log()))
+          .as("%s", node.log())
+          .filteredOn(line -> line.contains("[ERROR]") || line.contains("OutOfMemoryError"))
+          .isEmpty();
+    }
+    if (test.getExecutionException().isEmpty()) {
+      processes.delete();
+      Files.delete(folder);
+    }
+  }
+}

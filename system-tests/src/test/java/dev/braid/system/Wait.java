@@ -1,0 +1,34 @@
+package dev.braid.system;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/** These tests assert safety and progress, never speed, so they are all equally patient. */
+final class Wait {
+  static final Duration LIMIT = Duration.ofSeconds(90);
+
+  private Wait() {}
+
+  /** Repeats an assertion until it holds, or fails with its last complaint. */
+  static void until(Runnable assertion) {
+    long deadline = System.nanoTime() + LIMIT.toNanos();
+    while (true) {
+      try {
+        assertion.run();
+        return;
+      } catch (AssertionError notYet) {
+        if (System.nanoTime() - deadline > 0) {
+          throw notYet;
+        }
+        millis(100);
+      }
+    }
+  }
+
+  static void millis(long millis) {
+    long end = System.nanoTime() + Duration.ofMillis(millis).toNanos();
+    while (System.nanoTime() - end < 0) {
+      LockSupport.parkNanos(end - System.nanoTime());
+    }
+  }
+}
