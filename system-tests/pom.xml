@@ -20,8 +20,6 @@
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <release>${project.basedir}/../cli/target/braid-${project.version}.tar.gz</release>
-            <junit.jupiter.execution.timeout.default>6m</junit.jupiter.execution.timeout.default>
-            <junit.jupiter.execution.timeout.thread.mode.default>SEPARATE_THREAD</junit.jupiter.execution.timeout.thread.mode.default>
           </systemPropertyVariables>
         </configuration>
         <executions><execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution></executions>

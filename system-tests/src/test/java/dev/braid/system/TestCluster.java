@@ -66,7 +66,7 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
     for (LocalNode node : processes.nodes()) {
       assertThat(Files.readAllLines(node.log()))
           .as("%s", node.log())
-          .filteredOn(line -> line.contains("[ERROR]") || line.contains("OutOfMemoryError"))
+          .filteredOn(line -> line.contains(" ERROR ") || line.contains("OutOfMemoryError"))
           .isEmpty();
     }
     if (test.getExecutionException().isEmpty()) {
