@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.cli.view.GroupLag;
-import dev.braid.cli.view.Snapshot;
 import dev.braid.examples.Ledger;
 import dev.braid.examples.Payments;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.view.GroupLag;
+import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

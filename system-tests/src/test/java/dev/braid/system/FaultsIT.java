@@ -2,9 +2,9 @@ package dev.braid.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.cli.view.Health;
-import dev.braid.cli.view.Snapshot;
 import dev.braid.server.local.LocalNode;
+import dev.braid.view.Health;
+import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,6 +109,27 @@ class FaultsIT {
     load.check();
   }
 
+  /** Every segment that node 1 has is damaged. With node 2 then gone, what it mended is needed. */
+  @Test
+  void aDamagedDiskIsMended() throws Exception {
+    start(3, SMALL);
+    Wait.until(() -> assertThat(node(1).data()).isDirectoryRecursivelyContaining("glob:**.index"));
+    node(1).kill();
+    try (Stream<Path> paths = Files.walk(node(1).data())) {
+      for (Path file : paths.filter(path -> path.toString().endsWith(".log")).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        for (int at = 100; at < bytes.length; at += 10_000) {
+          bytes[at] ^= 1;
+        }
+        Files.write(file, bytes);
+      }
+    }
+    node(1).start();
+    recover(1);
+    node(2).kill();
+    load.check();
+  }
+
   @Test
   void aNodeThatRestartsWhileAnotherIsDownWaitsUntilVouchedFor() throws Exception {
     start(3, SMALL);
@@ -139,7 +160,9 @@ class FaultsIT {
     start(4, Map.of("segment-bytes", "512KiB", "replace-after-millis", "3000"));
     node(1).wipe();
     Wait.until(() -> assertThat(logsOn(1)).isEmpty());
-    Wait.until(() -> assertThat(health().problems()).singleElement().asString().contains("node 1"));
+    cluster.awaitHealthy(); // The controller forgets a node once it has replaced it.
+    assertThat(health().logs())
+        .allSatisfy(log -> assertThat(log.inSync()).containsExactly(2, 3, 4));
     node(2).kill();
     load.check();
   }

@@ -2,14 +2,14 @@ package dev.braid.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.cli.view.Health;
-import dev.braid.cli.view.Snapshot;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.protocol.model.Address;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
 import dev.braid.server.local.LocalNode;
+import dev.braid.view.Health;
+import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
   }
 
   Snapshot snapshot() {
-    return Snapshot.take(admin, processes.seeds());
+    return Snapshot.take(admin);
   }
 
   void awaitHealthy() {

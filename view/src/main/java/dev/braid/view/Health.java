@@ -42,7 +42,8 @@ public record Health(
     List<LogRow> logs = now.view.logs().stream().map(log -> row(now, log)).toList();
     List<String> problems = new ArrayList<>();
     if (logs.isEmpty()) {
-      problems.add("the node that answered does not know its cluster yet");
+      problems.add(
+          "no node that answers knows its cluster: check the seeds, and --format if it is new");
     }
     nodes.forEach(node -> checkNode(node, problems));
     now.view.logs().forEach(log -> checkLog(log, row(now, log), problems));

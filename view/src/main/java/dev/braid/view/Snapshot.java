@@ -53,9 +53,9 @@ public final class Snapshot {
   }
 
   /** Works without the controller, since that is when it is most needed. */
-  public static Snapshot take(Admin admin, List<Address> seeds) {
+  public static Snapshot take(Admin admin) {
     ClusterView view = admin.cachedCluster();
-    Snapshot now = new Snapshot(view, admin.inspect(view.nodes().isEmpty() ? only(seeds) : view));
+    Snapshot now = new Snapshot(view, admin.inspect(view));
     boolean isBehind = now.reports.stream().anyMatch(r -> r.directoryVersion() > view.version());
     if (isBehind && now.leader(Ids.CONTROLLER_LOG).isPresent()) {
       try {
@@ -68,7 +68,19 @@ public final class Snapshot {
     return now;
   }
 
-  /** A node that is still waiting may not know the directory, but can say what it waits for. */
+  /** For health. A node that does not know the directory can still say what it is waiting for. */
+  public static Snapshot takeOrInspect(Admin admin, List<Address> seeds) {
+    try {
+      return take(admin);
+    } catch (BraidException noDirectory) {
+      List<NodeReport> reports = admin.inspect(only(seeds));
+      if (reports.isEmpty()) {
+        throw noDirectory;
+      }
+      return new Snapshot(only(List.of()), reports);
+    }
+  }
+
   private static ClusterView only(List<Address> seeds) {
     List<NodeStatus> nodes =
         seeds.stream()

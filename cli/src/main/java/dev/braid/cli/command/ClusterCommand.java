@@ -5,6 +5,7 @@ import dev.braid.server.Setting;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
 import dev.braid.view.Health;
+import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,7 +88,7 @@ final class ClusterCommand {
 
   @Command(description = "Shows nodes, logs and whatever is wrong. Ends with 1 unless healthy.")
   int health(@Mixin Session session) {
-    Health health = Health.of(session.snapshot());
+    Health health = Health.of(session.ask(admin -> Snapshot.takeOrInspect(admin, session.seeds())));
     session.print(health, health.text());
     return health.status() == Health.Status.HEALTHY ? 0 : 1;
   }

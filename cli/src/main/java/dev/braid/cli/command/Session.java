@@ -66,6 +66,6 @@ final class Session extends Output {
   }
 
   Snapshot snapshot() {
-    return ask(admin -> Snapshot.take(admin, seeds()));
+    return ask(Snapshot::take);
   }
 }

@@ -47,7 +47,7 @@ final class TopCommand implements Callable<Integer> {
   }
 
   private void show(Admin admin) {
-    Snapshot now = Snapshot.take(admin, session.seeds());
+    Snapshot now = Snapshot.take(admin);
     Overview overview = Overview.of(now, now.topics(topic));
     session.print(overview, (Ansi.AUTO.enabled() ? CLEAR_SCREEN : "") + overview.text());
   }
