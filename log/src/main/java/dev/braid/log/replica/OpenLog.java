@@ -143,6 +143,10 @@ final class OpenLog implements Raft.Owner {
     return raft == null ? Optional.empty() : raft.leader().or(raft::votedFor);
   }
 
+  List<ReplicaId> inSync() {
+    return steward == null ? List.of() : steward.inSync();
+  }
+
   List<ReplicaId> keepingUp() {
     return steward == null ? List.of() : steward.keepingUp();
   }

@@ -418,7 +418,7 @@ public final class Replica {
     List<Integer> inSync =
         !isServing()
             ? List.of()
-            : Stream.concat(Stream.of(context.self()), keepingUp().stream())
+            : Stream.concat(Stream.of(context.self()), open.inSync().stream())
                 .map(ReplicaId::node)
                 .toList();
     return open == null

@@ -36,10 +36,14 @@ final class Steward {
 
   private static final long CAUGHT_UP_NANOS = 200 * Clock.MILLISECOND;
 
+  /** One slow sync is not worth an operator's notice. */
+  private static final long OUT_OF_SYNC_NANOS = Clock.SECOND;
+
   private final ReplicaContext context;
   private final Raft raft;
   private final Tail tail;
   private final Map<ReplicaId, Long> keepingUpSince = new TreeMap<>();
+  private final Map<ReplicaId, Long> keptUpAt = new TreeMap<>();
   private long lastIndexAtTick;
   private ReplicaId successor;
   private long handOverAt;
@@ -63,6 +67,11 @@ final class Steward {
     return List.copyOf(keepingUpSince.keySet());
   }
 
+  /** Those that have kept up lately, if not at this very moment. */
+  List<ReplicaId> inSync() {
+    return List.copyOf(keptUpAt.keySet());
+  }
+
   void onChange(Members members) {
     if (successor != null) {
       raft.tryTransfer(successor);
@@ -76,11 +85,14 @@ final class Steward {
   void tick(Members members, List<ReplicaId> wanted, boolean fit) {
     long now = context.nanos();
     keepingUpSince.keySet().retainAll(members.all());
+    keptUpAt.keySet().retainAll(members.all());
+    keptUpAt.values().removeIf(at -> now - at > OUT_OF_SYNC_NANOS);
     for (ReplicaId peer : members.all()) {
       if (!peer.equals(context.self())
           && raft.matchIndex(peer) >= lastIndexAtTick
           && now - raft.follower(peer).heardAt() < SILENT_NANOS) {
         keepingUpSince.putIfAbsent(peer, now);
+        keptUpAt.put(peer, now);
       } else {
         keepingUpSince.remove(peer);
       }
