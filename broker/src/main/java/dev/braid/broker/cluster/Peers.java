@@ -101,6 +101,15 @@ public final class Peers {
     }
   }
 
+  /** A peer that dials again may have stopped hearing this node, whose own line is then dead. */
+  public void onIntroduced(NodeInfo node) {
+    Line line = byNode.get(node.id());
+    if (line != null && host.loop().nanos() - line.dialledAt > SILENCE_NANOS) {
+      line.hangUp();
+    }
+    learn(node);
+  }
+
   public void onHeard(int node) {
     Line line = byNode.get(node);
     if (line != null) {
@@ -113,6 +122,7 @@ public final class Peers {
     private final int node;
     private Connection connection;
     private int answeredAs;
+    private long dialledAt;
     private long redialAt;
     private long sentAt;
     private long unansweredSince;
@@ -123,17 +133,24 @@ public final class Peers {
       this.node = node;
     }
 
+    void hangUp() {
+      if (connection != null) {
+        connection.close();
+        connection = null;
+      }
+    }
+
     void send(PeerMessage message) {
       long now = host.loop().nanos();
       unansweredSince =
           unansweredSince == 0 || now - sentAt > SILENCE_NANOS ? now : unansweredSince;
       sentAt = now;
-      if (connection != null && now - unansweredSince > SILENCE_NANOS) {
-        connection.close();
-        connection = null;
+      if (now - unansweredSince > SILENCE_NANOS) {
+        hangUp();
       }
       if (connection == null && now >= redialAt) {
         unansweredSince = now;
+        dialledAt = now;
         connection = host.network().connect(address, this);
         connection.send(
             Request.CODEC.encode(

@@ -135,7 +135,7 @@ public final class Dispatcher {
           leader.onPeerMessage(from, toLeader);
         }
       }
-      case PeerMessage.Introduce introduce -> node.peers().learn(introduce.node());
+      case PeerMessage.Introduce introduce -> node.peers().onIntroduced(introduce.node());
       case PeerMessage.Heartbeat heartbeat -> follower.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> follower.onUpdate(from, update);
       case PeerMessage.ReadFor read ->

@@ -235,9 +235,19 @@ public final class Raft {
           onMismatched(from, mismatched);
       case LogMessage.Canvass canvass when !owner.mayElect(from, canvass.last()) ->
           context.marks().hit("log.vote_withheld");
+      case LogMessage.Ballot ballot when ballot.trial() && ballot.term() > state.term() + 1 ->
+          catchUpWith(ballot.term());
       case LogMessage.TakeOver _ when !owner.isFit() -> context.marks().hit("log.lead_declined");
       default -> hand(from, message, List.of());
     }
+  }
+
+  /**
+   * Guard: MicroRaft learns no term from a trial vote, so the only electable log could stay behind.
+   */
+  private void catchUpWith(int term) {
+    context.marks().hit("log.term_learned_on_trial");
+    timekeeper.execute(() -> node.toFollower(Math.max(term, state.term())));
   }
 
   private void hand(ReplicaId from, LogMessage.OfRaft message, List<Entry> entries) {

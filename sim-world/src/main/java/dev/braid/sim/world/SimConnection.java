@@ -12,7 +12,7 @@ final class SimConnection implements Connection {
   private static final long CONNECT_TIMEOUT_NANOS = 2 * Clock.SECOND;
 
   /** How long the kernel retransmits into silence before it breaks the connection. */
-  private static final long GIVE_UP_NANOS = 10 * Clock.SECOND;
+  private static final long GIVE_UP_NANOS = 900 * Clock.SECOND;
 
   private static final long UNREAD_BYTES = 128 << 20;
 

@@ -49,12 +49,10 @@ public final class Lineage {
     }
   }
 
-  /** Requires that a stored message lies in a lane that owns its position. */
-  public void requireOwner(Sent sent) {
-    LaneInfo lane = lanes.get(sent.stored.lane());
-    Promise.OWNED.require(
-        lane != null && lane.range().contains(sent.position),
-        () -> sent + " is outside its lane, " + lane);
+  /** Whether the message, if it is stored, lies in a known lane that owns its position. */
+  public boolean accountsFor(Sent sent) {
+    LaneInfo lane = sent.stored == null ? null : lanes.get(sent.stored.lane());
+    return sent.stored == null || (lane != null && lane.range().contains(sent.position));
   }
 
   public Set<Long> ancestorsOf(long lane) {

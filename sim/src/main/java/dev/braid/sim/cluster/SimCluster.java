@@ -16,6 +16,7 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.History;
 import dev.braid.sim.check.Lineage;
 import dev.braid.sim.check.Promise;
+import dev.braid.sim.check.Sent;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
@@ -186,8 +187,9 @@ public final class SimCluster {
     awaitGroups();
     admin.view().lanes().forEach(lane -> admin.read(lane.id()).forEach(history::onRead));
     awaitGroups();
-    lineage.onView(admin.view());
-    history.sends().stream().filter(it -> it.stored().isPresent()).forEach(lineage::requireOwner);
+    for (Sent sent : history.sends()) {
+      await(Promise.OWNED, () -> lineage.accountsFor(sent), () -> "no known lane owns " + sent);
+    }
     groups.forEach(group -> group.requireParentsFirst(lineage));
   }
 

@@ -1,0 +1,86 @@
+package dev.braid.sim;
+
+import static java.lang.constant.ConstantDescs.MTD_void;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.sim.raft.LogScenario;
+import dev.braid.sim.run.Outcome;
+import dev.braid.sim.run.Scenario;
+import dev.braid.sim.system.SystemScenario;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The simulator is only worth what it catches. Each test plants a bug, and runs ordinary seeds. */
+class PlantedBugsTest {
+  private static final int MOST_SEEDS = 3_000;
+  private static final Consumer<CodeBuilder> YES = code -> code.iconst_1().ireturn();
+
+  @Test
+  void anAcknowledgementBeforeTheSync() throws ReflectiveOperationException {
+    Consumer<CodeBuilder> runAtOnce =
+        code ->
+            code.aload(1)
+                .invokeinterface(ClassDesc.of("java.lang.Runnable"), "run", MTD_void)
+                .return_();
+    assertCaught(new Mutant().replace("log.store.Tail", "whenDurable", runAtOnce), "SYNCED");
+  }
+
+  @Test
+  void aVoteFromAnOldDisk() throws ReflectiveOperationException {
+    Mutant trusting = new Mutant().replace("log.replica.Inquiry", "isCoveredBy", YES);
+    assertCaught(trusting, true, "NOTHING_LOST");
+  }
+
+  @Test
+  void anEarlyGate() throws ReflectiveOperationException {
+    assertCaught(new Mutant().replace("broker.lane.Cursor", "hasReached", YES), "PARENTS_FIRST");
+  }
+
+  @Test
+  void noGateAtAll() throws ReflectiveOperationException {
+    assertCaught(new Mutant().replace("broker.group.Feed", "isReleased", YES), "ORDERED");
+  }
+
+  @Test
+  void aSliceThatChangesHandsUnderItsLease() throws ReflectiveOperationException {
+    assertCaught(new Mutant().replace("broker.group.Flow", "isVacant", YES), "LEASED");
+  }
+
+  @Test
+  void sequencesThatARestartForgets() throws ReflectiveOperationException {
+    Mutant forgetful =
+        new Mutant().replace("broker.lane.Sequences", "restore", CodeBuilder::return_);
+    assertCaught(forgetful, "ONCE");
+  }
+
+  private static void assertCaught(Mutant mutant, String invariant)
+      throws ReflectiveOperationException {
+    assertCaught(mutant, false, invariant);
+  }
+
+  private static void assertCaught(Mutant mutant, boolean logOnly, String invariant)
+      throws ReflectiveOperationException {
+    BiFunction<Boolean, String, String> hunt = mutant.create(Hunt.class);
+    String verdict = hunt.apply(logOnly, invariant);
+    System.out.println(verdict);
+    assertThat(verdict).contains(invariant + ":");
+  }
+
+  /** Runs within a mutant, until a seed breaks the invariant. */
+  public static final class Hunt implements BiFunction<Boolean, String, String> {
+    @Override
+    public String apply(Boolean logOnly, String invariant) {
+      Scenario scenario = logOnly ? LogScenario::play : SystemScenario::play;
+      return LongStream.rangeClosed(1, MOST_SEEDS)
+          .parallel()
+          .mapToObj(seed -> Outcome.of(scenario, seed).toString())
+          .filter(outcome -> outcome.contains(invariant + ":"))
+          .findAny()
+          .orElse("no seed broke it");
+    }
+  }
+}
