@@ -145,6 +145,10 @@ public final class Inbox {
       } else if (lease.stampNanos() > returnedAt.getOrDefault(grant, 0L)) {
         slice.leaseUntil = Math.max(slice.leaseUntil, lease.stampNanos() + Limits.LEASE_NANOS);
         slice.leasedAt = clock.nanos();
+        if (slice.node != node) {
+          slice.node = node; // A deposed leader's assignment came after its successor's.
+          reports.send(node, slice.report());
+        }
       }
     }
   }

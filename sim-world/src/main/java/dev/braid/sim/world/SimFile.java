@@ -117,11 +117,11 @@ final class SimFile {
     }
   }
 
-  /** The file as reads see it now, all of it durable. */
+  /** What is durable of the file, as a snapshot of the device would have it. */
   SimFile copy() {
     SimFile copy = new SimFile();
-    copy.cached = cached.copy();
-    copy.durable = cached.copy();
+    copy.cached = durable.copy();
+    copy.durable = durable.copy();
     copy.existsDurably = true;
     return copy;
   }
