@@ -11,7 +11,8 @@
  */
 #define TERMS       3
 #define CANDIDACIES 3
-#define RESTARTS    1
+#define RESTARTS    2
+#define EVENTS      4 /* Terms and restarts, together. */
 
 #define NOBODY 3
 #define entry(t) (1 << (t))
@@ -29,7 +30,7 @@ typedef Replica {
 /* Every message ever sent in a term. */
 typedef Term {
   byte asking[3]; /* For each candidate, 1 + the log that it stands on. */
-  byte granted;   /* The candidates that another replica has voted for. */
+  byte granted[3]; /* And likewise the log that another replica has voted for. */
   byte appended;  /* The leader's log. */
   byte acked;     /* The followers that have acknowledged it. */
   bit inBackup    /* Whether replica 0 has ever held that log. */
@@ -42,6 +43,7 @@ byte latest;    /* The highest term that anyone has stood in. */
 byte candidacies, restarts;
 hidden byte i;
 
+#define mayRestart (restarts < RESTARTS && latest + restarts < EVENTS)
 #define me       replica[_pid]
 #define other(n) ((_pid + n) % 3)
 #define synced(r) (r.unsynced -> r.log & ~entry(r.term) : r.log)
@@ -101,7 +103,7 @@ inline hear(n) {
 inline vote(t, c) {
   d_step { me.role != WAITING && sent[t].asking[c] && fit(sent[t].asking[c] - 1) &&
            (t > me.term || t == me.term && me.votedFor == NOBODY) ->
-    enter(t); me.votedFor = c; sent[t].granted = sent[t].granted | 1 << c;
+    enter(t); me.votedFor = c; sent[t].granted[c] = sent[t].asking[c];
     printf("%d votes for %d in term %d\n", _pid, c, t) }
 }
 
@@ -119,7 +121,7 @@ inline rollBack(t, oldLog) {
 
 inline inTerm(t) {
   if
-  :: d_step { me.role != WAITING && t > me.term && t <= latest + 1 && mayStand &&
+  :: d_step { me.role != WAITING && t > me.term && t <= latest + 1 && t + restarts <= EVENTS && mayStand &&
               candidacies < CANDIDACIES ->
        candidacies++; latest = higher(latest, t);
        enter(t); me.role = CANDIDATE; me.votedFor = _pid;
@@ -132,10 +134,16 @@ inline inTerm(t) {
        sent[t].acked = sent[t].acked | 1 << _pid; sent[t].inBackup = sent[t].inBackup || _pid == 0;
        if :: me.log >= me.floor -> me.floor = 0 :: else fi;
        printf("%d acknowledges the entry of term %d\n", _pid, t) }
-  :: d_step { _pid == 0 && restarts < RESTARTS && t <= me.term && sent[t].inBackup ->
+  :: d_step { _pid == 0 && mayRestart && t <= me.term && sent[t].inBackup ->
        restart(); rollBack(t, sent[t].appended) }
   fi
 }
+
+#ifdef BROKEN_VOTE_NAMES_NO_LOG
+#define elected sent[me.term].granted[_pid]
+#else
+#define elected (sent[me.term].granted[_pid] == 1 + me.log)
+#endif
 
 #define onTwoDisks (sent[me.term].acked == (7 & ~(1 << _pid)) || sent[me.term].acked && !me.unsynced)
 
@@ -143,7 +151,7 @@ active [3] proctype Run() {
 end:
   do
   /* Raft. All but appends wait for the sync. A leader counts its own copy only once synced. */
-  :: d_step { me.role == CANDIDATE && sent[me.term].granted & 1 << _pid ->
+  :: d_step { me.role == CANDIDATE && elected ->
        printf("%d leads term %d\n", _pid, me.term);
        assert(sent[me.term].appended == 0);
        me.role = LEADER; me.log = me.log | entry(me.term); me.unsynced = 1;
@@ -159,8 +167,8 @@ end:
   :: inTerm(3)
 
   /* Faults. Rolling back to a later state than the empty one is in inTerm. */
-  :: d_step { restarts < RESTARTS -> restart() }
-  :: d_step { restarts < RESTARTS && _pid == 0 -> restart(); rollBack(0, 0) }
+  :: d_step { mayRestart -> restart() }
+  :: d_step { mayRestart && _pid == 0 -> restart(); rollBack(0, 0) }
 
   /* The rule. A replica that is itself waiting still answers, or a full restart would never end. */
   :: hear(1)

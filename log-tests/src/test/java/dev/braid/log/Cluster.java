@@ -59,7 +59,7 @@ final class Cluster {
   Cluster(long seed, int size, LogSettings settings) {
     this.world = new World(seed);
     this.settings = settings;
-    IntStream.range(0, size).forEach(unused -> add());
+    IntStream.range(0, size).forEach(_ -> add());
     List<ReplicaId> founders = nodes.stream().map(node -> node.id).toList();
     info = new LogInfo(LOG, founders, founders, 0, 0);
     nodes.forEach(Node::start);

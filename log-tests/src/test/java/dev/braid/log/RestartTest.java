@@ -131,7 +131,36 @@ class RestartTest {
         new Letter(
             leader, forgetful, new LogMessage.Canvass(false, term, new Point(term, 99), false)));
     cluster.world.runFor(20 * MILLISECOND);
-    assertThat(ballots).containsExactly(new LogMessage.Ballot(false, term, false));
+    assertThat(ballots)
+        .containsExactly(new LogMessage.Ballot(false, term, false, new Point(term, 99)));
+  }
+
+  /** A vote for what it stood on before its disk was rolled back may arrive at any time. */
+  @Test
+  void aVoteCountsOnlyForTheLogThatItWasGivenTo() {
+    List<Letter> votes = new ArrayList<>();
+    cluster.lose =
+        letter ->
+            letter.message() instanceof LogMessage.Ballot vote
+                && vote.granted()
+                && !vote.trial()
+                && votes.add(letter);
+    leader.machine.kill();
+    cluster.await("a vote", () -> !votes.isEmpty());
+    Letter letter = votes.getFirst();
+    LogMessage.Ballot vote = (LogMessage.Ballot) letter.message();
+    Point forgotten = new Point(vote.last().term(), vote.last().index() + 1);
+    cluster.deliver(
+        new Letter(
+            letter.from(),
+            letter.to(),
+            new LogMessage.Ballot(false, vote.term(), true, forgotten)));
+    cluster.world.runFor(20 * MILLISECOND);
+    assertThat(cluster.leader()).isEmpty();
+
+    cluster.deliver(letter);
+    cluster.world.runFor(20 * MILLISECOND);
+    assertThat(cluster.leader()).contains(letter.to());
   }
 
   @Test

@@ -37,8 +37,11 @@ public sealed interface LogMessage {
   @Tag(4)
   record Canvass(boolean trial, int term, Point last, boolean sticky) implements OfRaft {}
 
+  /**
+   * For the log that ends at {@code last}: the candidate may since have lost it, and stood again.
+   */
   @Tag(5)
-  record Ballot(boolean trial, int term, boolean granted) implements OfRaft {}
+  record Ballot(boolean trial, int term, boolean granted, Point last) implements OfRaft {}
 
   @Tag(6)
   record TakeOver(int term, Point last) implements OfRaft {}

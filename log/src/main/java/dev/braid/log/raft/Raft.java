@@ -99,6 +99,7 @@ public final class Raft {
   private final Map<ReplicaId, Follower> followers = new HashMap<>();
   private long syncAskedUpTo;
   private boolean probedByGap;
+  private Point canvassed = Point.START;
   private boolean stopped;
 
   public Raft(ReplicaContext context, Tail tail, Archive archive, Owner owner) {
@@ -237,6 +238,9 @@ public final class Raft {
           context.marks().hit("log.vote_withheld");
       case LogMessage.Ballot ballot when ballot.trial() && ballot.term() > state.term() + 1 ->
           catchUpWith(ballot.term());
+      // Guard: a replica whose disk was rolled back may stand twice in a term, on two logs.
+      case LogMessage.Ballot ballot when ballot.granted() && !ballot.last().equals(tail.last()) ->
+          context.marks().hit("log.stale_ballot");
       case LogMessage.TakeOver _ when !owner.isFit() -> context.marks().hit("log.lead_declined");
       default -> hand(from, message, List.of());
     }
@@ -260,6 +264,7 @@ public final class Raft {
               message instanceof LogMessage.Append append
                   && append.gap()
                   && append.term() >= state.term();
+          canvassed = message instanceof LogMessage.Canvass canvass ? canvass.last() : canvassed;
           node.handle(translated);
           timekeeper.execute(() -> handles.arriving = List.of());
         });
@@ -370,9 +375,10 @@ public final class Raft {
                 new LogMessage.Mismatched(
                     term, failure.getFlowControlSequenceNumber(), tail.last(), commitIndex()));
         // It promises nothing, and a leader with a slow disk must be able to leave.
-        case TriggerLeaderElectionRequest _ -> context.send(to, Translation.outgoing(message));
+        case TriggerLeaderElectionRequest _ ->
+            context.send(to, Translation.outgoing(message, canvassed));
         default -> {
-          LogMessage.OfRaft translated = Translation.outgoing(message);
+          LogMessage.OfRaft translated = Translation.outgoing(message, canvassed);
           if (!(translated instanceof LogMessage.Canvass canvass)
               || owner.mayElect(context.self(), canvass.last())) {
             sendOnceDurable(to, translated);

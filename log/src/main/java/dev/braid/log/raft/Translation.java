@@ -19,7 +19,7 @@ final class Translation {
   private Translation() {}
 
   /** Of a message about an election. Those about entries need more than it holds. */
-  static LogMessage.OfRaft outgoing(RaftMessage message) {
+  static LogMessage.OfRaft outgoing(RaftMessage message, Point canvassed) {
     int term = message.getTerm();
     return switch (message) {
       case PreVoteRequest m ->
@@ -28,8 +28,8 @@ final class Translation {
       case VoteRequest m ->
           new LogMessage.Canvass(
               false, term, new Point(m.getLastLogTerm(), m.getLastLogIndex()), m.isSticky());
-      case PreVoteResponse m -> new LogMessage.Ballot(true, term, m.isGranted());
-      case VoteResponse m -> new LogMessage.Ballot(false, term, m.isGranted());
+      case PreVoteResponse m -> new LogMessage.Ballot(true, term, m.isGranted(), canvassed);
+      case VoteResponse m -> new LogMessage.Ballot(false, term, m.isGranted(), canvassed);
       case TriggerLeaderElectionRequest m ->
           new LogMessage.TakeOver(term, new Point(m.getLastLogTerm(), m.getLastLogIndex()));
       default -> throw new AssertionError("no such message is expected: " + message);
@@ -68,6 +68,12 @@ final class Translation {
               .setTerm(m.term())
               .setFlowControlSequenceNumber(m.flow())
               .build();
+      default -> ofElection(log, from, message);
+    };
+  }
+
+  private static RaftMessage ofElection(Integer log, RaftEndpoint from, LogMessage.OfRaft message) {
+    return switch (message) {
       case LogMessage.Canvass m when m.trial() ->
           MODEL
               .createPreVoteRequestBuilder()
@@ -112,6 +118,7 @@ final class Translation {
               .setLastLogTerm(m.last().term())
               .setLastLogIndex(m.last().index())
               .build();
+      default -> throw new AssertionError("not of an election: " + message);
     };
   }
 }
