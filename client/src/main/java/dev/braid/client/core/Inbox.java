@@ -8,7 +8,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +27,11 @@ public final class Inbox {
   private static final long FIRST_RETRY_NANOS = 20 * Clock.MILLISECOND;
   private static final int MAX_DOUBLINGS = 8;
 
+  /** Longer than a connection can hold a frame without breaking. */
+  private static final long REMEMBER_NANOS = 20 * 60 * Clock.SECOND;
+
+  private record Returned(long handled, long at) {}
+
   /** Sends a request to a node, from either thread. */
   interface Reports {
     void send(int node, Request request);
@@ -36,8 +41,8 @@ public final class Inbox {
   private final Reports reports;
   private final Map<Long, Slice> slices = new LinkedHashMap<>();
 
-  /** A lease that was asked for before its slice was returned must not revive it. */
-  private final Map<Long, Long> returnedAt = new HashMap<>();
+  /** A grant is never taken up again: its return may still be on its way to a later leader. */
+  private final Map<Long, Returned> returned = new LinkedHashMap<>();
 
   private final Stopwatch stopwatch = new Stopwatch();
   private Slice running;
@@ -130,6 +135,10 @@ public final class Inbox {
   }
 
   synchronized void assign(int node, Reply.Assign assign) {
+    if (returned.containsKey(assign.grant())) {
+      giveUp(node, assign.grant(), 0);
+      return;
+    }
     Slice slice =
         slices.computeIfAbsent(
             assign.grant(), grant -> new Slice(grant, assign.offset(), clock.nanos()));
@@ -141,8 +150,8 @@ public final class Inbox {
     for (long grant : lease.grants()) {
       Slice slice = slices.get(grant);
       if (slice == null) {
-        reports.send(node, new Request.Return(grant, 0));
-      } else if (lease.stampNanos() > returnedAt.getOrDefault(grant, 0L)) {
+        giveUp(node, grant, 0);
+      } else {
         slice.leaseUntil = Math.max(slice.leaseUntil, lease.stampNanos() + Limits.LEASE_NANOS);
         slice.leasedAt = clock.nanos();
         if (slice.node != node) {
@@ -163,8 +172,7 @@ public final class Inbox {
   synchronized void revoke(int node, long grant) {
     Slice slice = slices.get(grant);
     if (slice == null) {
-      returnedAt.put(grant, clock.nanos());
-      reports.send(node, new Request.Return(grant, 0));
+      giveUp(node, grant, 0);
     } else {
       slice.node = node;
       revoke(slice);
@@ -194,8 +202,12 @@ public final class Inbox {
 
   private void giveBack(Slice slice) {
     slices.remove(slice.grant);
-    returnedAt.put(slice.grant, clock.nanos());
-    reports.send(slice.node, new Request.Return(slice.grant, slice.handled));
+    giveUp(slice.node, slice.grant, slice.handled);
+  }
+
+  private void giveUp(int node, long grant, long handled) {
+    returned.putIfAbsent(grant, new Returned(handled, clock.nanos()));
+    reports.send(node, new Request.Return(grant, returned.get(grant).handled()));
   }
 
   /**
@@ -203,7 +215,10 @@ public final class Inbox {
    */
   synchronized void tidy() {
     long now = clock.nanos();
-    returnedAt.values().removeIf(at -> now - at > Limits.LEASE_NANOS);
+    Iterator<Returned> oldest = returned.values().iterator();
+    while (oldest.hasNext() && now - oldest.next().at() > REMEMBER_NANOS) {
+      oldest.remove();
+    }
     for (Slice slice : List.copyOf(slices.values())) {
       if (now - slice.leasedAt > 3 * Limits.LEASE_NANOS) {
         revoke(slice);

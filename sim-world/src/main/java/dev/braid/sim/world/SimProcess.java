@@ -12,7 +12,7 @@ import java.util.Set;
 
 /** One life of a program on a machine: its loop, its clocks and its connections. */
 final class SimProcess implements Loop, Network {
-  private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
+
   private static final long WAKE_UP_NANOS = 20_000;
   private static final int DRIFT_PPM = 200;
 
@@ -36,8 +36,7 @@ final class SimProcess implements Loop, Network {
     this.dice = dice;
     this.origin = dice.scale(SECOND, 10_000_000 * SECOND);
     this.driftPpm = dice.between(0, DRIFT_PPM);
-    this.wallOffsetMillis =
-        WALL_ORIGIN_MILLIS + wallSkewMillis + (world.now() - nanos()) / MILLISECOND;
+    this.wallOffsetMillis = world.wallMillis() + wallSkewMillis - nanos() / MILLISECOND;
   }
 
   @Override

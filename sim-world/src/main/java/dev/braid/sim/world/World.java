@@ -20,6 +20,8 @@ public final class World {
   /** More steps than this within one simulated millisecond can only be a loop. */
   private static final int STEPS_PER_MILLISECOND = 2_000_000;
 
+  private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
+
   private static final ThreadLocal<World> RUNNING = new ThreadLocal<>();
 
   private record Event(long at, long order, Runnable task) implements Comparable<Event> {
@@ -68,6 +70,11 @@ public final class World {
   /** True time, in nanoseconds. No machine's clock shows it. */
   public long now() {
     return now;
+  }
+
+  /** What a wall clock that is right shows. */
+  public long wallMillis() {
+    return WALL_ORIGIN_MILLIS + now / Clock.MILLISECOND;
   }
 
   public long steps() {

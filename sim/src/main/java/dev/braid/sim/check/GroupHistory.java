@@ -14,6 +14,7 @@ public final class GroupHistory {
   /** One position's first deliveries, and how far the latest pass through them has come. */
   private static final class Run {
     final Map<Long, Sent> latestByProducer = new HashMap<>();
+    final Map<Long, Long> firstByProducer = new HashMap<>();
     Sent latestSent;
     int length;
     int next;
@@ -30,7 +31,6 @@ public final class GroupHistory {
   private final Map<Long, Run> runs = new HashMap<>();
   private final Map<Long, Span> spans = new TreeMap<>();
   private long owedSince;
-  private int owedFrom;
   private int redeliveries;
 
   public GroupHistory(String topic, String name, boolean strict) {
@@ -66,10 +66,10 @@ public final class GroupHistory {
     if (run.latestSent == null || sent.sentAt > run.latestSent.sentAt) {
       run.latestSent = sent;
     }
+    run.firstByProducer.putIfAbsent(sent.id.producer(), sent.id.counter());
     Sent ahead = sent.queuedBehind;
     Promise.NO_GAPS.require(
-        ahead == null || ahead.sentAt < owedSince || placeInRun.containsKey(ahead),
-        () -> name + " got " + sent + " without " + ahead);
+        ahead == null || isSettled(ahead), () -> name + " got " + sent + " without " + ahead);
   }
 
   /** For a group that starts late: it is owed only what is sent from this time on. */
@@ -79,17 +79,22 @@ public final class GroupHistory {
 
   /** The first message that is known to be stored and that the group has yet to handle. */
   public Optional<Sent> firstOwed(History history) {
-    List<Sent> sends = history.sends();
-    while (owedFrom < sends.size() && isSettled(sends.get(owedFrom))) {
-      owedFrom++;
-    }
-    return sends.subList(owedFrom, sends.size()).stream()
-        .filter(sent -> !isSettled(sent) && (sent.isSaved() || sent.stored != null))
+    return history.sends().stream()
+        .filter(sent -> (sent.isSaved() || sent.stored != null) && !isSettled(sent))
         .findFirst();
   }
 
   private boolean isSettled(Sent sent) {
-    return !sent.topic.equals(topic) || sent.sentAt < owedSince || placeInRun.containsKey(sent);
+    return !sent.topic.equals(topic) || placeInRun.containsKey(sent) || isExcused(sent);
+  }
+
+  /** A group may start in the middle of a producer's sub-key, but then misses none of the rest. */
+  private boolean isExcused(Sent sent) {
+    Run run = runs.get(sent.position);
+    return sent.sentAt < owedSince
+        && (run == null
+            || sent.id.counter()
+                < run.firstByProducer.getOrDefault(sent.id.producer(), Long.MAX_VALUE));
   }
 
   public void requireParentsFirst(Lineage lineage) {

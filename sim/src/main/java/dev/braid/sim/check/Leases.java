@@ -7,8 +7,10 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What each worker of one group is entitled to believe, going by the frames that it has read and
@@ -22,7 +24,7 @@ public final class Leases {
     private final Map<Long, Reply.Assign> grants = new HashMap<>();
     private final Map<Long, Long> leasedUntil = new HashMap<>();
     private final Map<Long, Long> receivedTo = new HashMap<>();
-    private final Map<Long, Long> returnedAt = new HashMap<>();
+    private final Set<Long> returned = new HashSet<>();
 
     private Holder(String name, Clock clock) {
       this.name = name;
@@ -36,8 +38,7 @@ public final class Leases {
         receivedTo.merge(deliver.grant(), deliver.page().to(), Math::max);
       } else if (reply instanceof Reply.Lease lease) {
         for (long grant : lease.grants()) {
-          if (grants.containsKey(grant)
-              && lease.stampNanos() > returnedAt.getOrDefault(grant, 0L)) {
+          if (grants.containsKey(grant) && !returned.contains(grant)) {
             leasedUntil.merge(grant, lease.stampNanos() + Limits.LEASE_NANOS, Math::max);
           }
         }
@@ -45,14 +46,15 @@ public final class Leases {
     }
 
     public void onSent(Request request) {
-      if (request instanceof Request.Return returned) {
-        grants.remove(returned.grant());
-        leasedUntil.remove(returned.grant());
-        returnedAt.put(returned.grant(), clock.nanos() - Clock.MILLISECOND);
+      if (request instanceof Request.Return given) {
+        leasedUntil.remove(given.grant());
+        returned.add(given.grant());
       }
     }
 
     public void onHandled(Sent sent, Delivery delivery) {
+      Promise.LEASED.require(
+          mayHandle(delivery, sent.position), () -> name + " handled " + sent + " with no lease");
       for (Holder other : holders) {
         Promise.LEASED.require(
             other == this || !other.mayHandle(delivery, sent.position),

@@ -2,6 +2,7 @@ package dev.braid.sim.check;
 
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
@@ -17,6 +18,9 @@ import java.util.Set;
 
 /** Every lane and seal that any node has ever shown, which retention cannot erase. Promise 7. */
 public final class Lineage {
+  private record Sighting(int topic, int term, boolean sealed, long end) {}
+
+  private final Map<Long, Sighting> sightings = new HashMap<>();
   private final Map<Long, LaneInfo> lanes = new HashMap<>();
   private final Map<Long, Seal> sealOf = new HashMap<>();
   private final List<Seal> seals = new ArrayList<>();
@@ -31,12 +35,32 @@ public final class Lineage {
     }
   }
 
-  public void onLane(LaneInfo lane) {
+  /** Takes a lane as the leader of its log has it, in some term. A seal never moves or lifts. */
+  public void onLed(NodeReport.OfLane lane, int term) {
+    Sighting now = new Sighting(lane.topic(), term, lane.sealed(), lane.endOffset());
+    Sighting before = sightings.getOrDefault(lane.lane(), now);
+    boolean follows = before.sealed ? now.sealed && now.end == before.end : now.end >= before.end;
+    if (term >= before.term) {
+      Promise.OWNED.require(
+          follows, () -> "lane " + lane.lane() + " went from " + before + " to " + now);
+      sightings.put(lane.lane(), now);
+    }
+  }
+
+  /** The lanes of these topics that were opened, and that no seal has named: rival owners. */
+  public List<Long> strays(List<Integer> topics) {
+    return sightings.entrySet().stream()
+        .filter(it -> topics.contains(it.getValue().topic) && !lanes.containsKey(it.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void onLane(LaneInfo lane) {
     LaneInfo known = lanes.putIfAbsent(lane.id(), lane);
     Promise.OWNED.require(known == null || known.equals(lane), () -> lane + " was " + known);
   }
 
-  public void onSeal(Seal seal) {
+  private void onSeal(Seal seal) {
     if (!sealOf.containsKey(seal.parents().getFirst())) {
       seals.add(seal);
       seal.children().forEach(this::onLane);

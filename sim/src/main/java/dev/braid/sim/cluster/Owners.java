@@ -1,6 +1,8 @@
 package dev.braid.sim.cluster;
 
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Clock;
 import dev.braid.sim.check.Lineage;
 import dev.braid.sim.world.World;
@@ -10,12 +12,14 @@ import java.util.Map;
 
 /** Keeps an eye on who owns what, for promise 7. */
 final class Owners {
-  private static final long WATCH_NANOS = 10 * Clock.MILLISECOND;
+  private static final long WATCH_NANOS = 25 * Clock.MILLISECOND;
+  private static final int ROUNDS_PER_REPORT = 8;
 
   private final World world;
   private final List<SimNode> nodes;
   private final Lineage lineage;
   private final Map<Integer, Long> versions = new HashMap<>();
+  private int round;
 
   Owners(World world, List<SimNode> nodes, Lineage lineage) {
     this.world = world;
@@ -31,8 +35,20 @@ final class Owners {
         if (known == null || known != view.version()) {
           lineage.onView(view);
         }
+        if (round % ROUNDS_PER_REPORT == 0) {
+          inspect(node.broker().report());
+        }
       }
     }
+    round++;
     world.after(WATCH_NANOS, this::watch);
+  }
+
+  private void inspect(NodeReport report) {
+    for (NodeReport.OfReplica replica : report.replicas()) {
+      report.lanes().stream()
+          .filter(lane -> Ids.logOf(lane.lane()) == replica.log())
+          .forEach(lane -> lineage.onLed(lane, replica.term()));
+    }
   }
 }

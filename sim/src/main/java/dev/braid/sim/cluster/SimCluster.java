@@ -11,6 +11,7 @@ import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.History;
@@ -190,6 +191,11 @@ public final class SimCluster {
     for (Sent sent : history.sends()) {
       await(Promise.OWNED, () -> lineage.accountsFor(sent), () -> "no known lane owns " + sent);
     }
+    List<Integer> topics = admin.view().topics().stream().map(TopicInfo::id).toList();
+    await(
+        Promise.OWNED,
+        () -> lineage.strays(topics).isEmpty(),
+        () -> "no seal named lanes " + lineage.strays(topics));
     groups.forEach(group -> group.requireParentsFirst(lineage));
   }
 

@@ -23,7 +23,10 @@ import java.util.Set;
  * <p>It stays within promise 1: only one disk at a time has failed to survive.
  */
 public final class Nemesis {
-  private static final long LONGEST_NANOS = 4 * SECOND;
+  /** How far a node's wall clock may be from the truth. */
+  public static final long MOST_SKEW_MILLIS = 3_000;
+
+  private static final long LONGEST_NANOS = 6 * SECOND;
   private static final long WATCH_NANOS = 100 * MILLISECOND;
 
   private final World world;
@@ -166,7 +169,8 @@ public final class Nemesis {
 
   private void revive(Machine node) {
     if (!node.isUp()) {
-      node.skewWallClock(dice.chance(0.5) ? 0 : dice.between(-1, 1) * dice.scale(1, 3_000));
+      node.skewWallClock(
+          dice.chance(0.5) ? 0 : dice.between(-1, 1) * dice.scale(1, MOST_SKEW_MILLIS));
       target.start(node);
     }
   }
@@ -238,10 +242,9 @@ public final class Nemesis {
   }
 
   private void undoLater(Runnable undo) {
-    Runnable once = undo::run; // Its own identity, even if the lambda is a constant.
-    undos.add(once);
+    undos.add(undo);
     long least = dice.nextBoolean() ? MILLISECOND : 300 * MILLISECOND;
-    world.after(dice.scale(least, LONGEST_NANOS), () -> undo(once));
+    world.after(dice.scale(least, LONGEST_NANOS), () -> undo(undo));
   }
 
   private void undo(Runnable undo) {

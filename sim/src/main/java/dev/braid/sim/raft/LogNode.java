@@ -20,7 +20,9 @@ import java.util.Optional;
 /** The least process that can hold a replica: it follows the directory, and carries messages. */
 final class LogNode implements Connection.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
-  private static final long STALLED_NANOS = 2 * Clock.SECOND;
+
+  /** Connections are simply replaced this often, in case one has died unnoticed. */
+  private static final long REDIAL_NANOS = 2 * Clock.SECOND;
 
   private record Envelope(ReplicaId from, ReplicaId to, LogMessage message) {}
 
@@ -35,7 +37,7 @@ final class LogNode implements Connection.Listener {
   private final Machine machine;
   private final Host host;
   private final Map<Integer, Connection> connections = new HashMap<>();
-  private final Map<Integer, Long> heardAt = new HashMap<>();
+  private final Map<Integer, Long> dialledAt = new HashMap<>();
   private int version;
   private ReplicaId self;
   private Tally tally;
@@ -108,10 +110,10 @@ final class LogNode implements Connection.Listener {
     }
     int node = envelope.to.node();
     long now = host.loop().nanos();
-    if (!connections.containsKey(node) || now - heardAt.get(node) > STALLED_NANOS) {
+    if (!connections.containsKey(node) || now - dialledAt.get(node) > REDIAL_NANOS) {
       Connection fresh = host.network().connect(setting.machines.get(node - 1).address(), this);
       Optional.ofNullable(connections.put(node, fresh)).ifPresent(Connection::close);
-      heardAt.put(node, now);
+      dialledAt.put(node, now);
     }
     connections.get(node).send(CODEC.encode(envelope));
   }
@@ -119,7 +121,7 @@ final class LogNode implements Connection.Listener {
   @Override
   public void onFrame(Connection connection, byte[] frame) {
     Envelope envelope = CODEC.decode(frame);
-    heardAt.put(envelope.from.node(), host.loop().nanos());
+
     if (tally != null && envelope.to.equals(self)) {
       tally.replica().receive(envelope.from, envelope.message);
     }

@@ -64,6 +64,11 @@ final class Shoppers {
     }
   }
 
+  /** Spends the whole of the seed's sales at once. */
+  void flood() {
+    sale("m0", 200, 100_000, Long.MAX_VALUE);
+  }
+
   private void trickle(long gapNanos, long end) {
     if (world.now() < end) {
       send("m" + dice.nextInt(MERCHANTS), 3);

@@ -61,32 +61,36 @@ public final class SystemScenario implements Target {
   }
 
   private Map<String, Long> play() {
-    int lanes = dice.between(1, 4);
-    TopicSettings settings = TopicSettings.DEFAULT;
-    boolean expiring = dice.nextBoolean();
-    if (expiring) {
-      settings =
-          dice.nextBoolean()
-              ? new TopicSettings(dice.scale(100, 3_000), Long.MAX_VALUE, true)
-              : settings.withRetentionBytes(dice.scale(1 << 10, 64 << 10));
-    }
-    cluster.admin().createTopic(TOPIC, lanes, settings);
+    boolean backlog = dice.chance(0.1); // One lane that never splits, so that it must be sliced.
+    int lanes = backlog ? 1 : dice.between(1, 4);
+    TopicSettings settings = retention();
+    cluster.admin().createTopic(TOPIC, lanes, settings.withSplitting(!backlog));
     Nemesis nemesis = new Nemesis(world, this);
-    Workers workers = new Workers(cluster, dice.fork(), !expiring);
+    Workers workers = new Workers(cluster, dice.fork());
     Shoppers shoppers = new Shoppers(cluster, dice.fork(), tuning.laneMessagesPerSecond());
     Operator operator = new Operator(cluster, dice.fork());
 
-    long end = world.now() + dice.between(2 * SECOND, 10 * SECOND);
+    long span = dice.between(2 * SECOND, 10 * SECOND);
+    long end = world.now() + span;
     nemesis.unleash();
     workers.churnUntil(end);
     shoppers.shopUntil(end);
-    operator.meddleUntil(end);
-    world.runFor(end - world.now());
+    if (backlog) {
+      shoppers.flood();
+    } else {
+      operator.meddleUntil(end);
+    }
+    if (backlog || dice.chance(0.3)) {
+      boolean kept = settings.equals(TopicSettings.DEFAULT);
+      world.after(dice.between(0, span - 1), () -> workers.addLateGroup(kept));
+    }
+    world.runFor(span);
 
     nemesis.calm();
     workers.settle();
     operator.settle();
     cluster.awaitWhole();
+    workers.endExcuses();
     requireWritable();
     cluster.finish();
     cluster.await(
@@ -100,6 +104,14 @@ public final class SystemScenario implements Target {
     cluster.history().sends().forEach(sent -> marks.put("answer " + sent.answer(), 1L));
     cluster.lineage().seals().forEach(seal -> marks.put("seal " + seal.kind(), 1L));
     return marks;
+  }
+
+  private TopicSettings retention() {
+    return switch (dice.nextInt(4)) {
+      case 0 -> new TopicSettings(dice.scale(100, 3_000), Long.MAX_VALUE, true);
+      case 1 -> TopicSettings.DEFAULT.withRetentionBytes(dice.scale(1 << 10, 64 << 10));
+      default -> TopicSettings.DEFAULT;
+    };
   }
 
   private void requireWritable() {

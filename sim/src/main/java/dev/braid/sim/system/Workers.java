@@ -7,6 +7,7 @@ import dev.braid.protocol.model.GroupSettings;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimGroup;
 import dev.braid.sim.cluster.SimWorker;
+import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
@@ -20,23 +21,36 @@ final class Workers {
   private final World world;
   private final Dice dice;
   private final List<Team> teams = new ArrayList<>();
+  private final List<SimGroup> excused = new ArrayList<>();
   private double throwChance;
 
-  /** A group that starts late is owed the whole history only if retention keeps it. */
-  Workers(SimCluster cluster, Dice dice, boolean historyIsKept) {
+  Workers(SimCluster cluster, Dice dice) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.dice = dice;
     this.throwChance = dice.pick(List.of(0.0, 0.0, 0.01));
     form(cluster.group(SystemScenario.TOPIC, "ledger"));
-    GroupSettings settings = new GroupSettings(GroupSettings.BEGINNING, dice.nextBoolean());
-    if (dice.chance(0.3)) {
+    if (dice.chance(0.25)) {
+      GroupSettings settings = new GroupSettings(GroupSettings.BEGINNING, dice.nextBoolean());
       form(cluster.group(SystemScenario.TOPIC, "fraud", settings));
-    } else if (historyIsKept && dice.chance(0.5)) {
-      world.after(
-          dice.between(0, 2 * SECOND),
-          () -> form(cluster.expectGroup(SystemScenario.TOPIC, "audit", settings)));
     }
+  }
+
+  /** A group that starts late is owed the whole history only if it asks, and retention keeps it. */
+  void addLateGroup(boolean historyIsKept) {
+    long start =
+        dice.pick(
+            List.of(
+                GroupSettings.BEGINNING,
+                GroupSettings.END,
+                world.wallMillis() - dice.between(0, 2_000)));
+    GroupSettings settings = new GroupSettings(start, dice.nextBoolean());
+    SimGroup group = cluster.expectGroup(SystemScenario.TOPIC, "audit", settings);
+    if (start != GroupSettings.BEGINNING || !historyIsKept) {
+      excused.add(group);
+      group.owedSince(Long.MAX_VALUE);
+    }
+    form(group);
   }
 
   private void form(SimGroup group) {
@@ -90,6 +104,17 @@ final class Workers {
         hire(team);
       }
       team.workers.getFirst().setPaused(false);
+    }
+  }
+
+  /** Once each late group has a worker and has had time to begin, it is owed all that follows. */
+  void endExcuses() {
+    if (!excused.isEmpty()) {
+      cluster.await(
+          "every group has begun",
+          () -> teams.stream().allMatch(team -> team.workers.getFirst().isReady()));
+      world.runFor(Nemesis.MOST_SKEW_MILLIS * MILLISECOND);
+      excused.forEach(group -> group.owedSince(world.now()));
     }
   }
 }
