@@ -1,6 +1,6 @@
 package dev.braid.server;
 
-import dev.braid.broker.Broker;
+import dev.braid.broker.node.Broker;
 import dev.braid.net.NodeThreads;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.port.Clock;

@@ -1,7 +1,7 @@
 package dev.braid.sim.cluster;
 
-import dev.braid.broker.Broker;
 import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.node.Broker;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Host;
 import dev.braid.sim.world.Machine;

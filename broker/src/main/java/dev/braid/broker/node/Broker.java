@@ -1,5 +1,6 @@
-package dev.braid.broker;
+package dev.braid.broker.node;
 
+import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.access.Guard;
 import dev.braid.broker.access.Rules;
 import dev.braid.broker.cluster.Directory;
@@ -7,10 +8,6 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Peers;
 import dev.braid.broker.group.Roster;
-import dev.braid.broker.node.Dispatcher;
-import dev.braid.broker.node.Follower;
-import dev.braid.broker.node.Replicas;
-import dev.braid.broker.node.Session;
 import dev.braid.log.Marks;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.replica.Replica;
