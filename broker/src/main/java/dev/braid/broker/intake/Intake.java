@@ -30,11 +30,11 @@ import org.agrona.collections.LongHashSet;
  */
 public final class Intake {
   /** Past the first of these, a lane refuses its heaviest key; past the second, every key. */
-  private static final long LANE_HEAVY_BYTES = 4 << 20;
+  private static final long LANE_HEAVY_BYTES = 3 << 20;
 
-  private static final long LANE_BYTES = 8 << 20;
-  private static final long LOG_BYTES = 32 << 20;
-  private static final long HELD_BYTES = 32 << 20;
+  private static final long LANE_BYTES = 6 << 20;
+  private static final long LOG_BYTES = 12 << 20;
+  private static final long HELD_BYTES = 16 << 20;
 
   /** How long an append waits for a lane that is about to open. */
   private static final long EARLY_NANOS = 200 * Clock.MILLISECOND;

@@ -80,8 +80,16 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * from moment to moment on a busy machine, so only longer spans can say that it has grown.
    */
   private boolean isSudden() {
-    int before = Math.min(meter.age() - 3 * SLOPE_STEPS, 200);
-    return before >= SLOPE_STEPS && over(0, 2) > SUDDEN_FACTOR * over(3 * SLOPE_STEPS, before);
+    double usual = 0;
+    for (int ago = LONG_STEPS; ago < 10 * LONG_STEPS; ago += 2 * LONG_STEPS) {
+      usual =
+          Math.max(
+              usual,
+              Math.max(
+                  over(ago, 2 * LONG_STEPS),
+                  meter.saved(ago, 2 * LONG_STEPS) * perMessage / seconds(2 * LONG_STEPS)));
+    }
+    return meter.age() >= 3 * LONG_STEPS && over(0, 2) > SUDDEN_FACTOR * usual;
   }
 
   /** Whether the messages of just now already come faster than the lane can take them. */

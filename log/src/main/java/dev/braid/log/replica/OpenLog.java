@@ -23,7 +23,7 @@ final class OpenLog implements Raft.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(OpenLog.class);
 
   /** A leader whose disk is further behind than this stops taking entries. */
-  private static final long UNSYNCED_BYTES = 64 << 20;
+  private static final long UNSYNCED_BYTES = 32 << 20;
 
   /** How long the founders of a log leave its first election to the preferred one. */
   private static final long HEAD_START_NANOS = Clock.SECOND;
