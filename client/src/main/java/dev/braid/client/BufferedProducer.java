@@ -11,6 +11,7 @@ import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +44,6 @@ final class BufferedProducer implements Producer {
     final CompletableFuture<MessageId> future = new CompletableFuture<>();
     final MessageId messageId;
     final int bytes;
-    boolean behindAFailure;
 
     Pending(MessageId messageId, byte[] record) {
       super(record, loop.nanos() + options.deadline().toNanos());
@@ -59,7 +59,13 @@ final class BufferedProducer implements Producer {
 
     @Override
     protected void failed(boolean mayBeWritten, String reason) {
-      doomThoseBehind(this);
+      List<Pending> behind = takeThoseBehind(this);
+      refuse(mayBeWritten, reason);
+      // At once: a later send must not overtake one whose failure is yet to be told.
+      behind.forEach(later -> later.refuse(false, "an earlier send of the same sub-key failed"));
+    }
+
+    private void refuse(boolean mayBeWritten, String reason) {
       future.completeExceptionally(
           new SendException(
               messageId,
@@ -124,20 +130,20 @@ final class BufferedProducer implements Producer {
   private void handOverNext() {
     Pending pending;
     synchronized (this) {
-      pending = handing.remove();
+      pending = handing.poll();
     }
-    if (pending.behindAFailure) {
-      pending.failed(false, "an earlier send of the same sub-key failed");
-    } else {
+    if (pending != null) {
       core.send(pending);
     }
   }
 
   /** The core fails the sends that it has. These are the ones still on their way to it. */
-  private synchronized void doomThoseBehind(Pending failed) {
-    if (!failed.behindAFailure) {
-      handing.forEach(later -> later.behindAFailure |= later.sharesPositionWith(failed));
+  private synchronized List<Pending> takeThoseBehind(Pending failed) {
+    List<Pending> behind = handing.stream().filter(failed::sharesPositionWith).toList();
+    if (!behind.isEmpty()) {
+      handing.removeIf(failed::sharesPositionWith);
     }
+    return behind;
   }
 
   private synchronized void release(Pending pending) {
