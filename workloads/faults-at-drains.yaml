@@ -24,8 +24,8 @@ surges:
   - { key: ivy, base_rate: 20, at_s: 162, ramp_s: 1, rate: 10000, hold_s: 8, decay_s: 1 }
   - { key: juniper, base_rate: 20, at_s: 182, ramp_s: 1, rate: 10000, hold_s: 8, decay_s: 1 }
   - { key: kapok, base_rate: 20, at_s: 202, ramp_s: 1, rate: 10000, hold_s: 8, decay_s: 1 }
-  - { key: larch, base_rate: 20, at_s: 222, ramp_s: 1, rate: 10000, hold_s: 8, decay_s: 1 }
-  - { key: maple, base_rate: 20, at_s: 242, ramp_s: 1, rate: 10000, hold_s: 8, decay_s: 1 }
+  - { key: oak, base_rate: 20, at_s: 222, ramp_s: 1, rate: 10000, hold_s: 8, decay_s: 1 }
+  - { key: rowan, base_rate: 20, at_s: 242, ramp_s: 1, rate: 10000, hold_s: 8, decay_s: 1 }
 groups:
   - name: ledger
     workers: 24

@@ -1,4 +1,5 @@
 # Each fault in turn, as a key of its own begins to merge back.
+# The keys start in different lanes, so that no key's seal is another's trigger.
 # Slow workers make lanes split at rates that a small machine can offer.
 seed: 1
 warmup_s: 15
@@ -24,8 +25,8 @@ surges:
   - { key: ivy, base_rate: 20, at_s: 122, ramp_s: 1, rate: 10000, hold_s: 5, decay_s: 1 }
   - { key: juniper, base_rate: 20, at_s: 137, ramp_s: 1, rate: 10000, hold_s: 5, decay_s: 1 }
   - { key: kapok, base_rate: 20, at_s: 152, ramp_s: 1, rate: 10000, hold_s: 5, decay_s: 1 }
-  - { key: larch, base_rate: 20, at_s: 167, ramp_s: 1, rate: 10000, hold_s: 5, decay_s: 1 }
-  - { key: maple, base_rate: 20, at_s: 182, ramp_s: 1, rate: 10000, hold_s: 5, decay_s: 1 }
+  - { key: oak, base_rate: 20, at_s: 167, ramp_s: 1, rate: 10000, hold_s: 5, decay_s: 1 }
+  - { key: rowan, base_rate: 20, at_s: 182, ramp_s: 1, rate: 10000, hold_s: 5, decay_s: 1 }
 groups:
   - { name: ledger, workers: 24, cost_us: 250 }
 faults:
@@ -40,5 +41,5 @@ faults:
   - { "on": "merge:ivy", nth: 1, do: rollback, target: "leader:ivy", for_s: 4 }
   - { "on": "merge:juniper", nth: 1, do: kill, target: "worker:ledger", for_s: 4 }
   - { "on": "merge:kapok", nth: 1, do: pause, target: "worker:ledger", for_s: 4 }
-  - { "on": "merge:larch", nth: 1, do: kill, target: producer, for_s: 4 }
-  - { "on": "merge:maple", nth: 1, do: add-broker }
+  - { "on": "merge:oak", nth: 1, do: kill, target: producer, for_s: 4 }
+  - { "on": "merge:rowan", nth: 1, do: add-broker }

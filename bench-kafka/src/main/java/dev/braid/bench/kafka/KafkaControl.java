@@ -131,7 +131,8 @@ final class KafkaControl implements Control {
                   ? Snapshot.NO_NODE
                   : Math.max(Snapshot.NO_NODE, partition.leader().id()),
               partition.replicas().stream().map(Node::id).toList()));
-      activity.put((long) id, new Snapshot.Activity(0, true, workers.getOrDefault(id, Set.of())));
+      activity.put(
+          (long) id, new Snapshot.Activity(0, true, false, workers.getOrDefault(id, Set.of())));
     }
     boolean whole =
         partitions.stream()

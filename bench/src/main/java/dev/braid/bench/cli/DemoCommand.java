@@ -23,7 +23,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
-    int peak = Math.clamp(cores * 2_000L, 3_000, 60_000);
+    int peak = Math.clamp(cores * 1_000L, 2_400, 24_000);
     Workload sale =
         WorkloadFile.parse(
             "demo",
@@ -45,7 +45,7 @@ public final class DemoCommand implements Callable<Integer> {
             groups:
               - { name: ledger, workers: 12, cost_us: %d }
             """
-                .formatted(peak / 200, peak / 10, peak, WORKERS_WORTH * 1_000_000 / peak));
+                .formatted(peak / 100, peak / 10, peak, WORKERS_WORTH * 1_000_000 / peak));
     Report report =
         new Run(
                 sale,

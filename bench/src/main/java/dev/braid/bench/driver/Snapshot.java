@@ -31,12 +31,18 @@ public record Snapshot(
   public record Log(int leader, List<Integer> replicas) {}
 
   /** {@code undrained} if it is open, or some group has yet to finish it. Workers go by name. */
-  public record Activity(double rate, boolean undrained, Set<String> workers) {
-    private static final Activity UNKNOWN = new Activity(0, false, Set.of());
+  public record Activity(double rate, boolean undrained, boolean unread, Set<String> workers) {
+    private static final Activity UNKNOWN = new Activity(0, false, true, Set.of());
   }
 
   public Activity activityOf(Lane lane) {
     return activity.getOrDefault(lane.id(), Activity.UNKNOWN);
+  }
+
+  /** Whether the cluster itself says that some group has more to read, or cannot say. */
+  public boolean hasUnread() {
+    return lineage.open().stream().anyMatch(lane -> activityOf(lane).unread())
+        || activity.values().stream().anyMatch(Activity::unread);
   }
 
   public Log log(int id) {

@@ -214,7 +214,8 @@ final class Conductor implements AutoCloseable {
       }
       boolean exact =
           groups.stream().allMatch(group -> status.deliveredTo(group) == status.acked());
-      if (clock.now() - heard >= (exact ? SHORT_SILENCE : LONG_SILENCE)) {
+      long silence = exact ? SHORT_SILENCE : observer.latest().hasUnread() ? DRAIN : LONG_SILENCE;
+      if (clock.now() - heard >= silence) {
         return;
       }
     }

@@ -197,8 +197,10 @@ final class BraidControl implements Control {
             !lane.sealed()
                 || lane.cursors().stream()
                     .anyMatch(cursor -> cursor.lagMessages() > 0 || !cursor.waitingFor().isEmpty());
+        boolean unread = lane.cursors().stream().anyMatch(cursor -> cursor.lagMessages() > 0);
         activity.put(
-            lane.lane(), new Snapshot.Activity(lane.messagesPerSecond(), undrained, workers));
+            lane.lane(),
+            new Snapshot.Activity(lane.messagesPerSecond(), undrained, unread, workers));
       }
     }
     return activity;
