@@ -7,7 +7,8 @@
   <properties><jar.skipIfEmpty>true</jar.skipIfEmpty></properties>
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-cli</artifactId><version>${project.version}</version><scope>test</scope></dependency>
-    <dependency><groupId>dev.braid</groupId><artifactId>braid-sim-world</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-sim</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-bench</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -21,8 +21,12 @@ class DependenciesTest {
           client,    protocol net
           log,       protocol
           broker,    protocol log
-          server,    protocol net log broker client
+          view,      protocol client
+          server,    protocol net log broker client console
+          cli,       protocol client view server
           sim.world, protocol log.disk
+          sim,       protocol log broker client
+          bench,     protocol log client server
           """)
   void aModuleUsesOnlyThoseBeneathIt(String module, String beneath) {
     String[] allowed = packages(module + " " + beneath);
