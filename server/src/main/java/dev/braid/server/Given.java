@@ -76,7 +76,7 @@ final class Given {
     return get(Setting.nameOf(field), parse).orElse(fallback);
   }
 
-  private static boolean truth(String text) {
+  static boolean truth(String text) {
     if (!text.equals("true") && !text.equals("false")) {
       throw new IllegalArgumentException("'" + text + "' is neither true nor false");
     }
@@ -85,7 +85,7 @@ final class Given {
 
   private void addFlags(List<String> flags) {
     for (Iterator<String> words = flags.iterator(); words.hasNext(); ) {
-      String[] parts = words.next().split("=", 2);
+      String[] parts = words.next().replaceFirst("^--insecure$", "$0=true").split("=", 2);
       String flag = parts[0];
       String name = flag.startsWith("--") ? flag.substring(2) : "";
       requireKnown(name, flag);

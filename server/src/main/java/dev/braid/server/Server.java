@@ -1,5 +1,6 @@
 package dev.braid.server;
 
+import dev.braid.broker.access.Rules;
 import dev.braid.broker.node.Broker;
 import dev.braid.net.NodeThreads;
 import dev.braid.protocol.model.NodeInfo;
@@ -8,6 +9,7 @@ import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.server.disk.FileDisk;
+import dev.braid.server.security.Security;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,14 +30,16 @@ public final class Server implements AutoCloseable {
   private static final long HAND_OVER_SECONDS = 10;
 
   private final NodeInfo self;
+  private final Security security;
   private final NodeThreads threads;
   private final FileDisk disk;
   private final Loop loop;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private Broker broker;
 
-  private Server(NodeInfo self, NodeThreads threads, FileDisk disk) {
+  private Server(NodeInfo self, Security security, NodeThreads threads, FileDisk disk) {
     this.self = self;
+    this.security = security;
     this.threads = threads;
     this.disk = disk;
     this.loop = threads.host().loop();
@@ -43,11 +47,12 @@ public final class Server implements AutoCloseable {
 
   /** Returns once the node listens, or throws if its folder or its port is not to be had. */
   public static Server start(ServerSettings settings, Decorators decorators) throws IOException {
-    NodeThreads threads = NodeThreads.start(settings.ioThreads(), Server::halt);
+    Security security = new Security(settings.security(), settings.broker().self().id());
+    NodeThreads threads = NodeThreads.start(settings.ioThreads(), security.tls(), Server::halt);
     FileDisk disk = null;
     try {
       disk = FileDisk.open(settings.data(), threads.host().loop(), Server::halt);
-      Server server = new Server(settings.broker().self(), threads, disk);
+      Server server = new Server(settings.broker().self(), security, threads, disk);
       threads.listen(settings.listen(), () -> server.startBroker(settings, decorators));
       return server;
     } catch (IOException | RuntimeException e) {
@@ -72,7 +77,8 @@ public final class Server implements AutoCloseable {
     if (!handedOver.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join()) {
       LOG.warn("node {} could not hand over its logs in time", self.id());
     }
-    try (threads) {
+    try (threads;
+        security) {
       disk.close();
     }
     LOG.info("node {} has stopped", self.id());
@@ -89,9 +95,15 @@ public final class Server implements AutoCloseable {
     Host real = threads.host();
     Host host = new Host(loop, decorators.network(real.network(), loop), real.random());
     broker = new Broker(host, decorators.disk(disk, loop), settings.broker());
+    security.rules().ifPresent(this::enforce);
+    security.watch(rules -> loop.execute(() -> enforce(rules)));
     broker.start();
     awaitReady();
     return decorators.listener(broker, loop);
+  }
+
+  private void enforce(Rules rules) {
+    broker.enforce(rules, security.connections());
   }
 
   private void awaitReady() {

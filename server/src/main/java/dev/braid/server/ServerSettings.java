@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.server.disk.FileDisk;
+import dev.braid.server.security.SecuritySettings;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -16,7 +17,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /** All that a node is told. {@link Setting#ALL} lists the names. */
-public record ServerSettings(BrokerSettings broker, Address listen, Path data, int ioThreads) {
+public record ServerSettings(
+    BrokerSettings broker, Address listen, Path data, int ioThreads, SecuritySettings security) {
   private static final Set<String> WILDCARDS = Set.of("0.0.0.0", "::", "[::]");
   private static final int MOST_IO_THREADS = 64;
 
@@ -49,7 +51,18 @@ public record ServerSettings(BrokerSettings broker, Address listen, Path data, i
             given.fill(Tuning.class, Tuning.DEFAULT));
     int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     int ioThreads = given.integer("io-threads", 1, MOST_IO_THREADS).orElse(byCores);
-    return new ServerSettings(broker, listen, data, ioThreads);
+    return new ServerSettings(broker, listen, data, ioThreads, security(given, listen));
+  }
+
+  private static SecuritySettings security(Given given, Address listen) {
+    SecuritySettings security =
+        new SecuritySettings(
+            given.get("credentials", Path::of),
+            given.get("access", Path::of),
+            given.get("insecure", Given::truth).orElse(false),
+            given.integer("max-connections", 1, Integer.MAX_VALUE));
+    security.requireSafe(listen);
+    return security;
   }
 
   private static NodeInfo self(Given given, Address listen) {

@@ -27,6 +27,10 @@ public record Setting(String name, String label, String fallback, String meaning
     all.add(new Setting("data", "FOLDER", ".braid/data", "Where messages are kept."));
     all.add(new Setting("format", "N", "0", "Founds a cluster of N nodes. First start only."));
     all.add(new Setting("io-threads", "N", "1 to 4, by cores", "Threads for clients' sockets."));
+    all.add(new Setting("credentials", "FOLDER", "none", "Holds ca.crt, tls.crt and tls.key."));
+    all.add(new Setting("access", "FILE", "none", "Who may do what. Goes with credentials."));
+    all.add(new Setting("insecure", "BOOL", "false", "Faces the network without credentials."));
+    all.add(new Setting("max-connections", "N", "by open files", "Of clients with credentials."));
     all.addAll(fieldsOf(Tuning.DEFAULT));
     all.addAll(fieldsOf(LogSettings.DEFAULT));
     return List.copyOf(all);

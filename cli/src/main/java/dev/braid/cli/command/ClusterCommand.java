@@ -4,6 +4,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.server.Setting;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
+import dev.braid.server.security.Authority;
 import dev.braid.view.Health;
 import dev.braid.view.Snapshot;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,6 +48,8 @@ final class ClusterCommand {
           Integer nodes,
       @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for new nodes.")
           Map<String, String> settings,
+      @Option(names = "--secure", description = "Gives a new cluster TLS and rules.")
+          boolean secure,
       @Mixin Place place)
       throws IOException {
     if (nodes != null && (nodes < 1 || nodes > MOST_NODES)) {
@@ -54,16 +58,21 @@ final class ClusterCommand {
     Launch launch = LAUNCH.withSettings(settings == null ? Map.of() : settings);
     LocalCluster cluster =
         LocalCluster.exists(place.folder)
-            ? grow(LocalCluster.find(place.folder, launch), nodes)
-            : LocalCluster.found(place.folder, nodes == null ? DEFAULT_NODES : nodes, launch);
+            ? grow(LocalCluster.find(place.folder, launch), nodes, secure)
+            : LocalCluster.found(
+                place.folder, nodes == null ? DEFAULT_NODES : nodes, launch, secure);
     String seeds = seedsOf(cluster);
     Files.createDirectories(Session.LOCAL_SEEDS.getParent());
     Files.writeString(Session.LOCAL_SEEDS, seeds + "\n");
+    Optional<Path> admin = cluster.authority().map(it -> it.client(Authority.ADMIN));
+    Files.writeString(Session.LOCAL_CREDENTIALS, admin.map(Path::toString).orElse(""));
     int count = cluster.nodes().size();
     String text =
         count == 1
             ? "1 node serves at %s. It is unreplicated: for development only.".formatted(seeds)
             : "%d nodes serve at %s.".formatted(count, seeds);
+    text +=
+        admin.map(it -> "\nCommands run from here use the credentials in " + it + ".").orElse("");
     place.print(
         new Started(place.folder.toString(), count, seeds),
         text + "\nData and logs are in " + place.folder + ".");
@@ -82,6 +91,7 @@ final class ClusterCommand {
     if (Files.exists(Session.LOCAL_SEEDS)
         && Files.readString(Session.LOCAL_SEEDS).strip().equals(seedsOf(cluster))) {
       Files.delete(Session.LOCAL_SEEDS);
+      Files.deleteIfExists(Session.LOCAL_CREDENTIALS);
     }
     place.done((delete ? "Deleted" : "Stopped") + " the cluster in " + place.folder + ".");
   }
@@ -93,8 +103,10 @@ final class ClusterCommand {
     return health.status() == Health.Status.HEALTHY ? 0 : 1;
   }
 
-  private static LocalCluster grow(LocalCluster cluster, Integer nodes) {
-    if (nodes != null && nodes < cluster.nodes().size()) {
+  private static LocalCluster grow(LocalCluster cluster, Integer nodes, boolean secure) {
+    if (secure && cluster.authority().isEmpty()) {
+      throw new IllegalArgumentException("that folder holds a cluster that has no credentials");
+    } else if (nodes != null && nodes < cluster.nodes().size()) {
       throw new IllegalArgumentException(
           "that folder holds a cluster of %d nodes; 'cluster down --delete' removes it"
               .formatted(cluster.nodes().size()));

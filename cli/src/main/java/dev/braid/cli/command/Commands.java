@@ -36,6 +36,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     },
     subcommands = {
       ClusterCommand.class,
+      CredentialsCommand.class,
       TopicCommand.class,
       ProduceCommand.class,
       ConsumeCommand.class,

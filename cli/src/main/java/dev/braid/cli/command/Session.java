@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import picocli.CommandLine.Option;
@@ -18,6 +19,8 @@ import picocli.CommandLine.Option;
 final class Session extends Output {
   /** Left by {@code cluster up}, for the commands that follow it. */
   static final Path LOCAL_SEEDS = Path.of(".braid", "seeds");
+
+  static final Path LOCAL_CREDENTIALS = Path.of(".braid", "credentials-folder");
 
   @Option(
       names = "--seeds",
@@ -36,6 +39,15 @@ final class Session extends Output {
       description = "How long to wait for an answer. Default: 10s")
   private Duration timeout;
 
+  @Option(
+      names = "--credentials",
+      paramLabel = "FOLDER",
+      defaultValue = "${env:BRAID_CREDENTIALS}",
+      description =
+          "Holds ca.crt, and tls.crt and tls.key or token. BRAID_TOKEN may give the token."
+              + " Default: BRAID_CREDENTIALS, or the local cluster's admin")
+  private Path credentials;
+
   List<Address> seeds() {
     try {
       return Address.parseAll(seeds != null ? seeds : Files.readString(LOCAL_SEEDS));
@@ -45,7 +57,18 @@ final class Session extends Output {
   }
 
   Braid connect() {
-    return Braid.builder().seeds(seeds()).timeout(timeout).build();
+    Braid.Builder builder = Braid.builder().seeds(seeds()).timeout(timeout);
+    Optional.ofNullable(credentials).or(this::localCredentials).ifPresent(builder::credentials);
+    return builder.token(System.getenv().getOrDefault("BRAID_TOKEN", "")).build();
+  }
+
+  private Optional<Path> localCredentials() {
+    try {
+      String folder = seeds == null ? Files.readString(LOCAL_CREDENTIALS) : "";
+      return folder.isEmpty() ? Optional.empty() : Optional.of(Path.of(folder));
+    } catch (IOException noLocalCluster) {
+      return Optional.empty();
+    }
   }
 
   <T> T ask(Function<Admin, T> question) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.braid.protocol.model.Address;
 import dev.braid.server.ServerSettings;
+import dev.braid.server.security.Authority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,6 +40,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Launch launch;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
   private final Thread reaper = new Thread(this::kill, "braid-reaper");
+  private boolean secure;
   private int nextPort;
 
   private LocalCluster(Path folder, Launch launch) {
@@ -54,6 +57,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Founds a cluster in a folder that holds none, and returns once every node serves. */
   public static LocalCluster found(Path folder, int nodeCount, Launch launch) {
+    return found(folder, nodeCount, launch, false);
+  }
+
+  /** If it is to be secure, its nodes get credentials from its {@link #authority}. */
+  public static LocalCluster found(Path folder, int nodeCount, Launch launch, boolean secure) {
     if (nodeCount < 1) {
       throw new IllegalArgumentException("a cluster needs at least one node");
     } else if (exists(folder)) {
@@ -64,6 +72,7 @@ public final class LocalCluster implements AutoCloseable {
     ServerSettings.read(flags, Map.of()); // A bad setting is refused before anything is written.
 
     LocalCluster cluster = new LocalCluster(folder, launch);
+    cluster.secure = secure;
     try {
       List<Address> addresses = new ArrayList<>();
       while (addresses.size() < nodeCount) {
@@ -89,6 +98,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new IllegalStateException("there is no cluster in " + folder);
     }
     LocalCluster cluster = new LocalCluster(folder, launch);
+    cluster.secure = cluster.settingsOf(1).security().credentials().isPresent();
     for (int id = 1; Files.exists(nodeFolder(folder, id).resolve(CONFIG)); id++) {
       Address address = cluster.settingsOf(id).listen();
       cluster.nodes.add(new LocalNode(id, nodeFolder(cluster.folder, id), address, launch));
@@ -109,6 +119,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Every node's address. */
   public List<Address> seeds() {
     return nodes.stream().map(LocalNode::address).toList();
+  }
+
+  /** Issues credentials and keeps the rules, if the cluster is secure. */
+  public Optional<Authority> authority() {
+    return secure ? Optional.of(Authority.in(folder.resolve("credentials"))) : Optional.empty();
   }
 
   /** Starts a node with the next ID, and does not wait for it. */
@@ -165,6 +180,12 @@ public final class LocalCluster implements AutoCloseable {
     settings.put("seeds", seeds.stream().map(Address::toString).collect(joining(",")));
     settings.put("zone", ZONES.get((id - 1) % ZONES.size()));
     settings.put("machine", "local-" + id);
+    authority()
+        .ifPresent(
+            it -> {
+              settings.put("credentials", it.node(id, List.of(HOST, "localhost")).toString());
+              settings.put("access", it.rules().toString());
+            });
     Path home = nodeFolder(folder, id);
     try {
       Files.write(

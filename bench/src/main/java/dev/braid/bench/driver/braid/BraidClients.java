@@ -27,7 +27,7 @@ final class BraidClients implements Clients {
 
   BraidClients(List<Address> seeds, int threads) {
     this.seeds = seeds;
-    this.shared = Braid.builder().seeds(seeds).threads(threads).build();
+    this.shared = Credentials.builder().seeds(seeds).threads(threads).build();
   }
 
   @Override
@@ -37,7 +37,7 @@ final class BraidClients implements Clients {
 
   @Override
   public Reader reader(String group, String name, boolean freezable, Sink sink) {
-    Braid braid = freezable ? Braid.builder().seeds(seeds).threads(1).build() : shared;
+    Braid braid = freezable ? Credentials.builder().seeds(seeds).threads(1).build() : shared;
     Worker worker =
         braid.worker(
             Target.TOPIC,

@@ -46,7 +46,7 @@ final class BraidControl implements Control {
   private volatile ClusterView view;
 
   BraidControl(List<Address> seeds) {
-    braid = Braid.builder().seeds(seeds).threads(1).build();
+    braid = Credentials.builder().seeds(seeds).threads(1).build();
     admin = braid.admin();
   }
 

@@ -81,6 +81,7 @@ public final class BraidTarget implements Target {
               "--zone=zone-" + layout.zoneOf(node),
               "--machine=local-" + node,
               "--data=" + disk(node)));
+      arguments.addAll(Credentials.flagsOf(node));
       if (founding) {
         arguments.add("--format=" + layout.brokers());
       }

@@ -4,6 +4,7 @@ import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Network;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Cuts a node off from its peers, and leaves its clients alone. A cut is silent, as a real one is.
@@ -95,6 +96,11 @@ final class FaultyNetwork {
     public void expedite() {
       peer = true;
       real.expedite();
+    }
+
+    @Override
+    public Optional<String> certifiedName() {
+      return real.certifiedName();
     }
 
     @Override
