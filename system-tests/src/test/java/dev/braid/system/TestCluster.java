@@ -8,6 +8,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
 import dev.braid.server.local.LocalNode;
+import dev.braid.server.security.Authority;
 import dev.braid.view.Health;
 import dev.braid.view.Snapshot;
 import java.io.IOException;
@@ -38,6 +39,25 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
     braid = Braid.builder().seeds(processes.seeds()).threads(2).timeout(Wait.LIMIT).build();
     admin = braid.admin();
     awaitHealthy();
+  }
+
+  /** With TLS and rules. The test's own client is the admin. */
+  Authority startSecure(int nodes, Map<String, String> settings) {
+    processes = LocalCluster.found(folder, nodes, Launch.DEFAULT.withSettings(settings), true);
+    Authority authority = processes.authority().orElseThrow();
+    braid = connect(authority.client(Authority.ADMIN));
+    admin = braid.admin();
+    awaitHealthy();
+    return authority;
+  }
+
+  Braid connect(Path credentials) {
+    return Braid.builder()
+        .seeds(processes.seeds())
+        .credentials(credentials)
+        .threads(2)
+        .timeout(Wait.LIMIT)
+        .build();
   }
 
   String seeds() {

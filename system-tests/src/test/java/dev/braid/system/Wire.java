@@ -9,13 +9,17 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 
-/** A plain socket to a node, for saying what no client would. */
+/** A bare socket to a node, for saying what no client would. */
 final class Wire implements AutoCloseable {
   private final Socket socket;
   private final DataInputStream in;
 
   Wire(Address node) throws IOException {
-    socket = new Socket(node.host(), node.port());
+    this(new Socket(node.host(), node.port()));
+  }
+
+  Wire(Socket socket) throws IOException {
+    this.socket = socket;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout((int) Wait.LIMIT.toMillis());
     in = new DataInputStream(socket.getInputStream());

@@ -27,6 +27,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class LocalCluster implements AutoCloseable {
   static final String CONFIG = "node.conf";
 
+  private static final String CREDENTIALS = "credentials";
   private static final String HOST = "127.0.0.1";
   private static final List<String> ZONES = List.of("a", "b", "c");
   private static final Duration READY_WAIT = Duration.ofSeconds(90);
@@ -123,7 +124,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Issues credentials and keeps the rules, if the cluster is secure. */
   public Optional<Authority> authority() {
-    return secure ? Optional.of(Authority.in(folder.resolve("credentials"))) : Optional.empty();
+    return secure ? Optional.of(Authority.in(folder.resolve(CREDENTIALS))) : Optional.empty();
   }
 
   /** Starts a node with the next ID, and does not wait for it. */
@@ -155,10 +156,13 @@ public final class LocalCluster implements AutoCloseable {
     nodes.forEach(LocalNode::kill);
   }
 
-  /** Kills every node, and deletes their folders. */
+  /** Kills every node, and deletes their folders and credentials. */
   public void delete() {
     close();
     nodes.forEach(node -> LocalNode.deleteTree(nodeFolder(folder, node.id())));
+    if (secure) {
+      LocalNode.deleteTree(folder.resolve(CREDENTIALS));
+    }
   }
 
   /** Kills every node, and leaves their folders. */
