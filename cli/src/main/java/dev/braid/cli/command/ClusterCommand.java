@@ -80,7 +80,8 @@ final class ClusterCommand {
 
   @Command(description = "Stops the nodes that 'cluster up' started.")
   void down(
-      @Option(names = "--delete", description = "Also deletes their data.") boolean delete,
+      @Option(names = "--delete", description = "Also deletes their data and credentials.")
+          boolean delete,
       @Mixin Place place)
       throws IOException {
     LocalCluster cluster = LocalCluster.find(place.folder, LAUNCH);
