@@ -54,7 +54,7 @@ final class Hoards {
     }
   }
 
-  /** Stands between one socket's TLS and its reader. */
+  /** Stands between one socket, or its TLS, and its reader. */
   final class Watch extends ChannelDuplexHandler {
     private final FrameReader reader;
     private final Hoard request = new Hoard(this);
@@ -106,7 +106,7 @@ final class Hoards {
       }
     }
 
-    /** Closes beneath TLS, whose farewell would wait behind the unread replies. */
+    /** Closes beneath any TLS, whose farewell would wait behind the unread replies. */
     private void cutOff() {
       handlerRemoved(context);
       context.pipeline().firstContext().close();

@@ -4,7 +4,6 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,10 +55,7 @@ final class IoThread {
   void adopt(Channel socket, Connection.Listener listener) {
     Client client = new Client(socket, Link.accepted(loop, listener, socket, this));
     socket.attr(CLIENT).set(client);
-    if (socket.pipeline().get(SslHandler.class) != null) {
-      socket.pipeline().addLast(hoards.new Watch(client.reader));
-    }
-    socket.pipeline().addLast(client.reader);
+    socket.pipeline().addLast(hoards.new Watch(client.reader), client.reader);
     thread.register(socket).addListener(registered -> client.watch());
   }
 

@@ -63,6 +63,39 @@ class BadInputIT {
     }
   }
 
+  /** Either crowd would fill a node's memory more than once, if it were let. */
+  @Test
+  void crowdsThatNeverFinishAFrameOrNeverReadHarmNobodyElse() throws Exception {
+    List<Wire> crowd = new ArrayList<>();
+    try (Load load = new Load(cluster.braid)) {
+      LaneInfo lane = cluster.admin.cluster().lanes().getFirst();
+      Wait.until(
+          () ->
+              assertThat(cluster.admin.readLane(lane.id(), Range.ALL, 0).items())
+                  .hasSizeGreaterThan(200_000));
+      int leader = cluster.admin.cluster().log(lane.log()).orElseThrow().leader();
+      Request read = new Request.Call(1, new Operation.ReadLane(lane.id(), Range.ALL, 0));
+      for (int i = 0; i < 1_500; i++) {
+        crowd.add(new Wire(cluster.processes.node(leader).address()));
+        try {
+          crowd.getLast().greet();
+          for (int reads = i % 50 == 0 ? 300 : 0; reads > 0; reads--) {
+            crowd.getLast().send(read);
+          }
+          crowd.getLast().claim(Limits.REQUEST_BYTES, new byte[150_000]);
+        } catch (IOException hungUpOn) {
+          // As it deserved.
+        }
+      }
+      load.check();
+      cluster.awaitHealthy();
+    } finally {
+      for (Wire wire : crowd) {
+        wire.close();
+      }
+    }
+  }
+
   @Test
   void messagesOfTheLargestSizeArriveWholeAndLargerOnesAreRefused() throws Exception {
     cluster.admin.createTopic("large", 2, TopicSettings.DEFAULT);
