@@ -1,0 +1,94 @@
+package dev.braid.log;
+
+import static dev.braid.log.Cluster.ROOMY;
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Failing seeds, told as scripts: a seed tells another story as soon as any code changes. */
+class RegressionsTest {
+  @Test
+  void theOnlyElectableLogLearnsTheTermFromATrialVote() {
+    Cluster cluster = new Cluster(ROOMY);
+    Node ahead = cluster.node(1);
+    cluster.lose =
+        letter ->
+            letter.from() == ahead
+                || letter.to() == ahead
+                || (letter.message() instanceof LogMessage.Ballot ballot && !ballot.trial());
+    cluster.offer(1);
+    cluster.await(
+        "fruitless elections",
+        () -> cluster.node(2).replica.term() > 4 && cluster.node(3).replica.term() > 4);
+    cluster.world.runFor(10 * MILLISECOND);
+    restart(cluster.node(2), cluster.node(3));
+    cluster.heal();
+
+    cluster.write(1);
+  }
+
+  @Test
+  void anEntryThatOnlyALearnerHasBarsNoCandidate() {
+    Cluster cluster = new Cluster(ROOMY);
+    Node leader = cluster.node(1);
+    Node learner = cluster.add();
+    cluster.want(List.of(leader, cluster.node(2), learner));
+    learner.start();
+    cluster.await("a learner", () -> learner.replica.leader() == 1);
+    cluster.want(List.of());
+    cluster.world.runFor(SECOND);
+
+    cluster.lose = letter -> letter.to() != learner;
+    leader.disk.syncTime(100 * SECOND);
+    cluster.offer(1);
+    cluster.world.runFor(20 * MILLISECOND);
+    leader.disk.syncTime(MILLISECOND);
+    leader.machine.losePower();
+    restart(cluster.node(2), cluster.node(3));
+    cluster.heal();
+    cluster.world.runFor(SECOND);
+    leader.start();
+
+    cluster.write(1);
+  }
+
+  @Test
+  void nobodyWaitsForAWitnessThatTheDirectoryHasDropped() {
+    Cluster cluster = new Cluster(ROOMY);
+    Node fresh = cluster.add();
+    List<Node> staying = List.of(cluster.node(1), cluster.node(2), fresh);
+    cluster.want(staying);
+    fresh.start();
+    cluster.await("the removal", () -> cluster.node(1).replica.voters().size() == 2);
+
+    cluster.node(3).machine.kill();
+    restart(cluster.node(1), cluster.node(2));
+    List<ReplicaId> wanted = staying.stream().map(node -> node.id).toList();
+    LogInfo info = new LogInfo(Cluster.LOG, wanted, wanted.subList(0, 2), 1, 1);
+    staying.forEach(node -> node.replica.direct(info, 100));
+
+    cluster.write(1);
+  }
+
+  @Test
+  void theCacheDoesNotOfferAnEntryThatItHasDropped() {
+    Cluster cluster = new Cluster(new LogSettings(1 << 20, 16, 1 << 20, 1 << 20, 1 << 20, false));
+    assertThat(cluster.node(1).replica.cached(1, 0)).isNotNull();
+
+    cluster.write(100);
+
+    assertThat(cluster.node(1).replica.cached(1, 0)).isNull();
+  }
+
+  private static void restart(Node... nodes) {
+    for (Node node : nodes) {
+      node.machine.losePower();
+      node.start();
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimGroup;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.cluster.SimWorker;
+import dev.braid.sim.cluster.Trap;
+import dev.braid.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Failing seeds, told as scripts: a seed tells another story as soon as any code changes. */
+class RegressionsTest {
+  private final SimCluster cluster = SimCluster.start(3);
+  private final LaneInfo lane = createTopic();
+  private final SimGroup group = cluster.group("orders", "ledger");
+  private final SimProducer producer = cluster.producer("orders");
+  private final Machine leader = cluster.leaderOf(lane.log()).machine();
+
+  private LaneInfo createTopic() {
+    cluster.admin().createTopic("orders", 1, TopicSettings.DEFAULT.withSplitting(false));
+    return cluster.admin().openLanes("orders").getFirst();
+  }
+
+  @Test
+  void aNodeRedialsAPeerThatItHearsButCannotReach() {
+    Machine follower = others().getFirst();
+    cluster
+        .aim()
+        .atPeerFrame(frame -> frame.from() == leader && frame.to() == follower)
+        .hold(600 * SECOND);
+    producer.send("merchant", "order");
+    cluster.world().runFor(5 * SECOND);
+
+    cluster.awaitWhole();
+  }
+
+  @Test
+  void aDeposedLeadersLateAssignmentDoesNotDivertProgress() {
+    Trap late = cluster.aim().atReply(Reply.Assign.class, _ -> true).hold(2 * SECOND);
+    cluster.worker(group);
+    cluster.await("the assignment", late::hasSprung);
+    cluster.world().network().partition(List.of(leader), others());
+    cluster.world().runFor(3 * SECOND);
+
+    producer.send("merchant", "order");
+    cluster.await("the delivery", () -> group.handled().size() == 1);
+    cluster.admin().split(lane.id(), 2);
+    producer.send("merchant", "order");
+
+    cluster.finish();
+  }
+
+  @Test
+  void aReturnThatIsStillOnItsWayFreesNoLiveLease() {
+    SimWorker slow = cluster.worker(group).costing(100 * MILLISECOND);
+    producer.send("merchant", "order");
+    cluster.await("the first delivery", () -> group.handled().size() == 1);
+    Trap late = cluster.aim().atRequest(Request.Return.class, _ -> true).hold(7 * SECOND);
+    slow.setPaused(true);
+    slow.setPaused(false);
+    cluster.await("the return", late::hasSprung);
+
+    // Another node leads for a while, and offers the worker the same grant.
+    cluster.world().network().partition(List.of(leader), others());
+    cluster.world().runFor(1_500 * MILLISECOND);
+    cluster.world().network().heal();
+    for (int i = 0; i < 100; i++) {
+      producer.send("merchant", "order");
+    }
+    cluster.world().runFor(5 * SECOND);
+    assertThat(cluster.leaderOf(lane.log()).machine()).isSameAs(leader);
+    cluster.aim().atReply(Reply.Revoke.class, _ -> true).hold(SECOND);
+    cluster.worker(group);
+
+    cluster.finish();
+  }
+
+  private List<Machine> others() {
+    return cluster.nodes().stream().map(SimNode::machine).filter(it -> it != leader).toList();
+  }
+}
