@@ -9,3 +9,12 @@
 | A replica stood for election, lost its disk, and stood again in the same term on a shorter log. A late vote for the first log elected the second. A vote now names the log that it is for. | Spin, with two restarts, once the model let two followers commit without the leader's disk as the code does. It takes 21 steps; 3,000 random runs had not found it. | `models/restart.pml`; `RestartTest.aVoteCountsOnlyForTheLogThatItWasGivenTo` |
 | Without TLS, 1,500 clients that each sent part of a large frame, and 30 that never read, ran a node out of memory. Each connection was bounded, but not their sum. | Reading the code, then a test on real processes, which killed the node. | `BadInputIT.crowdsThatNeverFinishAFrameOrNeverReadHarmNobodyElse` |
 | `cluster health` flapped: a follower was out of sync if it was 50 ms behind. It now has a second. | A fault test on a busy machine. | Nothing but that test, `FaultsIT.aNodeThatIsGoneForGoodIsReplaced`, and only by chance |
+| MicroRaft, restored from a checkpoint in the last tenth of its snapshot interval, then claimed entries that it never had. A follower that needed one stopped the leader. Default settings were open to it. | The log alone, 2 of 6,000 seeds. | `GuardsTest.aRestoredLeaderDoesNotOfferEntriesThatItNeverLoaded` |
+| A restarted replica took its floor from a learner. If only the learner had the last entry, no voter could ever be elected. Learners now set no floor; and so that this is safe, one is promoted only with nothing uncommitted. | The log alone, 4 of 6,000 seeds. | `RegressionsTest.anEntryThatOnlyALearnerHasBarsNoCandidate`; `GuardsTest.aLearnerIsPromotedOnlyWithNothingUncommitted` |
+| Replicas that restarted just after a removal waited for ever to hear from the removed one, which had been deleted. | The log alone, 1 of 6,000 seeds. | `RegressionsTest.nobodyWaitsForAWitnessThatTheDirectoryHasDropped` |
+| MicroRaft learns no term from a refused trial vote. When the only electable log was terms behind, and the others withheld their votes from each other, nobody ever led. | The log alone, 4 of 20,000 seeds. | `RegressionsTest.theOnlyElectableLogLearnsTheTermFromATrialVote` |
+| The cache remembered its last hit after dropping that entry, so a read began in memory and then stopped the node. | The whole system, 2 of 500 seeds. | `RegressionsTest.theCacheDoesNotOfferAnEntryThatItHasDropped` |
+| A node judged its line to a peer by what it heard on the peer's line to it. With one of the two silently dead, a replica was cut off until the kernel gave up, after 15 minutes. | 16 of 200 seeds, once the simulated kernel was as patient as Linux. It had given up after 10 s, which hid this. | `RegressionsTest.aNodeRedialsAPeerThatItHearsButCannotReach` |
+| A deposed leader's assignment, arriving after its successor's, made a worker report progress to the wrong node for ever. The lane never finished, and its children starved. | The whole system, 2 of 5,000 seeds. | `RegressionsTest.aDeposedLeadersLateAssignmentDoesNotDivertProgress` |
+| A worker took up a grant that it had returned, if a new leader offered it again. The return could still be on its way, and would free the slice under a live lease. | Reasoning, from a seed whose own alarm was probably the checker's: it allowed the worker's clock a millisecond of slack. | `RegressionsTest.aReturnThatIsStillOnItsWayFreesNoLiveLease` |
+| Each log applied retention by itself, so a child could expire before its parent. A new group then read a sub-key's old messages, a gap, and its new ones. Parents now expire first (`Expiry`). | The whole system, 14 of 6,000 seeds, once groups were made to start late. | `RegressionsTest.aChildDoesNotExpireBeforeItsParentInAnotherLog` |

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.sim.cluster.SimCluster;
@@ -83,6 +84,27 @@ class RegressionsTest {
     cluster.worker(group);
 
     cluster.finish();
+  }
+
+  @Test
+  void aChildDoesNotExpireBeforeItsParentInAnotherLog() {
+    cluster.worker(group);
+    cluster
+        .admin()
+        .call(
+            new Operation.AlterTopic(
+                "orders", TopicSettings.DEFAULT.withSplitting(false).withRetentionBytes(10_000)));
+    producer.send("merchant", "order");
+    cluster.await("the first delivery", () -> group.handled().size() == 1);
+    LaneInfo child = cluster.admin().move(lane.id(), lane.log() % 3 + 1);
+    for (int i = 0; i < 20; i++) {
+      producer.send("merchant", "order", 1_000);
+    }
+    cluster.await("the rest", () -> group.handled().size() == 21);
+
+    cluster.await("the child expires", () -> cluster.admin().read(child.id()).isEmpty());
+
+    assertThat(cluster.admin().read(lane.id())).isEmpty();
   }
 
   private List<Machine> others() {

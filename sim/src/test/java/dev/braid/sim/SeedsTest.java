@@ -43,6 +43,7 @@ class SeedsTest {
     assertThat(campaign.seedsByMark().keySet())
         .containsAll(Arrays.stream(Fault.values()).map(fault -> "fault " + fault).toList())
         .contains("answer NOT_WRITTEN", "answer UNKNOWN")
+        .contains("group.read_by_follower", "lane.waited_for_parent_to_expire")
         .contains("group.moved", "group.rejoined", "group.released", "group.resent", "group.sliced")
         .contains("intake.duplicate", "intake.out_of_order", "intake.pushed_back", "intake.too_old")
         .contains("intake.redirected", "intake.redirected_from_retired", "intake.released")

@@ -103,6 +103,13 @@ public sealed interface PeerMessage {
   @Tag(33)
   record WasRead(int log, long grant, long from, long to, int bytes) implements ToLeader {}
 
+  /** Asks for {@link Expired} once no message is left in this parent or its ancestors. */
+  @Tag(34)
+  record Expire(int log, long lane, int fromLog) implements ToLeader {}
+
+  @Tag(35)
+  record Expired(int log, long lane) implements ToLeader {}
+
   /** A request from one of the sender's clients. */
   @Tag(40)
   record Relayed(long client, byte[] request) implements PeerMessage {}

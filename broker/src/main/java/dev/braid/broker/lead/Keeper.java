@@ -25,11 +25,17 @@ public final class Keeper {
   private static final long FREE_AFTER_NANOS = 5 * Clock.SECOND;
 
   private final Term term;
+  private final Expiry expiry;
   private long adopting;
   private long freeAt = Long.MAX_VALUE;
 
   public Keeper(Term term) {
     this.term = term;
+    this.expiry = new Expiry(term);
+  }
+
+  public Expiry expiry() {
+    return expiry;
   }
 
   public void adopt() {
@@ -81,6 +87,7 @@ public final class Keeper {
           (topic, lanes) ->
               term.directory().topic(topic).ifPresent(info -> retain(info.settings(), lanes, now)));
     }
+    expiry.prune();
     if (term.nanos() >= freeAt || (freeAt != Long.MAX_VALUE && term.node().isDiskFull())) {
       freeAt = Long.MAX_VALUE;
       closeSegment();
@@ -93,19 +100,21 @@ public final class Keeper {
     for (Lane lane : lanes) {
       long trimTo = 0;
       long readByAll = lane.readByAll();
+      int lastUnwanted = expiry.isDoomed(lane) ? openSegment : lastOversize;
       for (Run.Summary run : lane.index().runs()) {
         if (run.segment() >= openSegment) {
           if (now - run.firstMillis() > Math.min(settings.retentionMillis(), MAX_OPEN_MILLIS)
-              || run.segment() <= lastOversize) {
+              || run.segment() <= lastUnwanted) {
             closeSegment();
           }
         } else if (run.endOffset() <= readByAll
             && (now - run.lastMillis() > settings.retentionMillis()
-                || run.segment() <= lastOversize)) {
+                || run.segment() <= lastUnwanted)) {
           trimTo = run.endOffset();
         }
       }
-      if (trimTo > 0) {
+      boolean cleared = (trimTo > 0 || expiry.isDoomed(lane)) && expiry.clearParents(lane);
+      if (trimTo > 0 && cleared) {
         term.mark("lane.trimmed");
         term.proposals().add(new Command.Trim(lane.id(), trimTo));
         freeSoon();

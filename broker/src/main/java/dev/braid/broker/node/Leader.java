@@ -123,6 +123,8 @@ final class Leader {
       case PeerMessage.Rehome rehome -> weaver.rehome(rehome.lane(), rehome.toLog());
       case PeerMessage.Await await -> feeds.onAwait(from, await);
       case PeerMessage.Finished finished -> feeds.onFinished(finished);
+      case PeerMessage.Expire expire -> keeper.expiry().onExpire(from, expire);
+      case PeerMessage.Expired expired -> keeper.expiry().onExpired(expired);
       case PeerMessage.WasRead read -> feeds.onWasRead(read);
     }
   }

@@ -1,0 +1,75 @@
+package dev.braid.broker.lead;
+
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.Lanes;
+import dev.braid.protocol.model.Ids;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Parents expire first, or a new group would read a parent's messages and then meet a gap where its
+ * child's had been. A lane with something to drop asks its parents, which drop all that has been
+ * read, and answer once nothing is left of them or of their ancestors.
+ */
+public final class Expiry {
+  private final Term term;
+
+  /** Lanes of this log for which a child is waiting. */
+  private final Set<Long> doomed = new HashSet<>();
+
+  /** Parents, in any log, that have answered. */
+  private final Set<Long> expired = new HashSet<>();
+
+  Expiry(Term term) {
+    this.term = term;
+  }
+
+  boolean isDoomed(Lane lane) {
+    return doomed.contains(lane.id());
+  }
+
+  /** Asks each parent that has yet to expire, and says whether there was none. */
+  boolean clearParents(Lane lane) {
+    List<Long> parents = lingeringParents(lane);
+    for (long parent : parents) {
+      term.mark("lane.waited_for_parent_to_expire");
+      term.node()
+          .peers()
+          .sendToLeader(new PeerMessage.Expire(Ids.logOf(parent), parent, term.log()));
+    }
+    return parents.isEmpty();
+  }
+
+  /** The directory learns of a parent before its child, so one that it lacks has been retired. */
+  private List<Long> lingeringParents(Lane lane) {
+    Directory directory = term.directory();
+    return lane.info().parents().stream()
+        .filter(parent -> !expired.contains(parent))
+        .filter(parent -> directory.hasLane(parent) || !directory.hasLane(lane.id()))
+        .toList();
+  }
+
+  public void onExpire(int from, PeerMessage.Expire question) {
+    Lane lane = term.lanes().get(question.lane());
+    if (lane == null
+        ? term.lanes().isGone(question.lane())
+        : Lanes.isSpent(lane) && lingeringParents(lane).isEmpty()) {
+      term.node().peers().send(from, new PeerMessage.Expired(question.fromLog(), question.lane()));
+    } else if (lane != null) {
+      doomed.add(lane.id());
+    }
+  }
+
+  public void onExpired(PeerMessage.Expired answer) {
+    expired.add(answer.lane());
+  }
+
+  /** Forgets the lanes that are gone. */
+  void prune() {
+    doomed.removeIf(lane -> term.lanes().get(lane) == null);
+    expired.removeIf(lane -> !term.directory().hasLane(lane));
+  }
+}

@@ -1,0 +1,41 @@
+# The simulation
+
+**The problem.** The faults that lose money need three or four things to go wrong within
+milliseconds of each other. Real processes give a few such moments an hour, and cannot replay one.
+
+**The choice.** Brokers and clients are state machines behind four ports, so the real code runs on one
+thread in simulated time. `sim-world` has the ports; `sim` has the stories and the checks.
+
+    ./braid sim --seeds 3000 --marks     # many seeds, and the rare branches that they reached
+    ./braid sim --seed 448               # one again, with every log line and fault
+    ./braid sim --log-only --seeds 30000 # the replicated log alone, ten times as cheap
+
+- **The seed picks everything**: cluster size, limits, load, and which kinds of fault exist at all.
+  With every kind at once a cluster is always down, and reaches nothing interesting.
+- **Limits are shrunk**, not loads grown. A lane that takes 200 messages a second splits on a few
+  hundred messages.
+- **Faults are also aimed**: now and then one strikes within 20 ms of a node's logging anything.
+- **Checks look from outside** (`Promise`, `Referee`). "Synced on a majority" is judged by finding a
+  message's bytes among the writes that each disk has made durable. The product has no hook for it.
+- **What MicroRaft swallows fails the run.** It logs what its tasks throw, and goes on.
+- **Bugs are planted** by loading a second copy of the classes with one method replaced (`Mutant`).
+- **A failing seed becomes a script**, in a `RegressionsTest`. The seed itself tells another story as
+  soon as any code changes.
+
+## Where the simulator itself was wrong
+
+| It said | In truth | Now |
+| --- | --- | --- |
+| An entry was synced on one disk only. | A torn write had landed whole; or a backup had made the page cache durable. | What landed is compared with what was written. A backup holds only what is durable. |
+| A node never heard from a restarted peer. | Frames that a paused process had not read counted against the sender's window for ever. | They stop counting when it dies. |
+| A message was stored after a gap. | The simulated producer lacked the threaded one's rule for sends on their way to the loop. | It has the rule. |
+| Two workers held one range. | After a rejoin the old lease runs on, with nothing left to handle. | A rival must also have been sent that offset or a later one; and each handling needs a lease of its own. |
+| A message was in no lane. | The directory had yet to hear of the last seal. | The check waits for it. |
+| Nothing. | Its kernel broke a silent connection after 10 s, which hid a real stall. | 15 minutes, as in Linux. |
+
+## What it does not cover
+
+- Time. Computing is free here, so promises 5 and 6 are measured on real processes.
+- Threads: Netty, the real disk, and the clients' threaded shells. A handler's turn is atomic.
+- Faults while a cluster is first formed; a machine that never returns; seeks; TLS and access rules.
+- Damage to two disks in one run, which promise 1 does not cover, since damage can lie unnoticed.
