@@ -32,6 +32,7 @@
     <module>bench-kafka</module>
     <module>fuzz</module>
     <module>system-tests</module>
+    <module>audit</module>
     <module>architecture</module>
   </modules>
 

@@ -1,0 +1,55 @@
+package dev.braid.audit.drive;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.braid.audit.history.Event.Group;
+import dev.braid.audit.history.History;
+import dev.braid.client.Braid;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.TopicSettings;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** Puts load on a cluster, and records what its clients see. Someone else causes the faults. */
+public final class Driver {
+  private static final int STARTING_LANES = 8;
+  private static final long LOOK_EVERY_MILLIS = 250;
+  private static final long CRASH_EVERY_MILLIS = 7_000;
+  private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration DRAIN = Duration.ofSeconds(45);
+
+  private Driver() {}
+
+  public static History drive(List<Address> seeds, String topic, int seconds) {
+    History history = new History();
+    try (Braid braid = Braid.builder().seeds(seeds).threads(4).build();
+        Braid hasty = Braid.builder().seeds(seeds).timeout(LOOK_TIMEOUT).build()) {
+      braid.admin().createTopic(topic, STARTING_LANES, TopicSettings.DEFAULT);
+      Ledger crashing = new Ledger(braid, topic, new Group("crashing", true, false), history);
+      List<Ledger> ledgers =
+          List.of(
+              crashing,
+              new Ledger(braid, topic, new Group("strict", true, true), history),
+              new Ledger(braid, topic, new Group("loose", false, true), history));
+      Watcher watcher = new Watcher(hasty.admin(), topic, history);
+      Shop shop = new Shop(braid, topic, history);
+      System.out.println("trading");
+      try (ScheduledExecutorService chores = Executors.newScheduledThreadPool(2)) {
+        every(chores, LOOK_EVERY_MILLIS, watcher::look);
+        every(chores, CRASH_EVERY_MILLIS, crashing::crashOne);
+        shop.trade(seconds * History.SECOND);
+        shop.close();
+      }
+      BitSet stored = new Stocktaking(braid.admin(), watcher, history).take(topic);
+      Patience.until(DRAIN, () -> ledgers.stream().allMatch(it -> it.hasHandled(stored)));
+    }
+    return history;
+  }
+
+  private static void every(ScheduledExecutorService chores, long millis, Runnable chore) {
+    var _ = chores.scheduleWithFixedDelay(chore, millis, millis, MILLISECONDS);
+  }
+}
