@@ -27,6 +27,7 @@ class DependenciesTest {
           sim.world, protocol log.disk
           sim,       protocol log broker client
           bench,     protocol log client server
+          audit,     protocol.model client
           """)
   void aModuleUsesOnlyThoseBeneathIt(String module, String beneath) {
     String[] allowed = packages(module + " " + beneath);

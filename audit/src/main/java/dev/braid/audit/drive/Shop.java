@@ -146,17 +146,7 @@ final class Shop {
   private void settle(Sent sent, Answer answer) {
     long now = History.now();
     if (unanswered.remove(sent.serial()) != null) {
-      history.add(
-          new Sent(
-              sent.serial(),
-              sent.id(),
-              sent.key(),
-              sent.subKey(),
-              sent.hot(),
-              sent.called(),
-              sent.returned(),
-              now,
-              answer));
+      history.add(sent.with(answer, now));
     }
   }
 

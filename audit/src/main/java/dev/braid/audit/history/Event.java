@@ -34,7 +34,11 @@ public sealed interface Event {
       long returned,
       long answered,
       Answer answer)
-      implements Event {}
+      implements Event {
+    public Sent with(Answer given, long at) {
+      return new Sent(serial, id, key, subKey, hot, called, returned, at, given);
+    }
+  }
 
   /** A message as it came back. Its serial is -1 if its keys or value were not as sent. */
   record Copy(long serial, MessageId id, long lane, long offset) {}

@@ -1,0 +1,156 @@
+package dev.braid.audit.check;
+
+import static dev.braid.audit.history.History.MILLISECOND;
+import static dev.braid.audit.history.History.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.audit.history.Event;
+import dev.braid.audit.history.Event.Answer;
+import dev.braid.audit.history.Event.Born;
+import dev.braid.audit.history.Event.Copy;
+import dev.braid.audit.history.Event.Fault;
+import dev.braid.audit.history.Event.Group;
+import dev.braid.audit.history.Event.Handled;
+import dev.braid.audit.history.Event.Led;
+import dev.braid.audit.history.Event.Owners;
+import dev.braid.audit.history.Event.Sealed;
+import dev.braid.audit.history.Event.Sent;
+import dev.braid.audit.history.Event.Stored;
+import dev.braid.audit.history.Event.Trouble;
+import dev.braid.audit.history.History;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Seal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A small, true history passes. For every rule, a doctored copy of it breaks that rule. */
+class CheckerTest {
+  private static final long T = 100 * SECOND;
+  private static final LaneInfo ROOT = lane(10_001, Range.ALL, 0);
+  private static final LaneInfo LEFT = lane(20_001, Range.ALL.part(0, 2), 1, ROOT.id());
+  private static final LaneInfo RIGHT = lane(30_002, Range.ALL.part(1, 2), 1, ROOT.id());
+  private static final LaneInfo MERGED = lane(40_003, Range.ALL, 2, LEFT.id(), RIGHT.id());
+
+  private final List<Event> events = new ArrayList<>();
+
+  /** One message's life: sent, stored and handled. */
+  private record Life(Sent sent, Stored stored, Handled handled) {}
+
+  private final Life warmUp = live(0, 1, "z", ROOT, 0);
+  private final Life first = live(1, 1, "a", ROOT, T);
+  private final Life pipelined = live(2, 1, "a", ROOT, T + 100);
+  private final Life handedOn = live(3, 2, "a", ROOT, T + 10 * MILLISECOND);
+  private final Life grandchild = live(4, 2, "b", MERGED, T + 20 * MILLISECOND);
+
+  CheckerTest() {
+    events.add(new Group("g", true, true));
+    List.of(ROOT, LEFT, RIGHT, MERGED).forEach(lane -> events.add(new Born(lane)));
+    events.add(seal(Seal.Kind.SPLIT, LEFT, RIGHT));
+    events.add(seal(Seal.Kind.MERGE, MERGED));
+    events.add(new Owners(T, "test", List.of(LEFT.range(), RIGHT.range())));
+    events.add(new Led(T, 1, 1, List.of("a", "b", "c")));
+    events.add(new Led(T, 3, 3, List.of("a", "b", "c")));
+  }
+
+  @Test
+  void aTrueHistoryPassesAfterARoundTripThroughItsFile(@TempDir Path folder) throws IOException {
+    history().write(folder.resolve("history"));
+    History read = History.read(folder.resolve("history"));
+    assertThat(read.all(Event.class)).isEqualTo(events);
+    assertThat(Checker.check(read, true).broken()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDoctoredHistoryIsCaught(Rule rule) {
+    doctor(rule);
+    assertThat(broken()).contains(rule);
+  }
+
+  @Test
+  void aSlowKeyIsExcusedOnlyIfTheFailedNodeLedItOrItsParent() {
+    handleAt(grandchild, T + SECOND);
+    events.add(new Fault(T, T + SECOND, "kill", List.of(2)));
+    assertThat(broken()).containsExactly(Rule.QUIET);
+    events.set(events.size() - 1, new Fault(T, T + SECOND, "kill", List.of(1)));
+    assertThat(broken()).isEmpty();
+  }
+
+  private void doctor(Rule rule) {
+    switch (rule) {
+      case ACKNOWLEDGED_IS_STORED, DELIVERED_IS_STORED -> events.remove(warmUp.stored());
+      case STORED_IS_DELIVERED -> events.remove(handedOn.handled());
+      case INTACT -> events.add(new Stored(new Copy(-1, first.sent().id(), ROOT.id(), 9)));
+      case REPLICAS_APART -> events.add(new Led(T, 1, 1, List.of("a", "b", "a")));
+      case SEND_ORDER -> handleAt(first, pipelined.handled().ended() + 1);
+      case ACKNOWLEDGEMENT_ORDER -> handleAt(pipelined, handedOn.handled().ended() + 1);
+      case NO_GAPS -> {
+        events.removeAll(List.of(first.stored(), first.handled()));
+        answer(first, Answer.UNKNOWN, first.sent().answered());
+      }
+      case ONE_WORKER_AT_A_TIME -> handleAt(pipelined, first.handled().began() + 1);
+      case PARENTS_FIRST -> handleAt(handedOn, grandchild.handled().ended() + 1);
+      case STORED_ONCE -> events.add(new Stored(new Copy(1, first.sent().id(), MERGED.id(), 9)));
+      case SAME_ID ->
+          events.add(new Handled("g", 1, new Copy(1, new MessageId(9, 9), ROOT.id(), 1), 0, 0));
+      case ANSWERED -> answer(handedOn, Answer.NONE, T + SECOND);
+      case NOT_WRITTEN_IS_TRUE -> answer(handedOn, Answer.NOT_WRITTEN, T + SECOND);
+      case BRIEF -> answer(grandchild, Answer.SAVED, T + 6 * SECOND);
+      case QUIET -> answer(grandchild, Answer.SAVED, grandchild.sent().called() + 51 * MILLISECOND);
+      case OWNED -> events.add(new Owners(T, "test", List.of(LEFT.range(), MERGED.range())));
+      case LINEAGE -> events.add(new Born(lane(LEFT.id(), Range.ALL, 7)));
+      case RECOVERS -> events.add(new Trouble("a lane cannot be read"));
+      case EXERCISED -> events.remove(seal(Seal.Kind.MERGE, MERGED));
+    }
+  }
+
+  private Life live(long serial, long producer, String subKey, LaneInfo lane, long at) {
+    MessageId id = new MessageId(producer, serial);
+    Copy copy = new Copy(serial, id, lane.id(), serial);
+    Life life =
+        new Life(
+            new Sent(serial, id, "k", subKey, false, at, at + 1, at + MILLISECOND, Answer.SAVED),
+            new Stored(copy),
+            new Handled("g", 1, copy, at + MILLISECOND, at + MILLISECOND + 10));
+    events.addAll(List.of(life.sent(), life.stored(), life.handled()));
+    return life;
+  }
+
+  private void handleAt(Life life, long began) {
+    events.remove(life.handled());
+    events.add(new Handled("g", 2, life.handled().copy(), began, began + 10));
+  }
+
+  private void answer(Life life, Answer answer, long at) {
+    events.remove(life.sent());
+    events.add(life.sent().with(answer, at));
+  }
+
+  private static LaneInfo lane(long id, Range range, int epoch, Long... parents) {
+    return new LaneInfo(
+        id, 1, range, epoch, List.of(parents), new LaneInfo.Origin(Range.ALL, 1, 0, 0));
+  }
+
+  private static Sealed seal(Seal.Kind kind, LaneInfo... children) {
+    return new Sealed(T, new Seal(kind, children[0].parents(), List.of(children), "", 0));
+  }
+
+  private History history() {
+    History history = new History();
+    events.forEach(history::add);
+    return history;
+  }
+
+  private Set<Rule> broken() {
+    return Checker.check(history(), true).broken();
+  }
+}
