@@ -22,6 +22,7 @@
     <module>log</module>
     <module>broker</module>
     <module>view</module>
+    <module>console</module>
     <module>server</module>
     <module>cli</module>
     <module>examples</module>

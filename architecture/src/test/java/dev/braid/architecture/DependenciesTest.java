@@ -22,6 +22,7 @@ class DependenciesTest {
           log,       protocol
           broker,    protocol log
           view,      protocol client
+          console,   protocol client view
           server,    protocol net log broker client console
           cli,       protocol client view server
           sim.world, protocol log.disk

@@ -36,6 +36,7 @@ public final class Server implements AutoCloseable {
   private final Loop loop;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private Broker broker;
+  private volatile HttpPort http;
 
   private Server(NodeInfo self, Security security, NodeThreads threads, FileDisk disk) {
     this.self = self;
@@ -79,6 +80,7 @@ public final class Server implements AutoCloseable {
     }
     try (threads;
         security) {
+      http.close();
       disk.close();
     }
     LOG.info("node {} has stopped", self.id());
@@ -98,6 +100,8 @@ public final class Server implements AutoCloseable {
     security.rules().ifPresent(this::enforce);
     security.watch(rules -> loop.execute(() -> enforce(rules)));
     broker.start();
+    http = new HttpPort(settings, broker, loop);
+    http.openSoon();
     awaitReady();
     return decorators.listener(broker, loop);
   }

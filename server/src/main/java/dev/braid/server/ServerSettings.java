@@ -18,7 +18,12 @@ import java.util.Set;
 
 /** All that a node is told. {@link Setting#ALL} lists the names. */
 public record ServerSettings(
-    BrokerSettings broker, Address listen, Path data, int ioThreads, SecuritySettings security) {
+    BrokerSettings broker, Address listen, Optional<Address> http, Path data, int ioThreads, SecuritySettings security) {
+  /**
+   * Nodes on one machine may have up to this many ports in a row, and no two HTTP ports collide.
+   */
+  public static final int HTTP_PORT_OFFSET = 1_000;
+
   private static final Set<String> WILDCARDS = Set.of("0.0.0.0", "::", "[::]");
   private static final int MOST_IO_THREADS = 64;
 
@@ -51,7 +56,30 @@ public record ServerSettings(
             given.fill(Tuning.class, Tuning.DEFAULT));
     int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     int ioThreads = given.integer("io-threads", 1, MOST_IO_THREADS).orElse(byCores);
-    return new ServerSettings(broker, listen, data, ioThreads, security(given, listen));
+    Optional<Address> http = http(given, listen);
+    SecuritySettings security = security(given, listen);
+    http.ifPresent(security::requireSafe);
+    return new ServerSettings(broker, listen, http, data, ioThreads, security);
+  }
+
+  /** Where a browser finds this node's console, if it has one. */
+  public Optional<String> consoleUrl() {
+    return http.map(
+        address -> {
+          boolean isWild = WILDCARDS.contains(address.host());
+          String host = isWild ? broker.self().address().host() : address.host();
+          return (security.folder().isPresent() ? "https://" : "http://") + host + ":" + address.port();
+        });
+  }
+
+  private static Optional<Address> http(Given given, Address listen) {
+    int port = listen.port() + HTTP_PORT_OFFSET;
+    return given
+        .<Optional<Address>>get(
+            "http",
+            text -> text.equals("off") ? Optional.empty() : Optional.of(Address.parse(text)))
+        .orElseGet(
+            () -> port > 65_535 ? Optional.empty() : Optional.of(new Address(listen.host(), port)));
   }
 
   private static SecuritySettings security(Given given, Address listen) {

@@ -21,6 +21,7 @@ public record Setting(String name, String label, String fallback, String meaning
     all.add(new Setting("id", "N", "1", "This node's number, from 1, unique in its cluster."));
     all.add(new Setting("listen", "HOST:PORT", DEFAULT_ADDRESS, "Where to accept connections."));
     all.add(new Setting("advertised", "HOST:PORT", "as listen", "Where others reach this node."));
+    all.add(new Setting("http", "HOST:PORT", "listen + 1000", "Console and metrics, or 'off'."));
     all.add(new Setting("seeds", "LIST", "itself", "Nodes' addresses, the same on every node."));
     all.add(new Setting("zone", "NAME", "default", "Replicas are spread over zones."));
     all.add(new Setting("machine", "NAME", "the host name", "Replicas never share a machine."));

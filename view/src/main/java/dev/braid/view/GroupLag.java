@@ -88,6 +88,14 @@ public record GroupLag(Total group, List<InLane> lanes, List<WorkerRow> workers)
         .toList();
   }
 
+  /** The same, less the lanes in which the group has caught up. */
+  public GroupLag behind() {
+    return new GroupLag(
+        group,
+        lanes.stream().filter(lane -> lane.lagMessages > 0 || !lane.waitingFor.isEmpty()).toList(),
+        workers);
+  }
+
   public String text() {
     Table<InLane> laneTable =
         new Table<>(lanes)

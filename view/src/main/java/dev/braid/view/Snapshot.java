@@ -131,7 +131,7 @@ public final class Snapshot {
         .toList();
   }
 
-  Stream<GroupInfo> groupsOf(TopicInfo topic) {
+  public Stream<GroupInfo> groupsOf(TopicInfo topic) {
     return view.groups().stream()
         .filter(group -> group.topic() == topic.id())
         .sorted(Comparator.comparing(GroupInfo::name));

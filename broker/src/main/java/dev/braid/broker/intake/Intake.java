@@ -8,6 +8,7 @@ import dev.braid.broker.lead.Term;
 import dev.braid.broker.seal.Meter;
 import dev.braid.broker.seal.Meters;
 import dev.braid.broker.seal.Weaver;
+import dev.braid.log.Marks;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
@@ -60,6 +61,8 @@ public final class Intake {
   private final Supplier<Routes> leaderHint;
   private final Successors successors;
   private final Map<Long, Queue> queues = new LinkedHashMap<>();
+  private final Marks.Durations saves;
+  private final Marks.Tally savedBytes;
   private long heldBytes;
 
   public Intake(Term term, Meters meters, Weaver weaver, Supplier<Routes> leaderHint) {
@@ -68,6 +71,8 @@ public final class Intake {
     this.weaver = weaver;
     this.leaderHint = leaderHint;
     this.successors = new Successors(term);
+    this.saves = term.node().marks().durations("intake.save");
+    this.savedBytes = term.node().marks().tally("intake.saved_bytes");
   }
 
   /** The append's record must have been validated. */
@@ -214,6 +219,7 @@ public final class Intake {
     final Request.Append append;
     final long producer;
     final long position;
+    final long arrivedAt = term.nanos();
     boolean metered;
     Queue queue;
     Meter meter;
@@ -251,6 +257,8 @@ public final class Intake {
       switch (verdict) {
         case SAVED -> {
           meter.onSaved();
+          saves.add(term.nanos() - arrivedAt);
+          savedBytes.add(append.record().length);
           client.send(new Reply.Saved(append.lane(), append.sequence()));
         }
         case ALREADY_SAVED -> {

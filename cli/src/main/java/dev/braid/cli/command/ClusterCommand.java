@@ -27,7 +27,7 @@ final class ClusterCommand {
           .withFirstPort(Address.parse(Setting.DEFAULT_ADDRESS).port())
           .withJvmFlags(_ -> extraJvmFlags());
 
-  record Started(String dir, int nodes, String seeds) {}
+  record Started(String dir, int nodes, String seeds, String console) {}
 
   static final class Place extends Output {
     @Option(
@@ -73,9 +73,12 @@ final class ClusterCommand {
             : "%d nodes serve at %s.".formatted(count, seeds);
     text +=
         admin.map(it -> "\nCommands run from here use the credentials in " + it + ".").orElse("");
+    Optional<String> console = cluster.consoleUrl(1);
     place.print(
-        new Started(place.folder.toString(), count, seeds),
-        text + "\nData and logs are in " + place.folder + ".");
+        new Started(place.folder.toString(), count, seeds, console.orElse(null)),
+        text
+            + ("\nData and logs are in " + place.folder + ".")
+            + console.map(url -> "\nThe console is at " + url).orElse(""));
   }
 
   @Command(description = "Stops the nodes that 'cluster up' started.")

@@ -74,5 +74,15 @@ public record NodeReport(
       int group, long worker, String name, boolean taking, double busy, long costNanos) {}
 
   /** How often something has happened since the node started. */
-  public record Count(String name, long value) {}
+  public record Count(String name, long value) {
+    /**
+     * Durations are counted in buckets that end here, as {@code name.0}, {@code name.1} and so on.
+     * Their sum is {@code name.micros}.
+     */
+    public static final List<Integer> BUCKET_MILLIS =
+        List.of(1, 2, 5, 10, 25, 50, 100, 250, 1_000, 5_000);
+
+    /** The bucket that has no end. */
+    public static final int LAST_BUCKET = BUCKET_MILLIS.size();
+  }
 }

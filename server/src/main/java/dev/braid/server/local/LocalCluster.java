@@ -33,7 +33,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration READY_WAIT = Duration.ofSeconds(90);
 
   /** Below the ports that the kernel hands out, so that none is taken while its node is down. */
-  private static final int PORTS_END = 32_000;
+  private static final int PORTS_END = 32_000 - ServerSettings.HTTP_PORT_OFFSET;
 
   private static final int RANDOM_PORTS_START = 10_000;
 
@@ -127,6 +127,11 @@ public final class LocalCluster implements AutoCloseable {
     return secure ? Optional.of(Authority.in(folder.resolve(CREDENTIALS))) : Optional.empty();
   }
 
+  /** Where a browser finds a node's console, if it has one. */
+  public Optional<String> consoleUrl(int id) {
+    return settingsOf(id).consoleUrl();
+  }
+
   /** Starts a node with the next ID, and does not wait for it. */
   public synchronized LocalNode add() {
     LocalNode node = define(freeAddress(), settingsOf(1).broker().seeds());
@@ -210,14 +215,21 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Address freeAddress() {
-    while (nextPort <= 65_535) {
-      try (ServerSocket probe = new ServerSocket(nextPort++, 1, InetAddress.ofLiteral(HOST))) {
-        return new Address(HOST, probe.getLocalPort());
-      } catch (IOException taken) {
-        // Try the next.
+    while (nextPort + ServerSettings.HTTP_PORT_OFFSET <= 65_535) {
+      int port = nextPort++;
+      if (isFree(port) && isFree(port + ServerSettings.HTTP_PORT_OFFSET)) {
+        return new Address(HOST, port);
       }
     }
     throw new IllegalStateException("no port is free");
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
+      return true;
+    } catch (IOException taken) {
+      return false;
+    }
   }
 
   private static Path nodeFolder(Path folder, int id) {

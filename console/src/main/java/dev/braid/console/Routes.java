@@ -1,0 +1,90 @@
+package dev.braid.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.client.BraidException;
+import dev.braid.console.api.Api;
+import dev.braid.console.metrics.Metrics;
+import dev.braid.console.metrics.Vitals;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Every path that a node answers. All of them only read. */
+final class Routes {
+  private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
+  private static final Response STUCK = Response.text(503, "the broker's loop does not answer");
+
+  private final Errand<Boolean> readiness;
+  private final Errand<Vitals> vitals;
+  private final Api api;
+
+  // Each kind of work has its own limit, so that a crowd at the page cannot blind Prometheus.
+  private final Semaphore scrapes = new Semaphore(4);
+  private final Semaphore views = new Semaphore(8);
+  private final Semaphore traces = new Semaphore(1);
+
+  Routes(Node node) {
+    readiness = new Errand<>(node::isReady);
+    vitals = new Errand<>(node::vitals);
+    api = new Api(node::admin);
+  }
+
+  Response answer(Request request) {
+    if (!request.isGet()) {
+      return Response.text(405, "only GET is served");
+    } else if (request.isRebound()) {
+      return Response.text(403, "this port is on loopback: call it localhost or 127.0.0.1");
+    }
+    try {
+      return route(request);
+    } catch (IllegalArgumentException e) {
+      return Response.text(400, e.getMessage());
+    } catch (BraidException e) {
+      return Response.text(503, e.getMessage());
+    } catch (RuntimeException e) {
+      LOG.warn("the console could not answer", e);
+      return Response.text(500, "something went wrong: see this node's log");
+    }
+  }
+
+  private Response route(Request request) {
+    return switch (request.path()) {
+      case "/health" -> readiness.run().map(_ -> Response.text(200, "alive")).orElse(STUCK);
+      case "/ready" -> readiness.run().map(Routes::ready).orElse(STUCK);
+      case "/metrics" -> within(scrapes, () -> vitals.run().map(Routes::metrics).orElse(STUCK));
+      case "/api/cluster" -> within(views, () -> Response.json(api.cluster()));
+      case "/api/topic" ->
+          within(views, () -> Response.json(api.topic(request.parameter("topic"))));
+      case "/api/trace" -> within(traces, () -> trace(request));
+      default -> Assets.at(request.path());
+    };
+  }
+
+  private static Response ready(boolean isReady) {
+    return isReady ? Response.text(200, "ready") : Response.text(503, "not ready");
+  }
+
+  private static Response metrics(Vitals now) {
+    return new Response(
+        200, "text/plain; version=0.0.4; charset=utf-8", Metrics.scrape(now).getBytes(UTF_8));
+  }
+
+  private Response trace(Request request) {
+    return Response.json(
+        api.trace(
+            request.parameter("topic"), request.parameter("key"), request.parameter("sub_key")));
+  }
+
+  private static Response within(Semaphore limit, Supplier<Response> work) {
+    if (!limit.tryAcquire()) {
+      return Response.text(429, "too many are asking at once: try again");
+    }
+    try {
+      return work.get();
+    } finally {
+      limit.release();
+    }
+  }
+}

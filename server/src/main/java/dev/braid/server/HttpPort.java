@@ -1,0 +1,83 @@
+package dev.braid.server;
+
+import dev.braid.broker.Broker;
+import dev.braid.client.Admin;
+import dev.braid.client.Braid;
+import dev.braid.console.Console;
+import dev.braid.console.Node;
+import dev.braid.console.metrics.Vitals;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.Loop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Shows a broker to its console. The broker neither waits for that nor fails with it. */
+final class HttpPort implements Node, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpPort.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ServerSettings settings;
+  private final Broker broker;
+  private final Loop loop;
+  private Console console;
+  private Braid client;
+  private boolean closed;
+
+  HttpPort(ServerSettings settings, Broker broker, Loop loop) {
+    this.settings = settings;
+    this.broker = broker;
+    this.loop = loop;
+  }
+
+  void openSoon() {
+    settings
+        .http()
+        .ifPresent(address -> Thread.ofPlatform().name("braid-http").start(() -> open(address)));
+  }
+
+  private synchronized void open(Address address) {
+    try {
+      if (!closed) {
+        console = Console.start(address, this);
+        LOG.info("the console and metrics are at {}", settings.consoleUrl().orElseThrow());
+      }
+    } catch (IOException e) {
+      LOG.error("no console, metrics or probes: cannot listen at {}: {}", address, e.getMessage());
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isReady() {
+    return CompletableFuture.supplyAsync(broker::isReady, loop::execute);
+  }
+
+  @Override
+  public CompletableFuture<Vitals> vitals() {
+    return CompletableFuture.supplyAsync(
+        () -> new Vitals(broker.isReady(), broker.view(), broker.report()), loop::execute);
+  }
+
+  @Override
+  public synchronized Admin admin() {
+    if (client == null) {
+      List<Address> self = List.of(settings.broker().self().address());
+      client = Braid.builder().seeds(self).timeout(CALL_TIMEOUT).build();
+    }
+    return client.admin();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (console != null) {
+      console.close();
+    }
+    if (client != null) {
+      client.close();
+    }
+  }
+}
