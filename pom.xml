@@ -29,6 +29,7 @@
     <module>sim-world</module>
     <module>sim</module>
     <module>log-tests</module>
+    <module>console-tests</module>
     <module>bench</module>
     <module>bench-kafka</module>
     <module>fuzz</module>

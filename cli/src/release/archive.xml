@@ -11,6 +11,7 @@
   </files>
   <fileSets>
     <fileSet><directory>../docs</directory><outputDirectory>docs</outputDirectory></fileSet>
+    <fileSet><directory>../monitoring</directory><outputDirectory>monitoring</outputDirectory></fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet><outputDirectory>lib</outputDirectory><scope>runtime</scope></dependencySet>

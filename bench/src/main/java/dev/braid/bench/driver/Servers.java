@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +19,11 @@ public interface Servers {
   String seeds();
 
   Path disk(int node);
+
+  /** Where a browser can watch, if anywhere. */
+  default Optional<String> console() {
+    return Optional.empty();
+  }
 
   /**
    * The JVM's options, main class and arguments. {@code founding} is for a new cluster's first

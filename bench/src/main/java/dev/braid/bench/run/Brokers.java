@@ -2,10 +2,15 @@ package dev.braid.bench.run;
 
 import dev.braid.bench.workload.Fault.Action;
 import java.util.List;
+import java.util.Optional;
 
 /** The brokers of a run, as things to do harm to and to take measurements of. */
 interface Brokers {
   String seeds();
+
+  default Optional<String> console() {
+    return Optional.empty();
+  }
 
   /** Faults may overlap: a broker is well again once each that has begun has ended. */
   void begin(Action action, List<Integer> nodes);

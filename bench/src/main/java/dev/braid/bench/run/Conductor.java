@@ -97,6 +97,7 @@ final class Conductor implements AutoCloseable {
       Time.sleep(50 * Time.MILLISECOND);
     }
     prepared.join();
+    brokers.console().ifPresent(url -> watcher.announce("watch it in the console: " + url));
     observer = new Observer(control);
     List<Span> lanes =
         observer.latest().lineage().roots().stream().map(Lineage.Lane::range).toList();

@@ -42,6 +42,11 @@ final class Fleet implements Brokers {
   }
 
   @Override
+  public Optional<String> console() {
+    return servers.console();
+  }
+
+  @Override
   public void begin(Action action, List<Integer> victims) {
     if (action == Action.ADD_BROKER) {
       add();

@@ -53,14 +53,14 @@ public final class Api {
   }
 
   public byte[] trace(String name, String key, String subKey) {
-    Snapshot now = Snapshot.take(admin.get(), List.of());
+    Snapshot now = Snapshot.take(admin.get());
     return Json.of(Trace.of(now, admin.get(), now.topic(name), key, subKey, SEARCH_TIME));
   }
 
   private synchronized Look look() {
     if (latest == null || System.nanoTime() - latest.staleAt > 0) {
       long timeMillis = System.currentTimeMillis();
-      Snapshot snapshot = Snapshot.take(admin.get(), List.of());
+      Snapshot snapshot = Snapshot.take(admin.get());
       latest = new Look(snapshot, timeMillis, System.nanoTime() + FRESH_NANOS);
     }
     return latest;

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,7 +49,7 @@ public final class BraidTarget implements Target {
     return new BraidClients(Address.parseAll(seeds), threads);
   }
 
-  private record Nodes(Workload.Layout layout, Path folder, Map<Integer, Integer> ports)
+  private record Nodes(Workload.Layout layout, Path folder, Map<String, Integer> ports)
       implements Servers {
     /** Enough that one is up whichever zone is lost. */
     private static final int SEEDS = 9;
@@ -61,7 +62,16 @@ public final class BraidTarget implements Target {
     }
 
     private String address(int node) {
-      return "127.0.0.1:" + ports.computeIfAbsent(node, _ -> Ports.free());
+      return address("broker", node);
+    }
+
+    private String address(String purpose, int node) {
+      return "127.0.0.1:" + ports.computeIfAbsent(purpose + node, _ -> Ports.free());
+    }
+
+    @Override
+    public Optional<String> console() {
+      return Optional.of("http://" + address("http", 1));
     }
 
     @Override
@@ -77,6 +87,7 @@ public final class BraidTarget implements Target {
               FaultyNode.class.getName(),
               "--id=" + node,
               "--listen=" + address(node),
+              "--http=" + address("http", node),
               "--seeds=" + seeds(),
               "--zone=zone-" + layout.zoneOf(node),
               "--machine=local-" + node,
