@@ -1,6 +1,6 @@
 package dev.braid.server;
 
-import dev.braid.broker.Broker;
+import dev.braid.broker.node.Broker;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.console.Console;

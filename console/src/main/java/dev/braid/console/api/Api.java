@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  */
 public final class Api {
   private static final long FRESH_NANOS = 750 * Clock.MILLISECOND;
-  private static final int HOT_KEYS = 8;
+  private static final int HOT_KEYS = 5;
   private static final Duration SEARCH_TIME = Duration.ofSeconds(5);
 
   record OfCluster(Health health, List<TopicRow> topics) {}

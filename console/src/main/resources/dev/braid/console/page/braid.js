@@ -5,8 +5,9 @@ import { layOut } from "./layout.js";
 import { isOpen, strandsOf } from "./strands.js";
 import * as text from "./text.js";
 
-const MARGIN = { top: 84, right: 300, bottom: 34 };
+const MARGIN = { top: 84, right: 300, bottom: 52 };
 const LINE_PIXELS = 13;
+const FLAG_PIXELS = 300;
 const CALLOUT = { rows: 2, rowPixels: 36, nearPixels: 60, letterPixels: 6.3 };
 const COLUMNS_PER_COLOUR = 6;
 const NOTABLE_LAG_SECONDS = 0.5;
@@ -46,9 +47,10 @@ export function drawBraid({ lanes, seals, history, from, now, group, trace, onZo
   const traced = new Set(trace?.lanes);
   const notable = ({ row }) => (traced.has(row.lane) ? 1e6 : 0) + (behind.has(row.lane) ? 0.5 : 0);
   const all = strandsOf(lanes, from, notable);
-  layOut(all, history, x, [MARGIN.top, height - MARGIN.bottom]);
+  const floor = height - MARGIN.bottom;
+  layOut(all, history, x, [MARGIN.top, floor]);
   const strands = all.filter((strand) => strand.points.length > 0);
-  const scene = { x, now, strands, behind, history, group: group?.group.name };
+  const scene = { x, floor, now, strands, behind, history, group: group?.group.name };
 
   layers.axis
     .attr("transform", `translate(0,${height - 20})`)
@@ -115,7 +117,7 @@ function describe({ history, behind, group }, { lane, lanes }, time) {
 }
 
 /** Shades what the group has yet to handle, and flags its place in each parent that holds it up. */
-function drawUnread({ x, now, strands, behind, group }) {
+function drawUnread({ x, floor, now, strands, behind, group }) {
   const unread = strands
     .filter((strand) => behind.has(strand.id))
     .map((strand) => {
@@ -127,20 +129,17 @@ function drawUnread({ x, now, strands, behind, group }) {
   layers.shade.selectAll("path").data(unread).join("path").attr("class", "unread").attr("d", (it) => area(it.points));
 
   const parents = unread.filter(({ strand, lag }) => !isOpen(strand.lane) && lag.waiting_for.length === 0);
-  const places = apart(parents, (it) => middle(it.points[0]), 22).map(({ lag, points: [point] }) => ({
-    point,
-    words: `${group} is here, with ${text.count(lag.lag_messages)} to go in ${lag.lane}`,
-  }));
   layers.places.selectAll("g").remove();
-  for (const { point, words } of places) {
+  for (const { lag, points: [point] } of apart(parents, (it) => it.points[0].x, FLAG_PIXELS)) {
     const place = layers.places.append("g").attr("class", "place");
-    const plate = place.append("rect").attr("rx", 4).attr("height", 19).attr("y", middle(point) - 9.5);
-    const label = place.append("text").attr("y", middle(point)).attr("dy", "0.35em").text(words);
-    const width = label.node().getComputedTextLength() + 12;
-    const left = point.x > width + 5 ? point.x - width - 5 : point.x + 5;
-    plate.attr("x", left).attr("width", width);
-    label.attr("x", left + 6);
-    line(place, point.x, point.top - 3, point.bottom + 3);
+    const left = point.x > FLAG_PIXELS;
+    line(place, point.x, point.top - 3, floor + 22);
+    place
+      .append("text")
+      .attr("x", point.x + (left ? -7 : 7))
+      .attr("y", floor + 20)
+      .attr("text-anchor", left ? "end" : "start")
+      .text(`${group} is here, with ${text.count(lag.lag_messages)} to go in ${lag.lane}`);
   }
 }
 
@@ -190,7 +189,7 @@ function drawSeals({ x }, seals) {
   layers.callouts.selectAll("g").remove();
   const taken = d3.range(CALLOUT.rows).map(() => []);
   for (const [seal, ...others] of bursts(seals)) {
-    const end = seal.x + 20 + CALLOUT.letterPixels * Math.max(seal.reason.length, 26);
+    const end = seal.x + 20 + CALLOUT.letterPixels * Math.max(seal.reason.length, 34);
     const row = taken.findIndex((spans) => spans.every(([from, to]) => end < from || to < seal.x));
     if (row >= 0 && seal.x <= x.range()[1]) {
       taken[row].push([seal.x, end]);
@@ -199,23 +198,24 @@ function drawSeals({ x }, seals) {
   }
 }
 
-/** Seals of a kind that came close together share a callout. Splits get room first, moves last. */
+/** Seals that came close together share a callout, which names the one with the most lanes. */
 function bursts(seals) {
-  return ["SPLIT", "MERGE", "MOVE"].flatMap((kind) => {
-    const runs = [];
-    for (const seal of seals.filter((it) => it.kind === kind)) {
-      if (seal.x - runs.at(-1)?.[0].x < CALLOUT.nearPixels) runs.at(-1).push(seal);
-      else runs.push([seal]);
-    }
-    return runs;
-  });
+  const runs = [];
+  for (const seal of seals) {
+    if (seal.x - runs.at(-1)?.[0].x < CALLOUT.nearPixels) runs.at(-1).push(seal);
+    else runs.push([seal]);
+  }
+  const size = (seal) => seal.parents.length + seal.children.length;
+  return d3.sort(runs.map((run) => d3.sort(run, (seal) => -size(seal))), ([first]) => -size(first));
 }
 
 function drawCallout(seal, more, y) {
   const callout = layers.callouts.append("g").attr("class", `callout ${seal.kind}`);
   const words = (dy) => callout.append("text").attr("x", seal.x + 7).attr("y", y + dy);
   line(callout, seal.x, y - 10, seal.y);
-  words(0).attr("class", "what").text(text.deed(seal) + (more > 0 ? `, and ${more} more` : ""));
+  const title = words(0);
+  title.append("tspan").attr("class", "what").text(text.deed(seal));
+  if (more > 0) title.append("tspan").attr("class", "dim").text(` and ${text.plural(more, "other seal")}`);
   words(15).attr("class", "dim").text(seal.reason);
 }
 

@@ -35,8 +35,8 @@ export function showFigures(row, { lineage, hot_keys: [hottest], groups }) {
 export function showSeals(seals) {
   const columns = [
     ["", (seal) => text.clock(seal.time_millis), "dim"],
-    ["", (seal) => span(seal.kind, text.deed(seal))],
-    ["", (seal) => Object.assign(span("", seal.reason), { title: `${seal.parents.join(", ")}: ${seal.reason}` }), "wide"],
+    ["", (seal) => span(seal.kind, seal.kind === "MERGE" ? "" : `${seal.parents[0]} `, text.deed(seal))],
+    ["", (seal) => seal.reason, "prose"],
   ];
   const onRow = (node, seal) => lights(node, [...seal.parents, ...seal.children]);
   byId("seals").replaceChildren(table(seals.toReversed(), columns, "No lane has been sealed.", onRow));
@@ -113,7 +113,7 @@ export function groupsPage(groups) {
 export function brokersPage({ status, problems, notes, nodes, logs }) {
   const logById = d3.index(logs, (log) => log.id);
   const replica = (node, { id, leader, in_sync }) =>
-    span(`chip ${leader === node.id ? "leads" : in_sync.includes(node.id) ? "" : "behind"}`, id);
+    span(`chip ${leader === node.id ? "leads" : in_sync.includes(node.id) && node.state !== "DOWN" ? "" : "behind"}`, id);
   const busiest = d3.max(nodes, (node) => node.messages_per_second);
   const columns = [
     ["Node", (node) => node.id, "number"],
