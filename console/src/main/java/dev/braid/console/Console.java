@@ -2,11 +2,17 @@ package dev.braid.console;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
 import dev.braid.protocol.model.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 
 /** The HTTP server. It has threads of its own, so no request can hold up a message. */
 public final class Console implements AutoCloseable {
@@ -27,15 +33,31 @@ public final class Console implements AutoCloseable {
     this.server = server;
   }
 
-  public static Console start(Address address, Node node) throws IOException {
+  public static Console start(Address address, Optional<SSLContext> tls, Node node)
+      throws IOException {
     LIMITS.forEach(System.getProperties()::putIfAbsent);
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(address.host(), address.port()), BACKLOG);
+    HttpServer server = tls.isPresent() ? secure(tls.get()) : HttpServer.create();
+    server.bind(new InetSocketAddress(address.host(), address.port()), BACKLOG);
     Routes routes = new Routes(node);
     server.createContext("/", exchange -> serve(routes, exchange));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
     return new Console(server);
+  }
+
+  private static HttpServer secure(SSLContext context) throws IOException {
+    HttpsServer server = HttpsServer.create();
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(context) {
+          @Override
+          public void configure(HttpsParameters connection) {
+            SSLParameters parameters = context.getDefaultSSLParameters();
+            parameters.setProtocols(new String[] {"TLSv1.3"});
+            parameters.setWantClientAuth(true);
+            connection.setSSLParameters(parameters);
+          }
+        });
+    return server;
   }
 
   private static void serve(Routes routes, HttpExchange exchange) throws IOException {

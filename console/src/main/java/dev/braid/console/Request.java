@@ -3,6 +3,7 @@ package dev.braid.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsExchange;
 import java.net.URLDecoder;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -28,9 +29,16 @@ record Request(HttpExchange exchange) {
         .orElseThrow(() -> new IllegalArgumentException("'" + name + "' is missing"));
   }
 
-  /** Any web site can point its own name at 127.0.0.1, and have a browser read what is there. */
+  Node.Caller caller() {
+    return new Node.Caller(
+        exchange instanceof HttpsExchange secure ? secure.getSSLSession() : null,
+        exchange.getRequestHeaders().getFirst("Authorization"));
+  }
+
+  /** Without TLS, a web site can point its own name at 127.0.0.1 and read what is there. */
   boolean isRebound() {
-    return exchange.getHttpContext().getServer().getAddress().getAddress().isLoopbackAddress()
+    return !(exchange instanceof HttpsExchange)
+        && exchange.getHttpContext().getServer().getAddress().getAddress().isLoopbackAddress()
         && !header("Host").matches(LOOPBACK_HOST);
   }
 

@@ -32,6 +32,9 @@ record Response(int status, String type, byte[] body) {
     headers.set("Cache-Control", "no-store");
     headers.set("Content-Security-Policy", POLICY);
     headers.set("X-Content-Type-Options", "nosniff");
+    if (status == 401) {
+      headers.set("WWW-Authenticate", "Basic realm=\"braid\"");
+    }
     if (zipped) {
       headers.set("Content-Encoding", "gzip");
     }

@@ -16,6 +16,7 @@ final class Routes {
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
   private static final Response STUCK = Response.text(503, "the broker's loop does not answer");
 
+  private final Node node;
   private final Errand<Boolean> readiness;
   private final Errand<Vitals> vitals;
   private final Api api;
@@ -26,6 +27,7 @@ final class Routes {
   private final Semaphore traces = new Semaphore(1);
 
   Routes(Node node) {
+    this.node = node;
     readiness = new Errand<>(node::isReady);
     vitals = new Errand<>(node::vitals);
     api = new Api(node::admin);
@@ -53,11 +55,17 @@ final class Routes {
     return switch (request.path()) {
       case "/health" -> readiness.run().map(_ -> Response.text(200, "alive")).orElse(STUCK);
       case "/ready" -> readiness.run().map(Routes::ready).orElse(STUCK);
+      default -> ifAllowed(node.mayObserve(request.caller()), () -> observe(request));
+    };
+  }
+
+  private Response observe(Request request) {
+    return switch (request.path()) {
       case "/metrics" -> within(scrapes, () -> vitals.run().map(Routes::metrics).orElse(STUCK));
       case "/api/cluster" -> within(views, () -> Response.json(api.cluster()));
       case "/api/topic" ->
           within(views, () -> Response.json(api.topic(request.parameter("topic"))));
-      case "/api/trace" -> within(traces, () -> trace(request));
+      case "/api/trace" -> trace(request);
       default -> Assets.at(request.path());
     };
   }
@@ -72,9 +80,20 @@ final class Routes {
   }
 
   private Response trace(Request request) {
-    return Response.json(
-        api.trace(
-            request.parameter("topic"), request.parameter("key"), request.parameter("sub_key")));
+    String topic = request.parameter("topic");
+    String key = request.parameter("key");
+    String subKey = request.parameter("sub_key");
+    return ifAllowed(
+        node.mayRead(request.caller(), topic),
+        () -> within(traces, () -> Response.json(api.trace(topic, key, subKey))));
+  }
+
+  private static Response ifAllowed(Node.Admission admission, Supplier<Response> work) {
+    return switch (admission) {
+      case ALLOWED -> work.get();
+      case UNKNOWN -> Response.text(401, "give a certificate, or a token as bearer or password");
+      case FORBIDDEN -> Response.text(403, "no rule allows you this");
+    };
   }
 
   private static Response within(Semaphore limit, Supplier<Response> work) {

@@ -1,5 +1,7 @@
 package dev.braid.server;
 
+import dev.braid.broker.access.Action;
+import dev.braid.broker.access.Rules;
 import dev.braid.broker.node.Broker;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
@@ -8,6 +10,7 @@ import dev.braid.console.Node;
 import dev.braid.console.metrics.Vitals;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Loop;
+import dev.braid.server.security.Security;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -21,14 +24,16 @@ final class HttpPort implements Node, AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerSettings settings;
+  private final Security security;
   private final Broker broker;
   private final Loop loop;
   private Console console;
   private Braid client;
   private boolean closed;
 
-  HttpPort(ServerSettings settings, Broker broker, Loop loop) {
+  HttpPort(ServerSettings settings, Security security, Broker broker, Loop loop) {
     this.settings = settings;
+    this.security = security;
     this.broker = broker;
     this.loop = loop;
   }
@@ -42,12 +47,30 @@ final class HttpPort implements Node, AutoCloseable {
   private synchronized void open(Address address) {
     try {
       if (!closed) {
-        console = Console.start(address, this);
+        console = Console.start(address, security.https(), this);
         LOG.info("the console and metrics are at {}", settings.consoleUrl().orElseThrow());
       }
     } catch (IOException e) {
       LOG.error("no console, metrics or probes: cannot listen at {}: {}", address, e.getMessage());
     }
+  }
+
+  @Override
+  public Admission mayObserve(Caller caller) {
+    return judge(caller, Action.OBSERVE, Rules.ALL);
+  }
+
+  @Override
+  public Admission mayRead(Caller caller, String topic) {
+    return judge(caller, Action.CONSUME, topic);
+  }
+
+  private Admission judge(Caller caller, Action action, String topic) {
+    return switch (security.judge(caller.session(), caller.authorization(), action, topic)) {
+      case ALLOWED -> Admission.ALLOWED;
+      case UNKNOWN -> Admission.UNKNOWN;
+      case FORBIDDEN -> Admission.FORBIDDEN;
+    };
   }
 
   @Override
@@ -65,7 +88,9 @@ final class HttpPort implements Node, AutoCloseable {
   public synchronized Admin admin() {
     if (client == null) {
       List<Address> self = List.of(settings.broker().self().address());
-      client = Braid.builder().seeds(self).timeout(CALL_TIMEOUT).build();
+      Braid.Builder builder = Braid.builder().seeds(self).timeout(CALL_TIMEOUT);
+      settings.security().credentials().ifPresent(builder::credentials);
+      client = builder.build();
     }
     return client.admin();
   }

@@ -100,7 +100,7 @@ public final class Server implements AutoCloseable {
     security.rules().ifPresent(this::enforce);
     security.watch(rules -> loop.execute(() -> enforce(rules)));
     broker.start();
-    http = new HttpPort(settings, broker, loop);
+    http = new HttpPort(settings, security, broker, loop);
     http.openSoon();
     awaitReady();
     return decorators.listener(broker, loop);

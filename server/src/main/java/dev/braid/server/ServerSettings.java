@@ -18,7 +18,12 @@ import java.util.Set;
 
 /** All that a node is told. {@link Setting#ALL} lists the names. */
 public record ServerSettings(
-    BrokerSettings broker, Address listen, Optional<Address> http, Path data, int ioThreads, SecuritySettings security) {
+    BrokerSettings broker,
+    Address listen,
+    Optional<Address> http,
+    Path data,
+    int ioThreads,
+    SecuritySettings security) {
   /**
    * Nodes on one machine may have up to this many ports in a row, and no two HTTP ports collide.
    */
@@ -68,7 +73,10 @@ public record ServerSettings(
         address -> {
           boolean isWild = WILDCARDS.contains(address.host());
           String host = isWild ? broker.self().address().host() : address.host();
-          return (security.folder().isPresent() ? "https://" : "http://") + host + ":" + address.port();
+          return (security.credentials().isPresent() ? "https://" : "http://")
+              + host
+              + ":"
+              + address.port();
         });
   }
 

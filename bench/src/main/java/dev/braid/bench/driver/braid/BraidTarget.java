@@ -71,7 +71,7 @@ public final class BraidTarget implements Target {
 
     @Override
     public Optional<String> console() {
-      return Optional.of("http://" + address("http", 1));
+      return Optional.of(Credentials.scheme() + address("http", 1));
     }
 
     @Override

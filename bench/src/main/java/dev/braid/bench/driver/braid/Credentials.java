@@ -24,6 +24,10 @@ final class Credentials {
         .orElse(List.of());
   }
 
+  static String scheme() {
+    return FOLDER.isPresent() ? "https://" : "http://";
+  }
+
   static Braid.Builder builder() {
     Braid.Builder builder = Braid.builder();
     FOLDER.ifPresent(folder -> builder.credentials(folder.resolve(Authority.ADMIN)));
