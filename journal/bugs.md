@@ -18,3 +18,5 @@
 | A deposed leader's assignment, arriving after its successor's, made a worker report progress to the wrong node for ever. The lane never finished, and its children starved. | The whole system, 2 of 5,000 seeds. | `RegressionsTest.aDeposedLeadersLateAssignmentDoesNotDivertProgress` |
 | A worker took up a grant that it had returned, if a new leader offered it again. The return could still be on its way, and would free the slice under a live lease. | Reasoning, from a seed whose own alarm was probably the checker's: it allowed the worker's clock a millisecond of slack. | `RegressionsTest.aReturnThatIsStillOnItsWayFreesNoLiveLease` |
 | Each log applied retention by itself, so a child could expire before its parent. A new group then read a sub-key's old messages, a gap, and its new ones. Parents now expire first (`Expiry`). | The whole system, 14 of 6,000 seeds, once groups were made to start late. | `RegressionsTest.aChildDoesNotExpireBeforeItsParentInAnotherLog` |
+| If a node was lost for good while a healthy replica was being moved, that log stayed at two copies for ever, and blocked other repairs. The leader would not remove the healthy one, and the controller would not change its mind. | The whole system, about 12 of 1,000 seeds, once nodes could be destroyed. | `RegressionsTest.aNodeThatIsLostInTheMiddleOfADrainIsReplaced` |
+| A new log that lost a founder never formed. No node was ever ready again, and new topics were given lanes in it. Such a log now gets no lanes, and is founded afresh. | The same run, 8 seeds. | `RegressionsTest.aLogThatLosesAFounderBeforeItFormsIsFoundedAfresh` |

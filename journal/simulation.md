@@ -37,5 +37,5 @@ thread in simulated time. `sim-world` has the ports; `sim` has the stories and t
 
 - Time. Computing is free here, so promises 5 and 6 are measured on real processes.
 - Threads: Netty, the real disk, and the clients' threaded shells. A handler's turn is atomic.
-- Faults while a cluster is first formed; a machine that never returns; seeks; TLS and access rules.
+- Faults while a cluster is first formed; seeks under faults; TLS and access rules.
 - Damage to two disks in one run, which promise 1 does not cover, since damage can lie unnoticed.

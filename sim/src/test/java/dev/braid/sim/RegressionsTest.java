@@ -4,6 +4,8 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.node.Broker;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -105,6 +107,29 @@ class RegressionsTest {
     cluster.await("the child expires", () -> cluster.admin().read(child.id()).isEmpty());
 
     assertThat(cluster.admin().read(lane.id())).isEmpty();
+  }
+
+  @Test
+  void aNodeThatIsLostInTheMiddleOfADrainIsReplaced() {
+    cluster.addNode();
+    cluster.awaitWhole();
+    cluster.admin().call(new Operation.DrainNode(2, true));
+    cluster.nodes().get(2).destroy();
+    cluster.world().runFor(SECOND);
+    cluster.admin().call(new Operation.DrainNode(2, false));
+
+    cluster.awaitWhole();
+  }
+
+  @Test
+  void aLogThatLosesAFounderBeforeItFormsIsFoundedAfresh() {
+    SimNode added = cluster.addNode();
+    Broker controller = cluster.leaderOf(Ids.CONTROLLER_LOG).broker();
+    cluster.await("a fourth log", () -> controller.view().log(4).isPresent());
+    assertThat(controller.view().log(4).orElseThrow().term()).isZero();
+    added.destroy();
+
+    cluster.awaitWhole();
   }
 
   private List<Machine> others() {

@@ -16,6 +16,7 @@ import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +112,7 @@ public final class Directory {
     return switch (change) {
       case Change.LogLed led ->
           log(led.log())
+              .filter(log -> !Collections.disjoint(log.replicas(), led.voters())) // Not refounded.
               .filter(
                   log ->
                       led.term() > log.term()
@@ -142,8 +144,11 @@ public final class Directory {
           logs.merge(
               placed.log(),
               new LogInfo(placed.log(), placed.wanted(), placed.wanted(), Ids.NO_NODE, 0),
-              (old, unused) ->
-                  new LogInfo(old.id(), placed.wanted(), old.voters(), old.leader(), old.term()));
+              (old, afresh) ->
+                  old.term() == 0
+                      ? afresh
+                      : new LogInfo(
+                          old.id(), placed.wanted(), old.voters(), old.leader(), old.term()));
       case Change.LogLed led when isNews(led) ->
           logs.put(
               led.log(),

@@ -17,10 +17,12 @@ import java.util.stream.Stream;
 final class Homes {
   private Homes() {}
 
-  /** How many starting lanes each log is home to. */
+  /** How many starting lanes each log that has formed is home to. */
   static Map<Integer, Integer> count(Directory directory) {
     Map<Integer, Integer> homes = new TreeMap<>();
-    directory.logsOfLanes().forEach(log -> homes.put(log.id(), 0));
+    directory.logsOfLanes().stream()
+        .filter(log -> log.term() > 0)
+        .forEach(log -> homes.put(log.id(), 0));
     openLanes(directory)
         .filter(lane -> lane.range().start() == lane.origin().root().start())
         .forEach(lane -> homes.merge(lane.origin().homeLog(), 1, Integer::sum));

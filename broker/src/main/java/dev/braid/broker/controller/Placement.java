@@ -8,7 +8,6 @@ import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -80,28 +79,50 @@ final class Placement {
 
   private void createLogs() {
     int next = directory.logs().size();
-    while (next <= available.size() * logsPerNode && next < Ids.LOGS) {
-      List<Integer> nodes =
-          new ArrayList<>(
-              List.of(
-                  Collections.min(
-                          available,
-                          Comparator.comparingInt(node -> leads.getOrDefault(node.id(), 0)))
-                      .id()));
-      while (nodes.size() < directory.founding().replicas()) {
-        Optional<Integer> follower = bestBeside(nodes, node -> true);
-        if (follower.isEmpty()) {
-          return;
-        }
-        nodes.add(follower.get());
-      }
-      List<ReplicaId> wanted = nodes.stream().map(this::newReplica).toList();
-      count(wanted);
-      changes.add(new Change.LogPlaced(next++, wanted));
+    while (next <= available.size() * logsPerNode && next < Ids.LOGS && found(next)) {
+      next++;
     }
   }
 
+  /** Chooses a log's founders, and says whether there were enough. */
+  private boolean found(int log) {
+    List<Integer> nodes = new ArrayList<>();
+    available.stream()
+        .map(NodeStatus::id)
+        .min(Comparator.comparingInt(node -> leads.getOrDefault(node, 0)))
+        .ifPresent(nodes::add);
+    while (nodes.size() < directory.founding().replicas()) {
+      Optional<Integer> follower = bestBeside(nodes, node -> true);
+      if (follower.isEmpty()) {
+        return false;
+      }
+      nodes.add(follower.get());
+    }
+    List<ReplicaId> wanted = nodes.stream().map(this::newReplica).toList();
+    count(wanted);
+    changes.add(new Change.LogPlaced(log, wanted));
+    return true;
+  }
+
   private void repair(LogInfo log) {
+    Optional<ReplicaId> gone =
+        log.wanted().stream().filter(it -> lost.contains(it.node())).findFirst();
+    Optional<ReplicaId> outgoing =
+        log.voters().stream()
+            .filter(it -> !log.wanted().contains(it) && !lost.contains(it.node()))
+            .findFirst();
+    if (gone.isPresent() && log.term() == 0 && log.id() != Ids.CONTROLLER_LOG) {
+      // It needs every founder in order to form, and is given no lanes until it has.
+      var _ = found(log.id());
+    } else if (gone.isPresent() && outgoing.isPresent()) {
+      // The voter that was on its way out cannot be spared after all.
+      want(log, gone.get(), outgoing.get());
+    } else {
+      replaceOne(log);
+    }
+  }
+
+  private void replaceOne(LogInfo log) {
     // Mid-way through a replacement, only the newcomer may be given up on.
     for (ReplicaId replica : log.wanted().reversed()) {
       boolean changeable = log.isSettled() || (log.term() > 0 && !log.voters().contains(replica));
@@ -147,12 +168,15 @@ final class Placement {
   }
 
   private void replace(LogInfo log, ReplicaId old, int node) {
-    changes.add(
-        new Change.LogPlaced(
-            log.id(),
-            log.wanted().stream().map(it -> it.equals(old) ? newReplica(node) : it).toList()));
+    want(log, old, newReplica(node));
     replicas.merge(node, 1, Integer::sum);
     fills.merge(node, 1, Integer::sum);
+  }
+
+  private void want(LogInfo log, ReplicaId old, ReplicaId instead) {
+    changes.add(
+        new Change.LogPlaced(
+            log.id(), log.wanted().stream().map(it -> it.equals(old) ? instead : it).toList()));
   }
 
   /** A node that has yet to lead its own logs is counted as if it did. */

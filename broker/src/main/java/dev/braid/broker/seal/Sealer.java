@@ -236,7 +236,9 @@ public final class Sealer {
   }
 
   public void onReserve(PeerMessage.Reserve reserve) {
-    if (!term.node().isDiskFull()) {
+    // Until the controller knows that a log has formed, it may found it afresh.
+    boolean known = term.directory().log(term.log()).filter(log -> log.term() > 0).isPresent();
+    if (known && !term.node().isDiskFull()) {
       term.proposals()
           .hurry(
               reserve.command(),

@@ -12,13 +12,18 @@ record Health(List<SimNode> nodes) {
   /** The first thing that is amiss, if any. */
   Optional<String> ailment() {
     for (SimNode node : nodes) {
-      if (!node.isReady()) {
+      if (!node.isReady() && !node.isDestroyed()) {
         return Optional.of(node + " is not ready: " + node.broker().report().replicas());
       }
     }
     List<List<OfReplica>> reports =
-        nodes.stream().map(node -> node.broker().report().replicas()).toList();
+        nodes.stream()
+            .map(
+                node ->
+                    node.isDestroyed() ? List.<OfReplica>of() : node.broker().report().replicas())
+            .toList();
     return nodes.stream()
+        .filter(node -> !node.isDestroyed())
         .flatMap(node -> node.broker().view().logs().stream())
         .distinct()
         .flatMap(log -> ailmentOf(log, reports).stream())

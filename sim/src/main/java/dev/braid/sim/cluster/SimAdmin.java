@@ -40,6 +40,13 @@ public final class SimAdmin {
     host.loop().execute(() -> Call.start(host, contact, operation, TIMEOUT_NANOS, done));
   }
 
+  /** Swears that a node's disk is not an old copy. Returns at once. */
+  public void vouch(SimNode node) {
+    Contact only = new Contact(List.of(node.machine().address()), "");
+    host.loop()
+        .execute(() -> Call.start(host, only, new Operation.Vouch("a test"), SECOND, _ -> {}));
+  }
+
   public Result call(Operation operation) {
     List<Result> answers = new ArrayList<>();
     start(operation, answers::add);

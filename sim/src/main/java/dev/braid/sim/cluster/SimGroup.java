@@ -15,8 +15,9 @@ public final class SimGroup {
   private final String name;
   private final GroupSettings settings;
   private final History history;
-  private final GroupHistory handled;
+
   private final Leases leases = new Leases();
+  private GroupHistory handled;
 
   SimGroup(String topic, String name, GroupSettings settings, History history) {
     this.topic = topic;
@@ -51,6 +52,11 @@ public final class SimGroup {
   /** Excuses it from what was sent before this time, as for a group that starts at the end. */
   public void owedSince(long nanos) {
     handled.owedSince(nanos);
+  }
+
+  /** Starts its history afresh, so that after a seek it is owed everything again, in order. */
+  public void forget() {
+    handled = new GroupHistory(topic, name, settings.strict());
   }
 
   String debt() {

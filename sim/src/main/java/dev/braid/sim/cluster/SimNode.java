@@ -16,6 +16,7 @@ public final class SimNode {
   private Host host;
   private Broker broker;
   private boolean stopping;
+  private boolean destroyed;
 
   SimNode(Machine machine, BrokerSettings settings) {
     this.machine = machine;
@@ -47,6 +48,17 @@ public final class SimNode {
       Broker running = broker;
       host.loop().execute(() -> running.stop(machine::kill));
     }
+  }
+
+  /** Ends it for good, disk and all. */
+  public void destroy() {
+    destroyed = true;
+    machine.kill();
+    machine.disk().wipe();
+  }
+
+  public boolean isDestroyed() {
+    return destroyed;
   }
 
   public int id() {

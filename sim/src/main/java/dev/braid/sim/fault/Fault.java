@@ -22,6 +22,8 @@ public enum Fault {
   DAMAGE,
   WIPE,
   ROLLBACK,
+  /** A node goes for good, with its disk. */
+  DESTROY,
   /** A client is cut off, paused or reset. */
   CLIENT
 }

@@ -23,8 +23,10 @@ import java.util.Set;
  * <p>It stays within promise 1: only one disk at a time has failed to survive.
  */
 public final class Nemesis {
-  /** How far a node's wall clock may be from the truth. */
-  public static final long MOST_SKEW_MILLIS = 3_000;
+  /** How far a node's wall clock may be behind the truth. */
+  public static final long MOST_LAG_MILLIS = 3_000;
+
+  private static final long MOST_LEAD_MILLIS = 3_600_000;
 
   private static final long LONGEST_NANOS = 6 * SECOND;
   private static final long WATCH_NANOS = 100 * MILLISECOND;
@@ -45,7 +47,7 @@ public final class Nemesis {
   /** The node whose disk has not survived, until the target is whole again. */
   private Machine unsound;
 
-  /** Damage may lie unnoticed for any time, so after it no other disk is ever spoiled. */
+  /** Damage may lie unnoticed for any time; after it, or a node's end, no other disk is spoiled. */
   private boolean damaged;
 
   public Nemesis(World world, Target target) {
@@ -155,6 +157,7 @@ public final class Nemesis {
               () -> node.disk().leaveFree(SimDisk.PLENTY));
       case FAILED_SYNC -> failSync(node);
       case DAMAGE, WIPE, ROLLBACK -> spoil(fault, unsound == null ? node : unsound);
+      case DESTROY -> destroy(node);
       case CLIENT -> harassClient(node);
     }
   }
@@ -168,9 +171,10 @@ public final class Nemesis {
   }
 
   private void revive(Machine node) {
-    if (!node.isUp()) {
-      node.skewWallClock(
-          dice.chance(0.5) ? 0 : dice.between(-1, 1) * dice.scale(1, MOST_SKEW_MILLIS));
+    if (!node.isUp() && target.nodes().contains(node)) {
+      long skew =
+          dice.nextBoolean() ? -dice.scale(1, MOST_LAG_MILLIS) : dice.scale(1, MOST_LEAD_MILLIS);
+      node.skewWallClock(dice.nextBoolean() ? 0 : skew);
       target.start(node);
     }
   }
@@ -218,6 +222,13 @@ public final class Nemesis {
       node.disk().restore(backups.get(node));
     } else {
       node.disk().wipe();
+    }
+  }
+
+  private void destroy(Machine node) {
+    if (unsound == null && target.isWhole() && target.destroy(node)) {
+      unsound = node;
+      damaged = true;
     }
   }
 

@@ -15,6 +15,11 @@ public interface Target {
   /** Asks the node's program to stop, which ends its process in due course. */
   void stop(Machine node);
 
+  /** Ends a node for good, if the rest can replace it, and says whether it did. */
+  default boolean destroy(Machine node) {
+    return false;
+  }
+
   /** Whether every log has all its replicas, each running, trusted and caught up. */
   boolean isWhole();
 }

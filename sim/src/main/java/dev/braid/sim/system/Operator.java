@@ -9,6 +9,7 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.World;
 import java.util.List;
@@ -84,8 +85,19 @@ final class Operator {
             });
   }
 
-  /** Waits for the answers to its orders. */
+  /** Waits for the answers to its orders, and does what the loss of a node asks of an operator. */
   void settle() {
+    boolean bereaved = cluster.nodes().stream().anyMatch(SimNode::isDestroyed);
+    if (bereaved) {
+      // A replica that restarted while another was gone waits for this. Its disk is sound.
+      world.runFor(2 * SECOND);
+      cluster.nodes().forEach(cluster.admin()::vouch);
+    }
     cluster.await("the operator's orders are answered", () -> unanswered == 0);
+    if (bereaved) {
+      cluster
+          .nodes()
+          .forEach(node -> cluster.admin().call(new Operation.DrainNode(node.id(), false)));
+    }
   }
 }

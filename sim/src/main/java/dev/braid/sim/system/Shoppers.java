@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.Limits;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.Dice;
@@ -24,6 +25,7 @@ final class Shoppers {
   private final Dice dice;
   private final long laneMessagesPerSecond;
   private final int mostValueBytes;
+  private final double hugeChance;
   private final List<SimProducer> producers = new ArrayList<>();
   private int saleMessagesLeft = SALE_MESSAGES;
 
@@ -33,6 +35,7 @@ final class Shoppers {
     this.dice = dice;
     this.laneMessagesPerSecond = laneMessagesPerSecond;
     this.mostValueBytes = (int) dice.scale(16, 2_000);
+    this.hugeChance = dice.chance(0.1) ? 0.002 : 0;
     for (int i = dice.between(1, 4); i > 0; i--) {
       producers.add(newProducer());
     }
@@ -91,7 +94,8 @@ final class Shoppers {
     if (producers.get(index).isStopped()) {
       producers.set(index, newProducer());
     }
-    int bytes = (int) dice.scale(16, mostValueBytes);
+    int bytes =
+        dice.chance(hugeChance) ? Limits.MESSAGE_BYTES - 16 : (int) dice.scale(16, mostValueBytes);
     producers.get(index).send(merchant, "o" + dice.nextInt(orders), bytes);
   }
 

@@ -93,6 +93,10 @@ public final class SystemScenario implements Target {
     workers.endExcuses();
     requireWritable();
     cluster.finish();
+    if (settings.equals(TopicSettings.DEFAULT) && dice.chance(0.2)) {
+      workers.replay();
+      cluster.finish();
+    }
     cluster.await(
         Promise.RECOVERS,
         () -> openLanes().size() <= lanes,
@@ -122,13 +126,25 @@ public final class SystemScenario implements Target {
   }
 
   private List<LaneInfo> openLanes() {
-    ClusterView view = cluster.nodes().getFirst().broker().view();
+    ClusterView view = cluster.nodeOn(nodes().getFirst()).broker().view();
     return view.openLanes(view.topic(TOPIC).orElseThrow().id());
   }
 
   @Override
   public List<Machine> nodes() {
-    return cluster.nodes().stream().map(SimNode::machine).toList();
+    return cluster.nodes().stream()
+        .filter(node -> !node.isDestroyed())
+        .map(SimNode::machine)
+        .toList();
+  }
+
+  @Override
+  public boolean destroy(Machine node) {
+    boolean spare = nodes().size() > 3;
+    if (spare) {
+      cluster.nodeOn(node).destroy();
+    }
+    return spare;
   }
 
   @Override

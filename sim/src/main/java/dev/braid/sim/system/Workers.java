@@ -4,8 +4,11 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimGroup;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimWorker;
 import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.world.Dice;
@@ -107,13 +110,34 @@ final class Workers {
     }
   }
 
+  /** Seeks the first group back to the beginning, once all its progress is committed. */
+  void replay() {
+    SimGroup group = teams.getFirst().group;
+    cluster.await("the group is at rest", this::isAtRest);
+    world.runFor(SECOND);
+    group.forget();
+    cluster
+        .admin()
+        .call(
+            new Operation.SeekGroup(group.topic(), group.name(), GroupSettings.BEGINNING),
+            Result.Done.class);
+  }
+
+  private boolean isAtRest() {
+    return cluster.nodes().stream()
+        .filter(SimNode::isReady)
+        .flatMap(node -> node.broker().report().lanes().stream())
+        .flatMap(lane -> lane.cursors().stream())
+        .allMatch(cursor -> cursor.lagMessages() == 0);
+  }
+
   /** Once each late group has a worker and has had time to begin, it is owed all that follows. */
   void endExcuses() {
     if (!excused.isEmpty()) {
       cluster.await(
           "every group has begun",
           () -> teams.stream().allMatch(team -> team.workers.getFirst().isReady()));
-      world.runFor(Nemesis.MOST_SKEW_MILLIS * MILLISECOND);
+      world.runFor(Nemesis.MOST_LAG_MILLIS * MILLISECOND);
       excused.forEach(group -> group.owedSince(world.now()));
     }
   }
