@@ -20,10 +20,12 @@ tell a peer from a client on one port. The price: the kernel's own behaviour und
 ## Proof that it can fail
 `SafetyTest` doctors a history for each violation. On real processes, rolling back all three disks of a cluster (more than Braid promises to
 survive) gave 44,486 lost, 775 reordered, 1,090 gaps and 2 stored twice, each with its messages named.
+Its first real catch was two gaps in `faults-at-splits`: the client reported a doomed send's failure 0.3 s late, and a later send overtook it.
 
 ## Wrong guesses
 - One generator thread for 60,000 a second. A Kafka `send` wakes the producer's own thread, and on a busy machine cost up to 100 µs: the generator
   ran 71 s late, which would have been charged to Kafka. Each target now says what one thread can offer.
 - Kafka 4.4's new consumer protocol crashed a worker in a rebalance ("No current assignment for partition"). The targets use the classic one.
-- `faults-at-splits` first had keys that shared a starting lane. One split then fired several triggers, and wiped and corrupted two disks at once.
+- `faults-at-splits` first had keys that shared a starting lane. One split then fired two triggers. Distinct lanes do not
+  rule that out: a broker that splits quiet lanes after a stall once fired `wipe` and `corrupt` together.
 - A package named `target` was hidden by the ignore file, and the first push did not compile.

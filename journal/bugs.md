@@ -20,3 +20,4 @@
 | Each log applied retention by itself, so a child could expire before its parent. A new group then read a sub-key's old messages, a gap, and its new ones. Parents now expire first (`Expiry`). | The whole system, 14 of 6,000 seeds, once groups were made to start late. | `RegressionsTest.aChildDoesNotExpireBeforeItsParentInAnotherLog` |
 | If a node was lost for good while a healthy replica was being moved, that log stayed at two copies for ever, and blocked other repairs. The leader would not remove the healthy one, and the controller would not change its mind. | The whole system, about 12 of 1,000 seeds, once nodes could be destroyed. | `RegressionsTest.aNodeThatIsLostInTheMiddleOfADrainIsReplaced` |
 | A new log that lost a founder never formed. No node was ever ready again, and new topics were given lanes in it. Such a log now gets no lanes, and is founded afresh. | The same run, 8 seeds. | `RegressionsTest.aLogThatLosesAFounderBeforeItFormsIsFoundedAfresh` |
+| A send doomed by an earlier failure was told so only when a lagging loop reached it, and a later send of its sub-key was stored meanwhile | `bench run workloads/faults-at-splits.yaml` on an overloaded machine: 2 gaps | `BufferedProducerTest` |
