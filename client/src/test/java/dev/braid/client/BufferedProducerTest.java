@@ -21,14 +21,39 @@ class BufferedProducerTest {
     final Queue<Runnable> timers = new ArrayDeque<>();
     long now = 1;
 
-    @Override public void execute(Runnable task) { tasks.add(task); }
-    @Override public void schedule(long delayNanos, Runnable task) { timers.add(task); }
-    @Override public long nanos() { return now; }
-    @Override public long wallMillis() { return now / MILLISECOND; }
-    @Override public void send(byte[] frame) {}
-    @Override public boolean isWritable() { return true; }
-    @Override public void expedite() {}
-    @Override public void close() {}
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      timers.add(task);
+    }
+
+    @Override
+    public long nanos() {
+      return now;
+    }
+
+    @Override
+    public long wallMillis() {
+      return now / MILLISECOND;
+    }
+
+    @Override
+    public void send(byte[] frame) {}
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void expedite() {}
+
+    @Override
+    public void close() {}
   }
 
   /** If it were told later, a send made in between could be stored with it still unanswered. */
@@ -37,7 +62,8 @@ class BufferedProducerTest {
     Lagging loop = new Lagging();
     Host host = new Host(loop, (address, listener) -> loop, new Random(1));
     Contact contact = new Contact(Address.parseAll("nowhere:1"), "");
-    Producer producer = new BufferedProducer(host, contact, "t", 1, ProducerOptions.DEFAULT, new HashSet<>());
+    Producer producer =
+        new BufferedProducer(host, contact, "t", 1, ProducerOptions.DEFAULT, new HashSet<>());
     var first = producer.send(Message.of("key", "order", new byte[0]));
     while (!loop.tasks.isEmpty()) {
       loop.tasks.remove().run();

@@ -20,7 +20,7 @@ interface Brokers {
   /** Takes the copies that a rollback restores. */
   default void backUp() {}
 
-  /** Restarts any that has stopped by itself, and returns its last words. */
+  /** Called often. Restarts any that has stopped by itself, and returns its last words. */
   default List<String> reviveCrashed() {
     return List.of();
   }

@@ -73,7 +73,6 @@ final class Child {
 
   /** SIGKILL, and waits for the end. */
   void kill() {
-    measure();
     killed = true;
     process.toHandle().destroyForcibly();
     process.onExit().join();
@@ -126,7 +125,8 @@ final class Child {
     return peakBytes;
   }
 
-  private synchronized void measure() {
+  /** What it has used can be read only while it lives, and a kill must not wait for that. */
+  synchronized void measure() {
     if (!process.isAlive()) {
       return;
     }

@@ -116,8 +116,9 @@ final class Conductor implements AutoCloseable {
     if (workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ROLLBACK)) {
       at(-Math.min(2, workload.warmupSeconds() / 4), brokers::backUp);
     }
-    if (workload.topic().splittingFromSeconds() != null) {
-      at(workload.topic().splittingFromSeconds(), control::startSplitting);
+    Double splittingFrom = workload.topic().splittingFromSeconds();
+    if (splittingFrom != null && splittingFrom < workload.durationSeconds() + Time.seconds(DRAIN)) {
+      at(splittingFrom, control::startSplitting);
     }
     if (setup.chaos()) {
       Thread.ofPlatform()

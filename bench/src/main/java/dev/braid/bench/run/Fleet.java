@@ -159,7 +159,11 @@ final class Fleet implements Brokers {
     }
 
     synchronized Optional<String> revive() {
-      Optional<String> crash = process == null ? Optional.empty() : process.crash();
+      if (process == null) {
+        return Optional.empty();
+      }
+      process.measure();
+      Optional<String> crash = process.crash();
       if (crash.isPresent()) {
         process = null;
         if (revivals++ < REVIVALS) {

@@ -69,6 +69,9 @@ final class Nemesis {
   void arm(Fault fault) {
     if (fault.trigger() != null) {
       armed.add(new Armed(fault, new AtomicInteger(fault.trigger().nth())));
+      // A rehearsal on nobody: cold code would let the seal finish before the blow fell.
+      victims(fault, Sealing.parse("sealing: kind=SPLIT lanes=[0] range=[0,1)").orElseThrow());
+      brokers.begin(Action.KILL, List.of());
     } else {
       inBackground(
           () -> {
