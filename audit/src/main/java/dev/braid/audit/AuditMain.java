@@ -6,6 +6,7 @@ import dev.braid.audit.drive.Driver;
 import dev.braid.audit.history.History;
 import dev.braid.protocol.model.Address;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -31,6 +32,9 @@ public final class AuditMain implements Callable<Integer> {
   @Option(names = "--seconds", description = "How long to send for.")
   private int seconds = 60;
 
+  @Option(names = "--while", description = "After that, it goes on while this file exists.")
+  private Path flag;
+
   @Option(
       names = "--faults",
       description = "Read at the end. Each line is: UNIX-MILLIS SECONDS NAME [FAILED-NODE...]")
@@ -52,7 +56,9 @@ public final class AuditMain implements Callable<Integer> {
     if (seeds == null) {
       history = History.read(file);
     } else {
-      history = Driver.drive(Address.parseAll(seeds), topic, seconds);
+      history =
+          Driver.drive(
+              Address.parseAll(seeds), topic, seconds, () -> flag != null && Files.exists(flag));
       history.write(file);
     }
     if (faults != null) {

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 
 /** Puts load on a cluster, and records what its clients see. Someone else causes the faults. */
 public final class Driver {
@@ -23,7 +24,8 @@ public final class Driver {
 
   private Driver() {}
 
-  public static History drive(List<Address> seeds, String topic, int seconds) {
+  public static History drive(
+      List<Address> seeds, String topic, int seconds, BooleanSupplier goOn) {
     History history = new History();
     try (Braid braid = Braid.builder().seeds(seeds).threads(4).build();
         Braid hasty = Braid.builder().seeds(seeds).timeout(LOOK_TIMEOUT).build()) {
@@ -40,7 +42,7 @@ public final class Driver {
       try (ScheduledExecutorService chores = Executors.newScheduledThreadPool(2)) {
         every(chores, LOOK_EVERY_MILLIS, watcher::look);
         every(chores, CRASH_EVERY_MILLIS, crashing::crashOne);
-        shop.trade(seconds * History.SECOND);
+        shop.trade(seconds, goOn);
         shop.close();
       }
       BitSet stored = new Stocktaking(braid.admin(), watcher, history).take(topic);

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -79,9 +80,10 @@ final class Shop {
     };
   }
 
-  void trade(long length) {
+  /** For at least so many seconds, and then for as long as {@code goOn} says. */
+  void trade(int seconds, BooleanSupplier goOn) {
     long start = History.now();
-    for (long tick = 0; tick < length; tick += MILLISECOND) {
+    for (long tick = 0; tick < seconds * SECOND || goOn.getAsBoolean(); tick += MILLISECOND) {
       long before = History.now();
       LockSupport.parkNanos((start + tick - before) * 1_000);
       if (History.now() - before > HICCUP) {

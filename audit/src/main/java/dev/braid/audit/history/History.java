@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A run's events. They stay in memory until it ends, so that no disk slows the clients. */
 public final class History {
@@ -20,6 +21,7 @@ public final class History {
 
   private static final long ORIGIN =
       System.currentTimeMillis() * MILLISECOND - System.nanoTime() / 1_000;
+  private static final AtomicLong LATEST = new AtomicLong();
   private static final ObjectMapper JSON = new ObjectMapper();
 
   static {
@@ -28,8 +30,9 @@ public final class History {
 
   private final Queue<Event> events = new ConcurrentLinkedQueue<>();
 
+  /** Never the same twice, so that two calls in one microsecond still have an order. */
   public static long now() {
-    return ORIGIN + System.nanoTime() / 1_000;
+    return LATEST.updateAndGet(last -> Math.max(last + 1, ORIGIN + System.nanoTime() / 1_000));
   }
 
   public void add(Event event) {
