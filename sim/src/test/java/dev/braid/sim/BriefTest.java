@@ -44,17 +44,20 @@ class BriefTest {
 
   @Test
   void aNodeCutOffFromTheOthers() {
-    assertBrief((cluster, node) -> cluster.world().network().partition(List.of(node), all(cluster)));
+    assertBrief(
+        (cluster, node) -> cluster.world().network().partition(List.of(node), all(cluster)));
   }
 
   @Test
   void aNodeThatHearsNoOther() {
-    assertBrief((cluster, node) -> all(cluster).forEach(it -> cluster.world().network().cut(it, node)));
+    assertBrief(
+        (cluster, node) -> all(cluster).forEach(it -> cluster.world().network().cut(it, node)));
   }
 
   @Test
   void aNodeThatNoOtherHears() {
-    assertBrief((cluster, node) -> all(cluster).forEach(it -> cluster.world().network().cut(node, it)));
+    assertBrief(
+        (cluster, node) -> all(cluster).forEach(it -> cluster.world().network().cut(node, it)));
   }
 
   @Test
@@ -84,10 +87,12 @@ class BriefTest {
       world.watch(
           (_, line) -> {
             if (line.startsWith("sealing") && line.contains("operator")) {
-              world.after(world.dice().between(0, 4 * MILLISECOND), () -> fault.accept(cluster, victim));
+              world.after(
+                  world.dice().between(0, 4 * MILLISECOND), () -> fault.accept(cluster, victim));
             }
           });
-      world.after(SECOND, () -> cluster.admin().start(new Operation.SplitLane(lane.id(), 8), _ -> {}));
+      world.after(
+          SECOND, () -> cluster.admin().start(new Operation.SplitLane(lane.id(), 8), _ -> {}));
 
       for (int i = 0; i < 400; i++) {
         (i % 2 == 0 ? direct : relayed).send("merchant" + i % 37, "order");

@@ -15,6 +15,7 @@ import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -150,10 +151,7 @@ public final class Directory {
                       : new LogInfo(
                           old.id(), placed.wanted(), old.voters(), old.leader(), old.term()));
       case Change.LogLed led when isNews(led) ->
-          logs.put(
-              led.log(),
-              new LogInfo(
-                  led.log(), logs.get(led.log()).wanted(), led.voters(), led.leader(), led.term()));
+          logs.put(led.log(), asLed(logs.get(led.log()), led));
       case Change.LanesSealed sealed when isNews(sealed) -> seal(sealed.seal());
       case Change.LaneRetired retired when isNews(retired) -> {
         seals.remove(retired.lane());
@@ -162,6 +160,17 @@ public final class Directory {
       case Change.LogLed _, Change.LanesSealed _, Change.LaneRetired _ -> {}
       default -> changeCatalog(change);
     }
+  }
+
+  /** A replica that was wanted back too late has been removed, and can return only as a new one. */
+  private LogInfo asLed(LogInfo log, Change.LogLed led) {
+    List<ReplicaId> wanted = new ArrayList<>(log.wanted());
+    wanted.replaceAll(
+        it ->
+            log.voters().contains(it) && !led.voters().contains(it)
+                ? new ReplicaId(it.node(), version)
+                : it);
+    return new LogInfo(log.id(), List.copyOf(wanted), led.voters(), led.leader(), led.term());
   }
 
   private void changeCatalog(Change change) {

@@ -81,9 +81,13 @@ final class Inquiry {
         witnesses.addAll(members.voters().size() == 2 ? members.all() : members.voters());
       }
     }
-    // A replica that the directory has dropped is deleted, and those that replaced it know more.
+    // A removal that the directory knows of is committed, and that replica may have been deleted.
     if (info.term() > 0
-        && witnesses.removeIf(it -> it.generation() <= version && !hints.contains(it))) {
+        && witnesses.removeIf(
+            it ->
+                it.generation() <= version
+                    && !hints.contains(it)
+                    && views.stream().anyMatch(members -> !members.all().contains(it)))) {
       context.marks().hit("log.witness_gone");
       witnesses.addAll(info.voters());
     }

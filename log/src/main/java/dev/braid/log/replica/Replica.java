@@ -443,7 +443,13 @@ public final class Replica {
           open != null
               && open.applier.members().all().stream()
                   .allMatch(member -> member.generation() <= infoVersion);
-      return current ? info.wanted() : List.of();
+      // And one that has yet to hear of a removal might have that replica added back.
+      return current
+              && info.wanted().stream()
+                  .filter(info.voters()::contains)
+                  .allMatch(open.applier.members().all()::contains)
+          ? info.wanted()
+          : List.of();
     }
 
     @Override
