@@ -1,5 +1,6 @@
 package dev.braid.server;
 
+import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.access.Rules;
 import dev.braid.broker.node.Broker;
 import dev.braid.net.NodeThreads;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
   /** How the line ends that a node logs when it begins to serve. */
   public static final String READY = "is ready";
+
+  static final int CANNOT_START_STATUS = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final int FAILED_STATUS = 70;
@@ -120,6 +123,10 @@ public final class Server implements AutoCloseable {
   }
 
   static void halt(Throwable failure) {
+    if (failure instanceof WrongFolderException) {
+      System.err.println("braid: " + failure.getMessage());
+      Runtime.getRuntime().halt(CANNOT_START_STATUS);
+    }
     try {
       LOG.error("stopping at once: {}", failure.toString(), failure);
     } finally {

@@ -23,7 +23,7 @@ public final class ServerMain {
     } catch (IllegalArgumentException | IOException | UncheckedIOException e) {
       boolean isOnlyAPath = e instanceof FileSystemException;
       System.err.println("braid: " + (isOnlyAPath ? e.toString() : e.getMessage()));
-      System.exit(2);
+      System.exit(Server.CANNOT_START_STATUS);
     }
     while (true) {
       LockSupport.park();

@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +38,8 @@ class CommandLineIT {
 
   @Test
   void aClusterIsRunFromStartToFinish() throws Exception {
-    assertThat(braid.text("cluster up --nodes 3")).contains("3 nodes serve");
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    assertThat(braid.text("cluster up --nodes 3 --port " + port)).contains("3 nodes serve");
     Wait.until(() -> assertThat(braid.text("cluster health")).contains("is healthy"));
     topicsAreCreatedAndChanged();
     braid.succeed("produce pay --key merchant-1", NUMBERS);
@@ -155,6 +157,8 @@ class CommandLineIT {
     } finally {
       node.destroyForcibly();
     }
+    assertThat(braid.fail(2, "server --id 2 --listen " + address, ""))
+        .contains("belongs to node 1");
     assertThat(braid.fail(1, "cluster health --timeout 1s" + seeds, "")).contains(address);
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -53,8 +54,7 @@ public final class Follower {
           saved.ifPresent(
               it -> {
                 if (it.node != node.id()) {
-                  throw new IllegalStateException(
-                      "the data folder belongs to node " + it.node + ", not to node " + node.id());
+                  throw new WrongFolderException(it.node, node.id());
                 }
                 directory.restore(it.image);
               });

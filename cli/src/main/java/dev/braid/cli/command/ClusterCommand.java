@@ -22,10 +22,7 @@ final class ClusterCommand {
   private static final int DEFAULT_NODES = 3;
   private static final int MOST_NODES = 100;
   private static final Launch LAUNCH =
-      Launch.DEFAULT
-          .withDetached(true)
-          .withFirstPort(Address.parse(Setting.DEFAULT_ADDRESS).port())
-          .withJvmFlags(_ -> extraJvmFlags());
+      Launch.DEFAULT.withDetached(true).withJvmFlags(_ -> extraJvmFlags());
 
   record Started(String dir, int nodes, String seeds, String console) {}
 
@@ -48,6 +45,8 @@ final class ClusterCommand {
           Integer nodes,
       @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for new nodes.")
           Map<String, String> settings,
+      @Option(names = "--port", paramLabel = "N", description = "The first to try. Default: 7400")
+          Integer port,
       @Option(names = "--secure", description = "Gives a new cluster TLS and rules.")
           boolean secure,
       @Mixin Place place)
@@ -55,7 +54,10 @@ final class ClusterCommand {
     if (nodes != null && (nodes < 1 || nodes > MOST_NODES)) {
       throw new IllegalArgumentException("a local cluster has 1 to " + MOST_NODES + " nodes");
     }
-    Launch launch = LAUNCH.withSettings(settings == null ? Map.of() : settings);
+    Address usual = Address.parse(Setting.DEFAULT_ADDRESS);
+    Address first = port == null ? usual : new Address(usual.host(), port);
+    Launch launch =
+        LAUNCH.withFirstPort(first.port()).withSettings(settings == null ? Map.of() : settings);
     LocalCluster cluster =
         LocalCluster.exists(place.folder)
             ? grow(LocalCluster.find(place.folder, launch), nodes, secure)

@@ -67,6 +67,8 @@ final class ConsumeCommand implements Callable<Integer> {
     if (count < 1) {
       throw new IllegalArgumentException("--count must be 1 or more");
     }
+    // The handler fails only when its reader has gone, as after '| head', which needs no trace.
+    System.setProperty("org.slf4j.simpleLogger.log." + Worker.class.getName(), "error");
     WorkerOptions options =
         WorkerOptions.DEFAULT
             .withName("braid consume, process " + ProcessHandle.current().pid())
