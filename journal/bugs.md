@@ -21,3 +21,4 @@
 | If a node was lost for good while a healthy replica was being moved, that log stayed at two copies for ever, and blocked other repairs. The leader would not remove the healthy one, and the controller would not change its mind. | The whole system, about 12 of 1,000 seeds, once nodes could be destroyed. | `RegressionsTest.aNodeThatIsLostInTheMiddleOfADrainIsReplaced` |
 | A new log that lost a founder never formed. No node was ever ready again, and new topics were given lanes in it. Such a log now gets no lanes, and is founded afresh. | The same run, 8 seeds. | `RegressionsTest.aLogThatLosesAFounderBeforeItFormsIsFoundedAfresh` |
 | A send doomed by an earlier failure was told so only when a lagging loop reached it, and a later send of its sub-key was stored meanwhile | `bench run workloads/faults-at-splits.yaml` on an overloaded machine: 2 gaps | `BufferedProducerTest` |
+| `lane merge` failed if a lane that it had just moved was reserved in its new log but not yet open, as did a split right after `topic create`. The leader asked its copy of the directory, which lags. | The command-line test on a busy machine. | `RegressionsTest.aMergeWaitsForALaneThatIsReservedButNotYetOpen` |

@@ -11,6 +11,7 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimGroup;
 import dev.braid.sim.cluster.SimNode;
@@ -19,6 +20,7 @@ import dev.braid.sim.cluster.SimWorker;
 import dev.braid.sim.cluster.Trap;
 import dev.braid.sim.world.Machine;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Failing seeds, told as scripts: a seed tells another story as soon as any code changes. */
@@ -32,6 +34,31 @@ class RegressionsTest {
   private LaneInfo createTopic() {
     cluster.admin().createTopic("orders", 1, TopicSettings.DEFAULT.withSplitting(false));
     return cluster.admin().openLanes("orders").getFirst();
+  }
+
+  @Test
+  void aMergeWaitsForALaneThatIsReservedButNotYetOpen() {
+    List<LaneInfo> halves = cluster.admin().split(lane.id(), 2);
+    long left = gather(halves.getFirst(), lane.log() % 3 + 1).id();
+    long right = gather(halves.getLast(), lane.log()).id();
+
+    // The word to open it, and the news of it, are both late in reaching the lane's new log.
+    Machine target = cluster.leaderOf(Ids.logOf(left)).machine();
+    cluster.aim().atLogLine("sealed: kind=MOVE", _ -> delayPeersOf(target));
+    var move = new Operation.MoveLane(right, Ids.logOf(left));
+    long moved = cluster.admin().call(move, Result.Moved.class).child();
+
+    cluster.admin().call(new Operation.MergeLanes(left, List.of(moved)), Result.Done.class);
+  }
+
+  private LaneInfo gather(LaneInfo child, int log) {
+    return child.log() == log ? child : cluster.admin().move(child.id(), log);
+  }
+
+  private void delayPeersOf(Machine node) {
+    for (Machine peer : Stream.concat(others().stream(), Stream.of(leader)).toList()) {
+      cluster.aim().atPeerFrame(it -> it.from() == peer && it.to() == node).hold(300 * MILLISECOND);
+    }
   }
 
   @Test

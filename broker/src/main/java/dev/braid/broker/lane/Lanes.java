@@ -358,12 +358,22 @@ public final class Lanes {
   public boolean isGone(long id) {
     long number = Ids.numberOf(id);
     boolean numbered = number % 2 == 1 ? number <= lastStartingNumber : number <= lastNumber;
+    return numbered && !isReserved(id) && !lanes.containsKey(id);
+  }
+
+  /**
+   * Whether a lane that is not here may be on its way: reserved, or of a topic yet to be adopted.
+   */
+  public boolean mayCome(long id) {
+    long number = Ids.numberOf(id);
+    return number % 2 == 1 ? number > lastStartingNumber : isReserved(id);
+  }
+
+  private boolean isReserved(long id) {
     Map.Entry<Long, Reservation> reserved = reservations.floorEntry(id);
-    boolean pending =
-        number % 2 == 0
-            && reserved != null
-            && id < reservedId(reserved.getKey(), reserved.getValue().count());
-    return numbered && !pending && !lanes.containsKey(id);
+    return Ids.numberOf(id) % 2 == 0
+        && reserved != null
+        && id < reservedId(reserved.getKey(), reserved.getValue().count());
   }
 
   public boolean isDeleted(int topic) {

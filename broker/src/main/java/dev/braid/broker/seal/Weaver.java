@@ -125,12 +125,7 @@ public final class Weaver {
     List<Lane> lanes = ids.stream().map(term.lanes()::get).toList();
     if (lanes.stream().anyMatch(lane -> lane == null || lane.isSealed())) {
       boolean soon =
-          ids.stream()
-              .anyMatch(
-                  id ->
-                      Ids.logOf(id) == term.log()
-                          && term.lanes().get(id) == null
-                          && term.directory().isOpen(id));
+          ids.stream().anyMatch(id -> Ids.logOf(id) == term.log() && term.lanes().mayCome(id));
       done.accept(
           Result.Failed.of(
               soon ? Problem.Code.UNAVAILABLE : Problem.Code.INVALID,

@@ -1,5 +1,6 @@
 package dev.braid.cli.command;
 
+import dev.braid.client.Admin;
 import dev.braid.view.LaneTree;
 import dev.braid.view.Snapshot;
 import java.util.List;
@@ -23,14 +24,19 @@ final class LaneCommand {
       @Option(names = "--ways", paramLabel = "N", defaultValue = "2", description = "Default: 2")
           int ways,
       @Mixin Session session) {
-    session.change(admin -> admin.splitLane(lane, ways), "Split lane " + lane + ".");
+    session.change(
+        admin -> admin.splitLane(known(admin, List.of(lane)).getFirst(), ways),
+        "Split lane " + lane + ".");
   }
 
   @Command(description = "Seals adjacent open lanes, and gives their ranges to one new lane.")
   void merge(
       @Parameters(paramLabel = "LANE", arity = "2..*") List<Long> lanes, @Mixin Session session) {
-    session.change(
-        admin -> admin.mergeLanes(new Snapshot(admin.cluster(), List.of()).inRangeOrder(lanes)),
-        "Merged lanes " + lanes + ".");
+    session.change(admin -> admin.mergeLanes(known(admin, lanes)), "Merged lanes " + lanes + ".");
+  }
+
+  /** In range order. A node would wait for a mistyped lane, in case it is about to open. */
+  private static List<Long> known(Admin admin, List<Long> lanes) {
+    return new Snapshot(admin.cachedCluster(), List.of()).inRangeOrder(lanes);
   }
 }
