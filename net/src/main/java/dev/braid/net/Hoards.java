@@ -1,5 +1,6 @@
 package dev.braid.net;
 
+import dev.braid.protocol.port.Clock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,6 +18,9 @@ final class Hoards {
   /** Shared out among the I/O threads. */
   static final long NODE_BYTES = 128 << 20;
 
+  /** Past half the bound, a client that has stalled for this long is cut off already. */
+  private static final long STALL_NANOS = Clock.SECOND;
+
   private final long limitBytes;
 
   /** Those that are not empty, the longest stalled first. */
@@ -31,6 +35,7 @@ final class Hoards {
   private static final class Hoard {
     final Watch owner;
     long bytes;
+    long movedAt;
 
     Hoard(Watch owner) {
       this.owner = owner;
@@ -41,16 +46,20 @@ final class Hoards {
     if (hoard.bytes > 0 && (moved || bytes == 0)) {
       hoards.remove(hoard);
     }
-    if (bytes > 0) {
-      hoards.add(hoard);
+    if (bytes > 0 && hoards.add(hoard)) {
+      hoard.movedAt = System.nanoTime();
     }
     totalBytes += bytes - hoard.bytes;
     hoard.bytes = bytes;
   }
 
   private void trim() {
-    while (totalBytes > limitBytes) {
-      hoards.iterator().next().owner.cutOff();
+    while (totalBytes > limitBytes / 2) {
+      Hoard stalest = hoards.iterator().next();
+      if (totalBytes <= limitBytes && System.nanoTime() - stalest.movedAt < STALL_NANOS) {
+        return;
+      }
+      stalest.owner.cutOff();
     }
   }
 

@@ -168,6 +168,10 @@ final class IoThread {
 
     @Override
     public void onFrame(byte[] frame) {
+      if (link.isDeaf()) {
+        halt();
+        return;
+      }
       hand(() -> link.onFrame(frame), frame.length);
       if (!isPaused && outstandingBytes.get() + eventBytes > OUTSTANDING_BYTES) {
         isPaused = true;

@@ -41,7 +41,7 @@ final class Link implements Connection, FrameReader.Sink {
   private boolean flushDue;
   private boolean expedited;
   private boolean known;
-  private boolean deaf;
+  private volatile boolean deaf;
   private boolean closing;
   private boolean closed;
 
@@ -144,6 +144,11 @@ final class Link implements Connection, FrameReader.Sink {
     if (known) {
       listener.onClosed(this);
     }
+  }
+
+  /** From any thread. Whether what more arrives would only be dropped. */
+  boolean isDeaf() {
+    return deaf;
   }
 
   private long queuedBytes() {

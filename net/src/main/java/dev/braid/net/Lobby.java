@@ -29,6 +29,9 @@ final class Lobby implements AutoCloseable {
   private static final long CHANCE_NANOS = Clock.SECOND;
   private static final long SWEEP_MILLIS = 500;
 
+  /** An evicted socket still takes a file, until its thread gets round to closing it. */
+  private static final int MOST_CLOSING = NodeThreads.STRANGERS / 2;
+
   /** Only accepts, so that the kernel's queue drains however slow the handshakes are. */
   final SingleThreadIoEventLoop door = Transport.newThread("braid-door");
 
@@ -39,6 +42,7 @@ final class Lobby implements AutoCloseable {
   // Guarded by this. For each address, when each of its sockets came, oldest first.
   private final Map<InetAddress, Map<Channel, Long>> waiting = new HashMap<>();
   private int count;
+  private int closing;
 
   Lobby(Tls tls, int threadCount) {
     this.tls = tls.accepting();
@@ -75,7 +79,7 @@ final class Lobby implements AutoCloseable {
               waiting.entrySet(), Comparator.comparingInt(each -> each.getValue().size()));
       var oldest = crowd.getValue().entrySet().iterator().next();
       boolean isOwn = waiting.getOrDefault(from, Map.of()).size() >= crowd.getValue().size();
-      if (isOwn && now - oldest.getValue() < CHANCE_NANOS) {
+      if (closing >= MOST_CLOSING || (isOwn && now - oldest.getValue() < CHANCE_NANOS)) {
         return false;
       }
       evict(crowd.getKey(), oldest.getKey());
@@ -99,7 +103,13 @@ final class Lobby implements AutoCloseable {
 
   private void evict(InetAddress from, Channel socket) {
     leave(from, socket);
+    closing++;
+    socket.closeFuture().addListener(closed -> onEvicted());
     socket.close();
+  }
+
+  private synchronized void onEvicted() {
+    closing--;
   }
 
   /** False if it has left already. */

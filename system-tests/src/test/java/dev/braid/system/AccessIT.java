@@ -188,8 +188,10 @@ class AccessIT {
     try (Braid braid = cluster.connect(mallory);
         Admin admin = braid.admin()) {
       admin.createTopic("scratch-1", 1, TopicSettings.DEFAULT);
-      assertThatThrownBy(() -> admin.mergeLanes(List.of(lane("scratch-1").id(), vault)))
-          .hasMessageContaining("may not administer topic vault");
+      Operation ownAndOther = new Operation.MergeLanes(lane("scratch-1").id(), List.of(vault));
+      for (Address node : cluster.processes.seeds()) {
+        Wait.until(() -> assertThat(isDenied(node, ownAndOther)).isTrue());
+      }
       ClusterView view = admin.cluster();
       assertThat(view.topics()).extracting(TopicInfo::name).contains("pay").doesNotContain("vault");
       assertThat(view.lanes()).extracting(LaneInfo::id).doesNotContain(vault);

@@ -74,6 +74,7 @@ class SiegeIT {
     for (Thread attacker : attackers) {
       attacker.join();
     }
+    assertThat(log()).doesNotContain("OutOfDirectMemoryError");
   }
 
   @Test
@@ -174,7 +175,11 @@ class SiegeIT {
 
   private void flood(byte[] frames, AtomicInteger cutOff) throws IOException {
     try (Socket socket = mallory.getSocketFactory().createSocket(node.host(), node.port())) {
-      new Wire(socket).greet();
+      Wire wire = new Wire(socket);
+      wire.send(Tricks.hello(0, ""));
+      if (wire.next() instanceof Reply.Goodbye) {
+        return; // To try again at once.
+      }
       try {
         while (!over) {
           socket.getOutputStream().write(frames);

@@ -21,4 +21,9 @@ final class Allowance {
     spent += amount;
     return spent <= perSecond;
   }
+
+  /** In the current second. */
+  long spent() {
+    return spent;
+  }
 }

@@ -24,8 +24,13 @@ import java.util.stream.Stream;
  * <p>A relayed request is judged here, by the node that knows who sent it. Nodes trust each other.
  */
 final class CheckedPass implements Pass {
-  /** Of requests other than allowed appends, which the intake paces. */
-  private static final int REQUESTS_PER_SECOND = 50_000;
+  /** A worker's progress costs one point. An allowed append is free, since the intake paces it. */
+  private static final int POINTS_PER_SECOND = 50_000;
+
+  private static final int REQUEST_POINTS = 10;
+
+  /** What is left to each connection once its principal's have together spent their share. */
+  private static final int FRUGAL_POINTS_PER_SECOND = 5_000;
 
   /** Every producer and worker starts with a cheap call. The others may cost milliseconds. */
   private static final int CHEAP_CALL_POINTS = 2;
@@ -36,7 +41,7 @@ final class CheckedPass implements Pass {
 
   private final Guard guard;
   private final Connection connection;
-  private final Allowance requests = new Allowance(REQUESTS_PER_SECOND);
+  private final Allowance requests = new Allowance(POINTS_PER_SECOND);
   private Optional<String> certifiedName = Optional.empty();
   private String token = "";
   private String principal = "";
@@ -73,7 +78,9 @@ final class CheckedPass implements Pass {
       return audit(deny("no rule names " + principal));
     }
     share = guard.seat(principal).orElse(null);
-    return share != null ? ALLOWED : audit(defer(principal + " has too many connections"));
+    return share != null
+        ? ALLOWED
+        : audit(defer(principal + " has too many connections, or is flooding"));
   }
 
   @Override
@@ -84,9 +91,19 @@ final class CheckedPass implements Pass {
       problem = judge(request);
     }
     if (problem.isPresent() || !(request instanceof Request.Append)) {
-      flooding |= !requests.spend(1, guard.nanos());
+      charge(request instanceof Request.Progress ? 1 : REQUEST_POINTS);
     }
     return audit(flooding ? defer(principal + " is flooding this connection") : problem);
+  }
+
+  private void charge(int points) {
+    long now = guard.nanos();
+    boolean isPlenty = share.requests.spend(points, now);
+    if (!requests.spend(points, now)
+        || (!isPlenty && requests.spent() > FRUGAL_POINTS_PER_SECOND)) {
+      flooding = true;
+      share.onFlood(now);
+    }
   }
 
   /** The rules have changed. Until it passes them, they are tried again at every request. */

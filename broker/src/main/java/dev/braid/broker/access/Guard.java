@@ -2,6 +2,7 @@ package dev.braid.broker.access;
 
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Problem;
 import java.util.HashMap;
@@ -18,13 +19,25 @@ public final class Guard {
   private static final int SEATS_PER_FREE_SEAT = 8;
 
   private static final int CALL_POINTS_PER_SECOND = 10_000;
+  private static final int REQUEST_POINTS_PER_SECOND = 500_000;
+
+  /** After more floods than this in a second, a principal may not connect for a second. */
+  private static final int FLOODS_PER_SECOND = 4;
+
   private static final int AUDIT_LINES_PER_SECOND = 2;
   private static final int AUDIT_LINE_CHARS = 300;
 
   /** What one principal's connections have between them. */
   static final class Share {
     final Allowance calls = new Allowance(CALL_POINTS_PER_SECOND);
+    final Allowance requests = new Allowance(REQUEST_POINTS_PER_SECOND);
+    private final Allowance floods = new Allowance(FLOODS_PER_SECOND);
+    private long barredUntil;
     private int seats;
+
+    void onFlood(long now) {
+      barredUntil = floods.spend(1, now) ? barredUntil : now + Clock.SECOND;
+    }
   }
 
   private final NodeContext node;
@@ -66,7 +79,8 @@ public final class Guard {
 
   Optional<Share> seat(String principal) {
     Share share = shares.computeIfAbsent(principal, _ -> new Share());
-    if (share.seats >= (long) SEATS_PER_FREE_SEAT * (seats - seatsTaken)) {
+    if (nanos() < share.barredUntil
+        || share.seats >= (long) SEATS_PER_FREE_SEAT * (seats - seatsTaken)) {
       return Optional.empty();
     }
     share.seats++;
