@@ -22,3 +22,4 @@
 | A new log that lost a founder never formed. No node was ever ready again, and new topics were given lanes in it. Such a log now gets no lanes, and is founded afresh. | The same run, 8 seeds. | `RegressionsTest.aLogThatLosesAFounderBeforeItFormsIsFoundedAfresh` |
 | A send doomed by an earlier failure was told so only when a lagging loop reached it, and a later send of its sub-key was stored meanwhile | `bench run workloads/faults-at-splits.yaml` on an overloaded machine: 2 gaps | `BufferedProducerTest` |
 | `lane merge` failed if a lane that it had just moved was reserved in its new log but not yet open, as did a split right after `topic create`. The leader asked its copy of the directory, which lags. | The command-line test on a busy machine. | `RegressionsTest.aMergeWaitsForALaneThatIsReservedButNotYetOpen` |
+| Thirty-two flooding connections of one principal saturated the loop and used up its socket buffers, because only each connection had a limit. | A test on real processes. | `SiegeIT.floodsOfRequestsAreCutOff` |
