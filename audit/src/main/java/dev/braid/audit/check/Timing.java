@@ -45,7 +45,7 @@ final class Timing {
   void check() {
     NavigableMap<Long, String> phases = new TreeMap<>();
     phases.put(start, "warm-up");
-    phases.put(start + WARM_UP, "no fault");
+    phases.put(start + WARM_UP, "warmed up");
     for (Fault fault : facts.history().all(Fault.class)) {
       phases.put(fault.from() - Excuses.LEAD, fault.name() + " " + fault.nodes());
     }
