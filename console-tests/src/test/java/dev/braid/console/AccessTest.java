@@ -38,8 +38,10 @@ class AccessTest {
   private record Visitor(int port, SocketFactory sockets, String authorization) {
     String get(String path) {
       try (Socket socket = sockets.createSocket("127.0.0.1", port)) {
-        String request = "GET %s HTTP/1.1\r\nAuthorization: %s\r\nConnection: close\r\n\r\n";
-        socket.getOutputStream().write(request.formatted(path, authorization).getBytes(UTF_8));
+        String request =
+            "GET %s HTTP/1.1\r\nAuthorization: %s\r\nConnection: close\r\n\r\n"
+                .formatted(path, authorization);
+        socket.getOutputStream().write(request.getBytes(UTF_8));
         return new String(socket.getInputStream().readAllBytes(), UTF_8);
       } catch (IOException e) {
         return e.toString();

@@ -117,7 +117,7 @@ class PortTest {
     assertThat(get("/api/topic?topic=none")).contains("there is no topic 'none'");
     assertThat(ask("POST /api/cluster", "localhost")).startsWith("HTTP/1.1 405");
     assertThat(ask("GET /api/cluster", "evil.example")).startsWith("HTTP/1.1 403");
-    try (Socket slow = new Socket("127.0.0.1", port())) {
+    try (Socket slow = new Socket(InetAddress.getLoopbackAddress(), port())) {
       slow.setSoTimeout(60_000);
       slow.getOutputStream().write("GET /hea".getBytes(UTF_8));
       assertThat(get("/health")).startsWith("HTTP/1.1 200");
@@ -190,7 +190,7 @@ class PortTest {
   }
 
   private String ask(String line, String host) {
-    try (Socket socket = new Socket("127.0.0.1", port())) {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port())) {
       String request = line + " HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);

@@ -75,13 +75,13 @@ final class HttpPort implements Node, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> isReady() {
-    return CompletableFuture.supplyAsync(broker::isReady, loop::execute);
+    return CompletableFuture.supplyAsync(broker::isReady, loop);
   }
 
   @Override
   public CompletableFuture<Vitals> vitals() {
     return CompletableFuture.supplyAsync(
-        () -> new Vitals(broker.isReady(), broker.view(), broker.report()), loop::execute);
+        () -> new Vitals(broker.isReady(), broker.view(), broker.report()), loop);
   }
 
   @Override
