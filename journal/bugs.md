@@ -23,3 +23,4 @@
 | A send doomed by an earlier failure was told so only when a lagging loop reached it, and a later send of its sub-key was stored meanwhile | `bench run workloads/faults-at-splits.yaml` on an overloaded machine: 2 gaps | `BufferedProducerTest` |
 | `lane merge` failed if a lane that it had just moved was reserved in its new log but not yet open, as did a split right after `topic create`. The leader asked its copy of the directory, which lags. | The command-line test on a busy machine. | `RegressionsTest.aMergeWaitsForALaneThatIsReservedButNotYetOpen` |
 | Thirty-two flooding connections of one principal saturated the loop and used up its socket buffers, because only each connection had a limit. | A test on real processes. | `SiegeIT.floodsOfRequestsAreCutOff` |
+| The first fix for a node lost during a move took the outgoing voter back on stale news. If the leader had already removed it, the log never settled; and a newcomer that had already been promoted deleted its copy. | The whole system, 3 of 4,000 seeds. | `ReplacementTest` |

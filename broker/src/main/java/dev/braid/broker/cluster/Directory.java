@@ -145,11 +145,7 @@ public final class Directory {
           logs.merge(
               placed.log(),
               new LogInfo(placed.log(), placed.wanted(), placed.wanted(), Ids.NO_NODE, 0),
-              (old, afresh) ->
-                  old.term() == 0
-                      ? afresh
-                      : new LogInfo(
-                          old.id(), placed.wanted(), old.voters(), old.leader(), old.term()));
+              (old, afresh) -> old.term() == 0 ? afresh : asPlaced(old, placed.wanted()));
       case Change.LogLed led when isNews(led) ->
           logs.put(led.log(), asLed(logs.get(led.log()), led));
       case Change.LanesSealed sealed when isNews(sealed) -> seal(sealed.seal());
@@ -160,6 +156,15 @@ public final class Directory {
       case Change.LogLed _, Change.LanesSealed _, Change.LaneRetired _ -> {}
       default -> changeCatalog(change);
     }
+  }
+
+  /**
+   * A newcomer that is called off may already vote, so it counts as a voter until a leader reports.
+   */
+  private static LogInfo asPlaced(LogInfo log, List<ReplicaId> wanted) {
+    List<ReplicaId> voters =
+        log.voters().containsAll(wanted) && !log.isSettled() ? log.replicas() : log.voters();
+    return new LogInfo(log.id(), wanted, voters, log.leader(), log.term());
   }
 
   /** A replica that was wanted back too late has been removed, and can return only as a new one. */

@@ -1,0 +1,46 @@
+package dev.braid.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The controller calls a replacement off, not knowing how far the log's leader has got. */
+class ReplacementTest {
+  private static final ReplicaId A = new ReplicaId(1, 1);
+  private static final ReplicaId B = new ReplicaId(2, 1);
+  private static final ReplicaId OUTGOING = new ReplicaId(3, 1);
+  private static final ReplicaId NEWCOMER = new ReplicaId(4, 3);
+
+  private final Directory directory = new Directory();
+
+  ReplacementTest() {
+    directory.apply(new Change.LogPlaced(1, List.of(A, B, OUTGOING)));
+    directory.apply(new Change.LogLed(1, 1, 1, List.of(A, B, OUTGOING)));
+    directory.apply(new Change.LogPlaced(1, List.of(A, B, NEWCOMER)));
+    directory.apply(new Change.LogPlaced(1, List.of(A, B, OUTGOING)));
+  }
+
+  @Test
+  void theNewcomerIsKeptUntilALeaderSaysThatItDoesNotVote() {
+    assertThat(log().isSettled()).isFalse();
+    assertThat(log().replicas()).contains(NEWCOMER);
+
+    directory.apply(new Change.LogLed(1, 1, 1, List.of(A, B, OUTGOING)));
+
+    assertThat(log().isSettled()).isTrue();
+  }
+
+  @Test
+  void aVoterThatWasAlreadyRemovedReturnsAsANewReplica() {
+    directory.apply(new Change.LogLed(1, 1, 1, List.of(A, B, NEWCOMER)));
+
+    assertThat(log().wanted()).containsExactly(A, B, new ReplicaId(3, directory.version()));
+  }
+
+  private LogInfo log() {
+    return directory.log(1).orElseThrow();
+  }
+}
