@@ -53,6 +53,12 @@ public record Snapshot(
     return log(lane.log()).leader();
   }
 
+  public Optional<Lane> middleLaneOf(String key) {
+    return lineage.open().stream()
+        .filter(lane -> lane.range().contains(Span.ofKey(key).middle()))
+        .findAny();
+  }
+
   public Optional<Lane> busiestLaneOf(String key) {
     return lineage.open().stream()
         .filter(lane -> lane.range().overlaps(Span.ofKey(key)))

@@ -9,6 +9,10 @@ public record Span(long start, long end) {
     return new Span(start, start + Positions.KEY_WIDTH);
   }
 
+  public long middle() {
+    return start + (end - start) / 2;
+  }
+
   public boolean contains(long point) {
     return start <= point && point < end;
   }

@@ -15,6 +15,7 @@ import dev.braid.bench.workload.Fault.Victim;
 import dev.braid.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -211,10 +212,11 @@ final class Nemesis {
    */
   private Snapshot.Log logOf(Fault fault, Sealing cause, Snapshot now) {
     String key = plan.keyFor(fault.aim().name());
+    // Other machines must come to the same victim by themselves, and would not agree on "busiest".
+    Optional<Lane> lane =
+        brokers instanceof OutsideBrokers ? now.middleLaneOf(key) : now.busiestLaneOf(key);
     return now.log(
-        cause != null && cause.concerns(key)
-            ? cause.log()
-            : now.busiestLaneOf(key).map(Lane::log).orElse(-1));
+        cause != null && cause.concerns(key) ? cause.log() : lane.map(Lane::log).orElse(-1));
   }
 
   private List<Integer> anyUp(List<Integer> candidates) {

@@ -21,6 +21,9 @@ import java.util.Set;
 final class Observer implements AutoCloseable {
   private static final long EVERY = 250 * Time.MILLISECOND;
 
+  /** A look asks every node, so a larger cluster than this is looked at less often. */
+  private static final int NODES_PER_LOOK = 50;
+
   private final Control control;
   private final Map<Long, Lane> lanes = new LinkedHashMap<>();
   private final Map<List<List<Long>>, Seal> seals = new LinkedHashMap<>();
@@ -38,7 +41,7 @@ final class Observer implements AutoCloseable {
         .start(
             () -> {
               while (!closed) {
-                Time.sleep(EVERY);
+                Time.sleep(EVERY * Math.ceilDiv(latest.nodes().size(), NODES_PER_LOOK));
                 var _ = look();
               }
             });

@@ -21,6 +21,7 @@ public final class Machine {
   private boolean powered = true;
   private long wallSkewMillis;
   private Consumer<Throwable> onPanic = this::failTheRun;
+  private Consumer<Runnable> taskRunner = Runnable::run;
 
   Machine(World world, String name, int index) {
     this.world = world;
@@ -101,6 +102,19 @@ public final class Machine {
   /** What follows once a throwable has ended the process. By default, the run fails. */
   public void onPanic(Consumer<Throwable> handler) {
     onPanic = handler;
+  }
+
+  /** Hands each of its tasks to a runner, which may time it. */
+  public void runTasksWith(Consumer<Runnable> runner) {
+    taskRunner = runner;
+  }
+
+  public int connections() {
+    return isUp() ? process.connections().size() : 0;
+  }
+
+  void run(Runnable task) {
+    taskRunner.accept(task);
   }
 
   void panic(Throwable cause) {

@@ -165,7 +165,7 @@ public final class World {
     Machine outer = acting;
     acting = machine;
     try {
-      task.run();
+      machine.run(task);
     } finally {
       acting = outer;
     }

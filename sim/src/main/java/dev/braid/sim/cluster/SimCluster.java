@@ -49,6 +49,7 @@ public final class SimCluster {
   private static final long SLOWEST_POLL_NANOS = 50 * MILLISECOND;
 
   private final World world;
+  private final int zones;
   private final LogSettings log;
   private final Tuning tuning;
   private final History history;
@@ -61,8 +62,9 @@ public final class SimCluster {
   private final SimAdmin admin;
   private final Health health = new Health(nodes);
 
-  private SimCluster(World world, int size, LogSettings log, Tuning tuning) {
+  private SimCluster(World world, int size, int zones, LogSettings log, Tuning tuning) {
     this.world = world;
+    this.zones = zones;
     this.log = log;
     this.tuning = tuning;
     this.history = new History(world, size < 3 ? 1 : 2);
@@ -74,7 +76,6 @@ public final class SimCluster {
     founders.forEach(machine -> enrol(machine, size));
     this.contact = new Contact(seeds, "");
     this.admin = new SimAdmin(world, client("admin"), contact);
-    new Owners(world, nodes, lineage).watch();
   }
 
   /** With the default settings. Set the property {@code braid.narrate} to see the logs. */
@@ -92,9 +93,15 @@ public final class SimCluster {
 
   /** Returns once every log has formed. */
   public static SimCluster start(World world, int nodes, LogSettings log, Tuning tuning) {
-    SimCluster cluster = new SimCluster(world, nodes, log, tuning);
+    SimCluster cluster = new SimCluster(world, nodes, 1, log, tuning);
+    new Owners(world, cluster.nodes, cluster.lineage).watch();
     cluster.awaitWhole();
     return cluster;
+  }
+
+  /** For a cluster too large to watch: it returns at once, and promise 7 goes unchecked. */
+  public static SimCluster launch(World world, int nodes, int zones, Tuning tuning) {
+    return new SimCluster(world, nodes, zones, LogSettings.DEFAULT, tuning);
   }
 
   /** Starts one more node, which joins by itself. */
@@ -104,7 +111,7 @@ public final class SimCluster {
 
   private SimNode enrol(Machine machine, int formatNodes) {
     int id = nodes.size() + 1;
-    NodeInfo self = new NodeInfo(id, machine.address(), "", machine.toString());
+    NodeInfo self = new NodeInfo(id, machine.address(), "z" + id % zones, machine.toString());
     SimNode node = new SimNode(machine, new BrokerSettings(self, seeds, formatNodes, log, tuning));
     machine.disk().onDurable(bytes -> history.onSynced(id, bytes));
     nodes.add(node);

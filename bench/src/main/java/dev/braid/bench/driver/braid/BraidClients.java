@@ -14,13 +14,19 @@ import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Braid's producers and workers, on their defaults but for one: a send never waits for room. */
 final class BraidClients implements Clients {
   private static final ProducerOptions OPEN_LOOP =
-      ProducerOptions.DEFAULT.withMaxBlock(Duration.ZERO);
+      ProducerOptions.DEFAULT
+          .withMaxBlock(Duration.ZERO)
+          .withDirectConnections(
+              Optional.ofNullable(System.getenv("BENCH_CONNECTIONS"))
+                  .map(Integer::parseInt)
+                  .orElse(ProducerOptions.DEFAULT.directConnections()));
 
   private final List<Address> seeds;
   private final Braid shared;
