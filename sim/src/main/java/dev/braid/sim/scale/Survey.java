@@ -54,8 +54,9 @@ public final class Survey {
     cluster.await("a controller leads", () -> founders().anyMatch(Survey::leadsController));
     SimNode leader = founders().filter(Survey::leadsController).findAny().orElseThrow();
     this.controller = new Gauge(world, leader.machine());
-    // It is in the controller's zone, which will survive.
-    this.broker = new Gauge(world, cluster.nodes().get(leader.id() - 1 + 2 * ZONES).machine());
+    // It is the last in the controller's zone, which will survive.
+    int last = size - (size - leader.id()) % ZONES;
+    this.broker = new Gauge(world, cluster.nodes().get(last - 1).machine());
   }
 
   /** Each figure by its name, in order. */
@@ -159,13 +160,11 @@ public final class Survey {
       cluster.worker(group);
     }
     await("a new group has read every lane", group::hasCaughtUp);
-    long moves = -1;
-    while (moves < moves()) {
-      moves = moves();
-      world.runFor(SECOND);
-    }
-    note("it has stopped moving slices after, s", (world.now() - began - SECOND) / 1e9);
-    note("moves for each lane", moves / (size * 20 / 3.0));
+    world.runFor(began + 5 * SECOND - world.now());
+    long early = moves();
+    note("slices moved in its first 5 s, for each 100 lanes", early * 15.0 / size);
+    world.runFor(3 * SECOND);
+    note("and in the next 3 s", (moves() - early) * 15.0 / size);
   }
 
   private long moves() {
@@ -222,5 +221,6 @@ public final class Survey {
 
   private void note(String name, double value) {
     figures.put(name, value);
+    System.err.printf("%d brokers: %s: %.1f%n", size, name, value);
   }
 }
