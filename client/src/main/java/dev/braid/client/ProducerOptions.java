@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param deadline how long a send is retried before it fails
  * @param bufferBytes the most that unanswered sends may hold
  * @param maxBlock how long {@link Producer#send} waits for room in that buffer
- * @param directConnections in a cluster with more nodes than this, it relays through a few of them
+ * @param directConnections the most that it holds; in a cluster with more nodes, those relay to the
+ *     rest
  */
 public record ProducerOptions(
     Duration deadline, long bufferBytes, Duration maxBlock, int directConnections) {

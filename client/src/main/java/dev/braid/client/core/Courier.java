@@ -1,38 +1,49 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Request;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Random;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Carries a producer's requests to nodes: straight there in a small cluster, and through a home
- * node in a large one, where a connection to every node would be more than the nodes can hold.
+ * Carries a producer's requests to nodes, over a bounded number of connections.
+ *
+ * <p>In a small cluster they go straight there. A larger one is divided by node ID into as many
+ * districts as there may be connections, and in each a random node, the producer's home there,
+ * relays to the rest. So a relay talks to its district, and not to the whole cluster.
  */
 final class Courier {
-  private static final int HOMES = 2;
+  private static final long SUSPECT_NANOS = Clock.SECOND;
+  private static final long ANSWER_NANOS = Clock.SECOND;
 
+  private static final class Home {
+    int node;
+
+    /** Until then its district is reached through other homes. */
+    long suspectUntil;
+  }
+
+  private final Host host;
   private final Links links;
-  private final Random random;
-  private final int directConnections;
-  private final List<Integer> homes = new ArrayList<>();
+  private final int districts;
+  private final Map<Integer, Home> homes = new TreeMap<>();
 
-  Courier(Links links, Random random, int directConnections) {
+  Courier(Host host, Links links, int connections) {
+    this.host = host;
     this.links = links;
-    this.random = random;
-    this.directConnections = directConnections;
+    this.districts = Math.max(1, connections);
   }
 
   /** Dials ahead of need, so that a seal or a failover costs no handshake. */
   void start() {
-    List<Integer> nodes = new ArrayList<>(links.nodes());
-    if (nodes.size() > directConnections) {
-      Collections.shuffle(nodes, random);
-      homes.addAll(nodes.subList(0, Math.min(HOMES, nodes.size())));
+    List<Integer> nodes = links.nodes();
+    for (int node : nodes) {
+      links.to(nodes.size() > districts ? homeFor(node).node : node);
     }
-    (homes.isEmpty() ? nodes : homes).forEach(links::to);
   }
 
   boolean relays() {
@@ -41,10 +52,17 @@ final class Courier {
 
   /** The link to use for a node, or null if there is none just now. */
   Link linkFor(int node) {
-    if (!relays() || homes.contains(node)) {
+    if (!relays() || node == Ids.NO_NODE) {
       return links.to(node);
     }
-    return node == Ids.NO_NODE ? null : links.to(homes.get(0));
+    Home home = homeFor(node);
+    Link link = links.to(home.node);
+    return home.node == node || (link != null && !isSuspect(home)) ? link : detour();
+  }
+
+  /** The same, for a question that must not be lost with a home that has yet to be suspected. */
+  Link surestLinkFor(int node) {
+    return relays() && node != Ids.NO_NODE ? detour() : links.to(node);
   }
 
   static void send(Link link, int node, Request request) {
@@ -52,19 +70,79 @@ final class Courier {
         link.node() == node ? request : new Request.Relay(node, Request.CODEC.encode(request)));
   }
 
-  /** Puts another home first, if this one is. */
-  void distrust(Link link) {
-    if (relays() && homes.get(0) == link.node()) {
-      Collections.rotate(homes, -1);
+  /** The relay or the log's leader is slow. The relay is avoided, and asked which it is. */
+  void distrust(Link link, int log) {
+    Home home = homeFor(link.node());
+    if (!isSuspect(home)) {
+      link.send(new Request.Locate(log));
+      expectAnswer(link);
+    }
+    home.suspectUntil = host.loop().nanos() + SUSPECT_NANOS;
+  }
+
+  /** An acknowledgement has come this way. */
+  void trust(Link link) {
+    if (relays()) {
+      homeFor(link.node()).suspectUntil = 0;
     }
   }
 
   /** Finds a new home in place of one that was lost. */
   void onLost(Link link) {
-    if (homes.remove((Integer) link.node())) {
-      List<Integer> others = links.nodes().stream().filter(node -> !homes.contains(node)).toList();
-      homes.add(others.get(random.nextInt(others.size())));
-      homes.forEach(links::to);
+    if (relays()) {
+      Home home = homeFor(link.node());
+      home.node = neighbourOf(link.node(), false);
+      Link next = links.to(home.node);
+      if (next != null) {
+        expectAnswer(next);
+      }
     }
+  }
+
+  private Home homeFor(int node) {
+    Home home = homes.get(node % districts);
+    if (home == null) {
+      home = new Home();
+      home.node = neighbourOf(node, true);
+      homes.put(node % districts, home);
+    }
+    return home;
+  }
+
+  /** A random node of the same district; the node itself if there is no other. */
+  private int neighbourOf(int node, boolean orItself) {
+    List<Integer> district =
+        links.nodes().stream()
+            .filter(other -> other % districts == node % districts && (orItself || other != node))
+            .toList();
+    return district.isEmpty() ? node : district.get(host.random().nextInt(district.size()));
+  }
+
+  private boolean isSuspect(Home home) {
+    return host.loop().nanos() < home.suspectUntil;
+  }
+
+  /** Through the home that is likeliest to work. */
+  private Link detour() {
+    return homes.values().stream()
+        .filter(home -> links.to(home.node) != null)
+        .min(
+            Comparator.<Home, Boolean>comparing(home -> !links.to(home.node).wasWelcomed())
+                .thenComparingLong(home -> isSuspect(home) ? home.suspectUntil : 0)
+                .thenComparingLong(home -> -links.to(home.node).heardAt()))
+        .map(home -> links.to(home.node))
+        .orElse(null);
+  }
+
+  private void expectAnswer(Link link) {
+    long askedAt = host.loop().nanos();
+    host.loop()
+        .schedule(
+            ANSWER_NANOS,
+            () -> {
+              if (link.heardAt() <= askedAt) {
+                link.abandon();
+              }
+            });
   }
 }

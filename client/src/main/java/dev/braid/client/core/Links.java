@@ -42,6 +42,10 @@ final class Links implements Link.Listener {
     return List.copyOf(peers.keySet());
   }
 
+  int anyNode() {
+    return nodes().get(host.random().nextInt(peers.size()));
+  }
+
   List<Address> addresses() {
     return peers.values().stream().map(peer -> peer.address).toList();
   }

@@ -63,7 +63,7 @@ public final class ProducerCore implements Link.Listener {
     this.contact = contact;
     this.topic = topic;
     this.links = new Links(host, contact, this);
-    this.courier = new Courier(links, host.random(), directConnections);
+    this.courier = new Courier(host, links, directConnections);
   }
 
   /**
@@ -186,6 +186,7 @@ public final class ProducerCore implements Link.Listener {
   @Override
   public void onReply(Link link, Reply reply) {
     if (reply instanceof Reply.Saved saved) {
+      courier.trust(link);
       onSaved(outboxes.get(saved.lane()), saved.sequence());
     } else if (reply instanceof Reply.Refused refused) {
       onRefused(outboxes.get(refused.lane()), refused);
@@ -296,6 +297,7 @@ public final class ProducerCore implements Link.Listener {
     for (Outbox outbox : List.copyOf(outboxes.values())) {
       if (outbox.node != leaders.of(outbox.log())) {
         outbox.rewind(true);
+        outbox.setbacks = 0; // A new route is owed no more patience than any other.
         outbox.paused = false;
         pump(outbox);
       }
@@ -321,12 +323,8 @@ public final class ProducerCore implements Link.Listener {
   private void askAround(Outbox outbox) {
     outbox.askedAroundAt = loop.nanos();
     // A log's replicas can all be replaced while a producer sleeps, so now and then ask any node.
-    List<Integer> nodes = links.nodes();
-    int node =
-        outbox.setbacks % 4 == 3
-            ? nodes.get(host.random().nextInt(nodes.size()))
-            : leaders.another(outbox.log());
-    Link link = courier.linkFor(node);
+    int node = outbox.setbacks % 4 == 3 ? links.anyNode() : leaders.another(outbox.log());
+    Link link = courier.surestLinkFor(node);
     if (link != null) {
       Courier.send(link, node, new Request.Locate(outbox.log()));
     }
@@ -374,7 +372,7 @@ public final class ProducerCore implements Link.Listener {
     } else if (silence >= RESEND_NANOS) {
       retryLater(outbox, "no answer from node " + outbox.node);
     } else if (link.node() != outbox.node && silence >= patience) {
-      courier.distrust(link);
+      courier.distrust(link, outbox.log());
       outbox.rewind(outbox.setbacks++ > 0);
       pump(outbox);
     }

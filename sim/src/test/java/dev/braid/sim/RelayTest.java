@@ -1,0 +1,121 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Request;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.cluster.Trap;
+import dev.braid.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * The loss of a relay excuses nobody: a producer that may hold two connections loses one or both.
+ */
+class RelayTest {
+  private static final long QUIET_NANOS = 50 * MILLISECOND;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Fault {
+    KILL((_, relay) -> relay.kill()),
+    PAUSE((_, relay) -> relay.pause()),
+    POWER_LOSS((_, relay) -> relay.losePower()),
+    CUT_OFF_FROM_PEERS(
+        (cluster, relay) ->
+            cluster
+                .world()
+                .network()
+                .partition(
+                    List.of(relay), cluster.nodes().stream().map(SimNode::machine).toList()));
+
+    private final BiConsumer<SimCluster, Machine> strike;
+
+    Fault(BiConsumer<SimCluster, Machine> strike) {
+      this.strike = strike;
+    }
+  }
+
+  private final SimCluster cluster = SimCluster.start(12);
+  private final LaneInfo lane = createTopic();
+  private final Machine leader = cluster.leaderOf(lane.log()).machine();
+
+  private LaneInfo createTopic() {
+    cluster.admin().createTopic("orders", 1, TopicSettings.DEFAULT.withSplitting(false));
+    cluster.worker(cluster.group("orders", "ledger"));
+    return cluster.admin().openLanes("orders").getFirst();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyWriteStaysQuickWhenItsRelayFails(Fault fault) {
+    List<SimProducer> producers = startProducers(20);
+    fault.strike.accept(cluster, relayOf(producers));
+
+    assertThat(sendFor(10 * SECOND, producers))
+        .filteredOn(sent -> !sent.isSaved() || sent.waitNanos() >= QUIET_NANOS)
+        .isEmpty();
+  }
+
+  @Test
+  void aProducerWhoseRelaysAllFallSilentFindsOthers() {
+    List<SimProducer> producers = startProducers(20);
+    // To these producers only, half the nodes are gone without a word.
+    cluster
+        .world()
+        .network()
+        .partition(
+            producers.stream().map(SimProducer::machine).toList(),
+            cluster.nodes().stream()
+                .map(SimNode::machine)
+                .filter(machine -> machine != leader)
+                .limit(6)
+                .toList());
+
+    assertThat(sendFor(10 * SECOND, producers))
+        .filteredOn(sent -> !sent.isSaved() || sent.waitNanos() >= 5 * SECOND)
+        .isEmpty();
+    cluster.finish();
+  }
+
+  private List<SimProducer> startProducers(int count) {
+    List<SimProducer> producers = new ArrayList<>();
+    while (producers.size() < count) {
+      producers.add(
+          cluster.startProducer("orders", ProducerOptions.DEFAULT.withDirectConnections(2)));
+    }
+    sendFor(SECOND, producers);
+    return producers;
+  }
+
+  private Machine relayOf(List<SimProducer> producers) {
+    List<Machine> relays = new ArrayList<>();
+    Trap relayed =
+        cluster.aim().atRequest(Request.Relay.class, _ -> true).then(it -> relays.add(it.to()));
+    sendFor(SECOND / 10, producers);
+    assertThat(relayed.hasSprung()).isTrue();
+    return relays.getFirst();
+  }
+
+  /** At Tallyway's 75 messages a second each. */
+  private List<Sent> sendFor(long nanos, List<SimProducer> producers) {
+    List<Sent> sends = new ArrayList<>();
+    for (long end = cluster.world().now() + nanos; cluster.world().now() < end; ) {
+      producers.forEach(producer -> sends.add(producer.send("merchant", "order")));
+      cluster.world().runFor(SECOND / 75);
+    }
+    cluster.await("every send is answered", () -> cluster.history().pending() == 0);
+    return sends;
+  }
+}
