@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -165,20 +166,22 @@ final class Balancer {
     if (feed.lane.isSealed() || term.nanos() - feed.reslicedAt < SETTLE_NANOS) {
       return false;
     }
+    Random random = term.node().host().random();
     for (Flow flow : feed.flows()) {
       Member from = flow.member();
       Member to =
           from == null || from.slices() < 2 || flow.successors != null
               ? null
-              : feed.team().lightest(flow.grant).orElse(null);
+              : feed.team().light(term.directory().logs().size(), random).orElse(null);
       if (to == null) {
         continue;
       }
       double load = loadOf(feed) * flow.share;
       boolean relieves =
           from.busy() > STRAINED && load > 0 && to.busy() + load < from.busy() - WORTH_MOVING;
+      // The leaders of its other slices see the same excess, so each sheds only by chance.
       boolean evens =
-          from.slices() >= to.slices() + 2
+          random.nextInt(2 * from.slices()) < from.slices() - to.slices() - 1
               && to.busy() < Math.min(IDLE, from.busy() - load + WORTH_MOVING / 3);
       if (relieves || evens) {
         from.promise(-load, -1, term.nanos());

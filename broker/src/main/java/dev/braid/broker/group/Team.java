@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.TreeMap;
 
 /** The workers of one group that report to this node. */
@@ -66,12 +67,26 @@ public final class Team {
   }
 
   /** The live worker with the least to do. The salt breaks ties differently for each chooser. */
-  Optional<Member> lightest(long salt) {
+  private Optional<Member> lightest(long salt) {
     return live().stream()
         .min(
             Comparator.comparingDouble(Member::burden)
                 .thenComparingLong(
                     member -> (member.id() ^ salt) * 0x9E3779B97F4A7C15L * (salt | 1)));
+  }
+
+  /**
+   * The lightest of a chooser's share of the live workers, drawn at random. If all went for the
+   * lightest of all, they would swamp it before any heard of the others' choice.
+   */
+  Optional<Member> light(int choosers, Random random) {
+    List<Member> all = live();
+    return all.isEmpty()
+        ? Optional.empty()
+        : random
+            .ints(2 + all.size() / choosers, 0, all.size())
+            .mapToObj(all::get)
+            .min(Comparator.comparingDouble(Member::burden));
   }
 
   /** Chooses a worker for a load, or 0 if there is none. */
