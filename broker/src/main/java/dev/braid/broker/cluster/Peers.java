@@ -50,15 +50,31 @@ public final class Peers {
   public void send(int node, PeerMessage message) {
     if (node == self.id()) {
       host.loop().execute(() -> toSelf.accept(message));
-      return;
+    } else {
+      send(node, PeerMessage.CODEC.encode(message));
     }
+  }
+
+  /** Encodes the message only once. */
+  public void sendToAll(List<Integer> nodes, PeerMessage message) {
+    byte[] frame = PeerMessage.CODEC.encode(message);
+    for (int node : nodes) {
+      if (node == self.id()) {
+        send(node, message);
+      } else {
+        send(node, frame);
+      }
+    }
+  }
+
+  private void send(int node, byte[] frame) {
     Line line = byNode.get(node);
     if (line == null && directory.node(node).isPresent()) {
       learn(directory.node(node).get().info());
       line = byNode.get(node);
     }
     if (line != null) {
-      line.send(message);
+      line.send(frame);
     }
   }
 
@@ -75,7 +91,9 @@ public final class Peers {
   }
 
   public void sendToSeed(Address seed, PeerMessage message) {
-    bySeed.computeIfAbsent(seed, address -> new Line(address, Ids.NO_NODE)).send(message);
+    bySeed
+        .computeIfAbsent(seed, address -> new Line(address, Ids.NO_NODE))
+        .send(PeerMessage.CODEC.encode(message));
   }
 
   /** The node that has answered at a seed's address, or {@link Ids#NO_NODE}. */
@@ -140,7 +158,7 @@ public final class Peers {
       }
     }
 
-    void send(PeerMessage message) {
+    void send(byte[] frame) {
       long now = host.loop().nanos();
       unansweredSince =
           unansweredSince == 0 || now - sentAt > SILENCE_NANOS ? now : unansweredSince;
@@ -158,7 +176,7 @@ public final class Peers {
         connection.send(PeerMessage.CODEC.encode(new PeerMessage.Introduce(self)));
       }
       if (connection != null && connection.isWritable()) {
-        connection.send(PeerMessage.CODEC.encode(message));
+        connection.send(frame);
       }
     }
 

@@ -14,10 +14,12 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Function;
 
 /** Decides an operator's request against the directory, and changes nothing itself. */
@@ -122,9 +124,13 @@ final class Catalog {
     }
     int id = directory.lastId() + 1;
     List<LaneInfo> lanes = new ArrayList<>();
+    Queue<Integer> emptiest =
+        new PriorityQueue<>(Comparator.<Integer>comparingInt(homes::get).thenComparing(log -> log));
+    emptiest.addAll(homes.keySet());
     for (int i = 0; i < create.lanes(); i++) {
-      int log = Collections.min(homes.entrySet(), Map.Entry.comparingByValue()).getKey();
+      int log = emptiest.remove();
       homes.merge(log, 1, Integer::sum);
+      emptiest.add(log);
       Range range = startingRange(i, create.lanes());
       lanes.add(
           new LaneInfo(

@@ -77,16 +77,14 @@ final class Governor {
     }
     pulse.info = heartbeat.node();
     pulse.heardAt = node.nanos();
-    pulse.version = heartbeat.version();
+    pulse.version = directory.version();
     heartbeat.loads().forEach(load -> loads.put(load.log(), load));
     heartbeat.news().stream().filter(directory::isNews).forEach(news::add);
-    update(heartbeat.node().id(), pulse, quietest);
+    node.peers()
+        .send(
+            heartbeat.node().id(),
+            PeerMessage.Update.from(directory, heartbeat.version(), node.id(), quietest));
     propose();
-  }
-
-  private void update(int id, Pulse pulse, List<PeerMessage.Load> hints) {
-    node.peers().send(id, PeerMessage.Update.from(directory, pulse.version, node.id(), hints));
-    pulse.version = directory.version();
   }
 
   void perform(Operation operation, Consumer<Result> done) {
@@ -181,21 +179,27 @@ final class Governor {
     if (!pushing) {
       pushing = true;
       // A little later, so that a burst of changes goes out to each node as one.
-      node.loop()
-          .schedule(
-              PUSH_NANOS,
-              () -> {
-                pushing = false;
-                pulses.forEach(
-                    (id, pulse) -> {
-                      if (!deposed
-                          && pulse.version < directory.version()
-                          && node.nanos() - pulse.heardAt < DOWN_NANOS) {
-                        update(id, pulse, List.of());
-                      }
-                    });
-              });
+      node.loop().schedule(PUSH_NANOS, this::push);
     }
+  }
+
+  /** Most nodes are at one version, and share one encoding of what they lack. */
+  private void push() {
+    pushing = false;
+    Map<Long, List<Integer>> behind = new TreeMap<>();
+    pulses.forEach(
+        (id, pulse) -> {
+          if (!deposed
+              && pulse.version < directory.version()
+              && node.nanos() - pulse.heardAt < DOWN_NANOS) {
+            behind.computeIfAbsent(pulse.version, _ -> new ArrayList<>()).add(id);
+            pulse.version = directory.version();
+          }
+        });
+    behind.forEach(
+        (version, ids) ->
+            node.peers()
+                .sendToAll(ids, PeerMessage.Update.from(directory, version, node.id(), List.of())));
   }
 
   void onDeposed() {

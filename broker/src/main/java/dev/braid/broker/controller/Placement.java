@@ -34,6 +34,7 @@ final class Placement {
   private final Set<Integer> lost;
   private final List<NodeStatus> available;
   private final boolean zoned;
+  private final boolean founding;
   private final Map<Integer, Integer> replicas = new HashMap<>();
   private final Map<Integer, Integer> leads = new HashMap<>();
   private final Map<Integer, Integer> fills = new HashMap<>();
@@ -44,6 +45,7 @@ final class Placement {
     this.directory = directory;
     this.logsPerNode = logsPerNode;
     this.lost = lost;
+    this.founding = directory.logsOfLanes().isEmpty();
     this.available = directory.nodes().stream().filter(NodeStatus::isAvailable).toList();
     this.zoned =
         directory.nodes().stream()
@@ -63,7 +65,7 @@ final class Placement {
   }
 
   List<Change> decide() {
-    if (directory.logsOfLanes().isEmpty() && available.size() < directory.founding().nodes()) {
+    if (founding && available.size() < directory.founding().nodes()) {
       return List.of();
     }
     createLogs();
@@ -71,8 +73,11 @@ final class Placement {
       directory.logs().forEach(this::repair);
     }
     if (changes.isEmpty() && directory.logs().stream().allMatch(LogInfo::isSettled)) {
+      int fewestLeads = fewest(leads);
+      int fewestReplicas = fewest(replicas);
       var unused =
-          directory.logsOfLanes().stream().anyMatch(log -> evenLeads(log) || evenReplicas(log));
+          directory.logsOfLanes().stream()
+              .anyMatch(log -> evenLeads(log) || evenReplicas(log, fewestLeads, fewestReplicas));
     }
     return changes;
   }
@@ -152,11 +157,19 @@ final class Placement {
     return false;
   }
 
-  private boolean evenReplicas(LogInfo log) {
+  private int fewest(Map<Integer, Integer> counts) {
+    return available.stream().mapToInt(node -> counts.getOrDefault(node.id(), 0)).min().orElse(0);
+  }
+
+  /** The fewest that any node has spare a search of every node for every replica. */
+  private boolean evenReplicas(LogInfo log, int fewestLeads, int fewestReplicas) {
     for (ReplicaId replica : log.wanted()) {
-      Optional<Integer> node = bestBeside(others(log, replica), it -> mayFill(log, it));
       boolean leading = replica.equals(log.wanted().getFirst());
       Map<Integer, Integer> counts = leading ? leads : replicas;
+      if (counts.get(replica.node()) < (leading ? fewestLeads : fewestReplicas) + 2) {
+        continue;
+      }
+      Optional<Integer> node = bestBeside(others(log, replica), it -> mayFill(log, it));
       if (node.isPresent()
           && log.wanted().stream().allMatch(it -> isAvailable(it.node()))
           && counts.get(replica.node()) >= counts.getOrDefault(node.get(), 0) + 2) {
@@ -182,17 +195,20 @@ final class Placement {
   /** A node that has yet to lead its own logs is counted as if it did. */
   private Optional<Integer> bestBeside(List<Integer> others, IntPredicate allowed) {
     int after = others.isEmpty() ? 0 : others.getLast();
-    return available.stream()
-        .map(NodeStatus::id)
-        .filter(node -> allowed.test(node) && fits(node, others))
-        .min(
-            Comparator.<Integer>comparingInt(
-                    node ->
-                        replicas.getOrDefault(node, 0)
-                            + (directory.logsOfLanes().isEmpty()
-                                ? logsPerNode - leads.getOrDefault(node, 0)
-                                : 0))
-                .thenComparing(node -> node <= after));
+    int best = Ids.NO_NODE;
+    int bestRank = Integer.MAX_VALUE;
+    for (NodeStatus status : available) {
+      int node = status.id();
+      int count =
+          replicas.getOrDefault(node, 0)
+              + (founding ? logsPerNode - leads.getOrDefault(node, 0) : 0);
+      int rank = 2 * count + (node <= after ? 1 : 0);
+      if (rank < bestRank && allowed.test(node) && fits(node, others)) {
+        best = node;
+        bestRank = rank;
+      }
+    }
+    return best == Ids.NO_NODE ? Optional.empty() : Optional.of(best);
   }
 
   private boolean fits(int node, List<Integer> others) {

@@ -21,6 +21,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 public final class Dispatcher {
   private static final long MAX_SEQUENCE = 1L << 62;
   private static final int MAX_CREDIT_BYTES = 16 << 20;
+  private static final int LISTERS = 16;
 
   private final NodeContext node;
   private final Replicas replicas;
@@ -115,14 +116,22 @@ public final class Dispatcher {
     Directory directory = node.directory();
     if (!roster.hear(session, status)) {
       session.send(new Reply.NoSuchGroup());
-    } else if (session.nodesVersion != directory.nodesVersion()) {
-      session.nodesVersion = directory.nodesVersion();
+    } else if (shouldListNodes(session)) {
       session.send(new Reply.Nodes(directory.version(), directory.routesToAllNodes()));
     } else if (node.nanos() - session.answeredAt > Limits.LEASE_NANOS) {
       // So that a worker with nothing to do here can tell a live connection from a dead one.
       session.answeredAt = node.nanos();
       session.send(new Reply.Lease(status.stampNanos(), List.of()));
     }
+  }
+
+  /** A worker hears from every node, so in a large cluster only some tell it of each change. */
+  private boolean shouldListNodes(Session session) {
+    Directory directory = node.directory();
+    boolean changed = session.nodesVersion != directory.nodesVersion();
+    int nodes = directory.nodes().size();
+    session.nodesVersion = directory.nodesVersion();
+    return changed && (nodes <= LISTERS || node.host().random().nextInt(nodes) < LISTERS);
   }
 
   public void onPeerMessage(int from, PeerMessage message) {
