@@ -24,3 +24,5 @@
 | `lane merge` failed if a lane that it had just moved was reserved in its new log but not yet open, as did a split right after `topic create`. The leader asked its copy of the directory, which lags. | The command-line test on a busy machine. | `RegressionsTest.aMergeWaitsForALaneThatIsReservedButNotYetOpen` |
 | Thirty-two flooding connections of one principal saturated the loop and used up its socket buffers, because only each connection had a limit. | A test on real processes. | `SiegeIT.floodsOfRequestsAreCutOff` |
 | The first fix for a node lost during a move took the outgoing voter back on stale news. If the leader had already removed it, the log never settled; and a newcomer that had already been promoted deleted its copy. | The whole system, 3 of 4,000 seeds. | `ReplacementTest` |
+| A relaying producer whose two relays both fell silent never wrote again: each resend reset the timer that would have replaced them. | Reading the code, then a scripted test. | `RelayTest.aProducerWhoseRelaysAllFallSilentFindsOthers` |
+| Among 100 brokers or more, an idle group never stopped moving slices: every leader chose the same lightest worker. | `braid sim scale`, which waited for it to settle and never returned. | `ScaleTest` (at 64 brokers) |
