@@ -47,9 +47,13 @@ class SeedsTest {
         .contains("group.moved", "group.rejoined", "group.released", "group.resent", "group.sliced")
         .contains("intake.duplicate", "intake.out_of_order", "intake.pushed_back", "intake.too_old")
         .contains("intake.redirected", "intake.redirected_from_retired", "intake.released")
-        .contains("lane.retired", "lane.trimmed", "log.lead_declined", "log.witness_gone")
+        .contains("lane.retired", "lane.trimmed", "node destroyed")
         .contains("node.replica_dropped", "seal.merge", "seal.move", "seal.split")
         .contains("seal.reservation_late", "seal.reservation_resolved_late");
+    if (SEEDS >= 2_000) { // About one seed in a hundred reaches these.
+      assertThat(campaign.seedsByMark())
+          .containsKeys("log.lead_declined", "log.term_learned_on_trial", "log.witness_gone");
+    }
   }
 
   @Test

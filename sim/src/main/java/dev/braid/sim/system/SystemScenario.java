@@ -107,6 +107,9 @@ public final class SystemScenario implements Target {
     nemesis.used().forEach(fault -> marks.put("fault " + fault, 1L));
     cluster.history().sends().forEach(sent -> marks.put("answer " + sent.answer(), 1L));
     cluster.lineage().seals().forEach(seal -> marks.put("seal " + seal.kind(), 1L));
+    cluster.nodes().stream()
+        .filter(SimNode::isDestroyed)
+        .forEach(_ -> marks.put("node destroyed", 1L));
     return marks;
   }
 
