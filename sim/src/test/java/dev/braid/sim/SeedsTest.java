@@ -17,9 +17,12 @@ class SeedsTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int SEEDS = Math.clamp(100L * CORES, 300, 3_000);
 
+  /** These cost a tenth as much. */
+  private static final int LOG_SEEDS = 2_000;
+
   @Test
   void theLogKeepsRaftsInvariants() {
-    Campaign campaign = Campaign.run(LogScenario::play, 1, SEEDS, CORES, System.out::println);
+    Campaign campaign = Campaign.run(LogScenario::play, 1, LOG_SEEDS, CORES, System.out::println);
 
     assertThat(campaign.failures()).isEmpty();
     assertThat(campaign.seedsByMark())
