@@ -52,11 +52,13 @@ final class Agents {
     String name = role + "-" + index;
     List<String> arguments =
         List.of(
-            "-XX:+UseZGC",
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=5",
+            "-XX:+UseTransparentHugePages",
+            "-XX:+UseCompactObjectHeaders",
             "-Xms" + heapMegabytes + "m",
             "-Xmx8g",
             "-XX:+AlwaysPreTouch",
-            "-XX:-ZUncommit",
             "-XX:+ExitOnOutOfMemoryError",
             "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
             Agent.class.getName(),
