@@ -9,13 +9,13 @@ import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
-import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Hands sends from any thread to a {@link ProducerCore} on its loop, within a bound on their
@@ -34,21 +34,40 @@ final class BufferedProducer implements Producer {
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
   // Guarded by this.
-  private final Set<Pending> unanswered = new LinkedHashSet<>();
-  private final ArrayDeque<Pending> handing = new ArrayDeque<>();
+  // Sends are chained through themselves, since with thousands of producers every
+  // other object touched is a cache miss.
+  private Pending oldest;
+  private Pending newest;
+
+  /** The first send that the core has yet to be given. */
+  private Pending unhanded;
+
   private long counter;
   private long bufferedBytes;
   private boolean closed;
 
-  private final class Pending extends Send {
+  private final class Pending extends Send implements Runnable {
     final CompletableFuture<MessageId> future = new CompletableFuture<>();
     final MessageId messageId;
     final int bytes;
+    Pending next;
+    boolean answered;
 
     Pending(MessageId messageId, byte[] record) {
       super(record, loop.nanos() + options.deadline().toNanos());
       this.messageId = messageId;
       this.bytes = record.length + SEND_OVERHEAD_BYTES;
+    }
+
+    /** Hands it to the core, on the loop and in order. */
+    @Override
+    public void run() {
+      synchronized (BufferedProducer.this) {
+        unhanded = next;
+      }
+      if (!answered) {
+        core.send(this);
+      }
     }
 
     @Override
@@ -59,7 +78,7 @@ final class BufferedProducer implements Producer {
 
     @Override
     protected void failed(boolean mayBeWritten, String reason) {
-      List<Pending> behind = takeThoseBehind(this);
+      List<Pending> behind = thoseBehind(this);
       refuse(mayBeWritten, reason);
       // At once: a later send must not overtake one whose failure is yet to be told.
       behind.forEach(later -> later.refuse(false, "an earlier send of the same sub-key failed"));
@@ -120,34 +139,30 @@ final class BufferedProducer implements Producer {
           closed ? "the producer is closed" : "the producer's buffer is full");
     }
     Pending pending = new Pending(messageId, Records.encode(messageId, message));
-    unanswered.add(pending);
+    if (newest != null) {
+      newest.next = pending;
+    }
+    newest = pending;
+    oldest = oldest == null ? pending : oldest;
+    unhanded = unhanded == null ? pending : unhanded;
     bufferedBytes += pending.bytes;
-    handing.add(pending);
-    loop.execute(this::handOverNext);
+    loop.execute(pending);
     return pending.future;
   }
 
-  private void handOverNext() {
-    Pending pending;
-    synchronized (this) {
-      pending = handing.poll();
-    }
-    if (pending != null) {
-      core.send(pending);
-    }
-  }
-
   /** The core fails the sends that it has. These are the ones still on their way to it. */
-  private synchronized List<Pending> takeThoseBehind(Pending failed) {
-    List<Pending> behind = handing.stream().filter(failed::sharesPositionWith).toList();
-    if (!behind.isEmpty()) {
-      handing.removeIf(failed::sharesPositionWith);
-    }
-    return behind;
+  private synchronized List<Pending> thoseBehind(Pending failed) {
+    return Stream.iterate(unhanded, Objects::nonNull, later -> later.next)
+        .filter(later -> !later.answered && later.sharesPositionWith(failed))
+        .toList();
   }
 
   private synchronized void release(Pending pending) {
-    unanswered.remove(pending);
+    pending.answered = true;
+    while (oldest != null && oldest.answered) {
+      oldest = oldest.next;
+    }
+    newest = oldest == null && unhanded == null ? null : newest;
     bufferedBytes -= pending.bytes;
     notifyAll();
   }
@@ -155,9 +170,7 @@ final class BufferedProducer implements Producer {
   @Override
   public synchronized void flush() {
     long next = counter;
-    if (!await(
-        () -> unanswered.isEmpty() || unanswered.iterator().next().messageId.counter() >= next,
-        Long.MAX_VALUE)) {
+    if (!await(() -> oldest == null || oldest.messageId.counter() >= next, Long.MAX_VALUE)) {
       throw new BraidException(
           new Problem(Problem.Code.UNAVAILABLE, "interrupted before every send was answered"));
     }

@@ -24,6 +24,11 @@ final class NettyLoop implements Loop {
   private final Runnable endTurn = this::endTurn;
   private boolean stopped;
 
+  /** Null unless it should nap between turns when it is busy. */
+  private Pace pace;
+
+  private boolean inTurn;
+
   NettyLoop(String name, Consumer<Throwable> onFailure) {
     this.thread = Transport.newThread(name);
     this.onFailure = onFailure;
@@ -31,6 +36,12 @@ final class NettyLoop implements Loop {
 
   Host newHost(Optional<Tls> tls) {
     return new Host(this, new Dialer(this, tls), new WideRandom());
+  }
+
+  /** Before it is given any work. */
+  NettyLoop paced() {
+    pace = new Pace();
+    return this;
   }
 
   @Override
@@ -59,6 +70,14 @@ final class NettyLoop implements Loop {
     if (stopped) {
       return;
     }
+    if (pace != null) {
+      if (!inTurn) {
+        inTurn = true;
+        pace.beginTurn();
+        atEndOfTurn(() -> {});
+      }
+      pace.count(1);
+    }
     try {
       task.run();
     } catch (Throwable failure) {
@@ -77,6 +96,10 @@ final class NettyLoop implements Loop {
     while (!endOfTurn.isEmpty()) {
       run(endOfTurn.peek()); // Left in the queue meanwhile, so that what it adds joins this round.
       endOfTurn.remove();
+    }
+    if (inTurn) {
+      inTurn = false;
+      pace.endTurn();
     }
   }
 

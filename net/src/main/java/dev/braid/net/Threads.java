@@ -30,7 +30,7 @@ public final class Threads implements AutoCloseable {
     }
     Threads threads = new Threads();
     for (int i = 0; i < count; i++) {
-      NettyLoop loop = new NettyLoop(name + "-" + i, e -> LOG.error("a task failed", e));
+      NettyLoop loop = new NettyLoop(name + "-" + i, e -> LOG.error("a task failed", e)).paced();
       threads.loops.add(loop);
       threads.hosts.add(loop.newHost(tls));
     }

@@ -48,16 +48,16 @@ final class Agents {
   private Child start(String role, int index, int count) {
     double rate = plan.workload().peakRate() / count;
     int threads = Math.clamp((long) Math.ceil(rate / 15_000), 1, 6);
-    int heapMegabytes = Math.clamp((long) rate / 50, 128, 1024);
+    int heapMegabytes = Math.clamp((long) rate / 50, 256, 1024);
     String name = role + "-" + index;
     List<String> arguments =
         List.of(
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=5",
             "-XX:+UseTransparentHugePages",
-            "-XX:+UseCompactObjectHeaders",
             "-Xms" + heapMegabytes + "m",
             "-Xmx8g",
+            "-XX:ParallelGCThreads=6",
             "-XX:+AlwaysPreTouch",
             "-XX:+ExitOnOutOfMemoryError",
             "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",

@@ -192,7 +192,7 @@ public final class ProducerCore implements Link.Listener {
       onRefused(outboxes.get(refused.lane()), refused);
     } else if (reply instanceof Reply.Located located) {
       learn(located.routes());
-      followLeaders();
+      located.routes().logs().forEach(route -> followLeader(route.log()));
     } else if (reply instanceof Reply.Welcome welcome && sequences == 0) {
       clockOffsetMillis = welcome.wallMillis() - loop.wallMillis();
     } else if (reply instanceof Reply.Goodbye goodbye
@@ -293,9 +293,9 @@ public final class ProducerCore implements Link.Listener {
     leaders.learn(routes.logs());
   }
 
-  private void followLeaders() {
+  private void followLeader(int log) {
     for (Outbox outbox : List.copyOf(outboxes.values())) {
-      if (outbox.node != leaders.of(outbox.log())) {
+      if (outbox.log() == log && outbox.node != leaders.of(log)) {
         outbox.rewind(true);
         outbox.setbacks = 0; // A new route is owed no more patience than any other.
         outbox.paused = false;
@@ -364,7 +364,8 @@ public final class ProducerCore implements Link.Listener {
     long patience =
         Math.max(RELAY_PATIENCE_NANOS, 3 * typicalAnswerNanos)
             << Math.min(2 * outbox.setbacks, MAX_DOUBLINGS);
-    if (silence >= ASK_AROUND_NANOS && now - outbox.askedAroundAt >= ASK_AROUND_NANOS) {
+    boolean heard = link.node() == outbox.node && now - link.heardAt() < ASK_AROUND_NANOS;
+    if (!heard && silence >= ASK_AROUND_NANOS && now - outbox.askedAroundAt >= ASK_AROUND_NANOS) {
       askAround(outbox);
     }
     if (silence >= RESEND_NANOS && now - link.heardAt() >= DEAD_LINK_NANOS) {
