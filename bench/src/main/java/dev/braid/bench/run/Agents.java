@@ -42,18 +42,20 @@ final class Agents {
   }
 
   /**
-   * A pause of an agent would count against the broker, so each has ZGC and a heap touched in
-   * advance.
+   * A pause of an agent would count against the broker, so each has a small young generation, and a
+   * heap touched in advance.
    */
   private Child start(String role, int index, int count) {
     double rate = plan.workload().peakRate() / count;
     int threads = Math.clamp((long) Math.ceil(rate / 15_000), 1, 6);
-    int heapMegabytes = Math.clamp((long) rate / 50, 256, 1024);
+    int heapMegabytes = Math.clamp((long) rate / 25, 256, 2048);
     String name = role + "-" + index;
     List<String> arguments =
         List.of(
             "-XX:+UseG1GC",
-            "-XX:MaxGCPauseMillis=5",
+            "-Xmn" + heapMegabytes / 8 + "m",
+            "-XX:MinHeapFreeRatio=0",
+            "-XX:MaxHeapFreeRatio=100",
             "-XX:+UseTransparentHugePages",
             "-Xms" + heapMegabytes + "m",
             "-Xmx8g",

@@ -7,6 +7,7 @@ import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -218,11 +219,18 @@ public final class Feeds {
     for (Feed feed : feedsOf(lane.id())) {
       Team team = feed.team();
       if (team.costNanos() > slowest.costNanos()
-          && (!ifHelped || (team.live().size() > 1 && team.spareWorkers() > 0))) {
+          && (!ifHelped || team.couldRead(extraLanes(lane)))) {
         slowest = new Readers(team.costNanos(), team.spareWorkers());
       }
     }
     return slowest;
+  }
+
+  /** How many more open lanes its topic has than it started with. */
+  private int extraLanes(Lane lane) {
+    int topic = lane.info().topic();
+    return term.directory().openLanes(topic).size()
+        - term.directory().topic(topic).map(TopicInfo::startingLanes).orElse(0);
   }
 
   /**

@@ -16,11 +16,13 @@ import java.util.TreeMap;
 public final class Team {
   private static final long REFRESH_NANOS = 50 * Clock.MILLISECOND;
   private static final double SPARE_BELOW = 0.5;
+  private static final int EXTRA_LANES_PER_WORKER = 4;
 
   private final Clock clock;
   private final Map<Long, Member> members = new TreeMap<>();
   private List<Member> live = List.of();
   private long costNanos;
+  private int spareWorkers;
   private long refreshAt;
 
   Team(Clock clock) {
@@ -63,7 +65,18 @@ public final class Team {
   }
 
   int spareWorkers() {
-    return (int) live().stream().filter(member -> member.busy() < SPARE_BELOW).count();
+    refresh();
+    return spareWorkers;
+  }
+
+  /**
+   * Whether a topic that has this many lanes beyond its starting ones would be read faster with
+   * more.
+   */
+  boolean couldRead(int extraLanes) {
+    return spareWorkers() > 0
+        && live.size() > 1
+        && extraLanes < EXTRA_LANES_PER_WORKER * live.size();
   }
 
   /** The live worker with the least to do. The salt breaks ties differently for each chooser. */
@@ -102,6 +115,7 @@ public final class Team {
       refreshAt = now + REFRESH_NANOS;
       members.values().removeIf(member -> now - member.heardAt() > 2 * Limits.LEASE_NANOS);
       live = members.values().stream().filter(member -> member.isLive(now)).toList();
+      spareWorkers = (int) live.stream().filter(member -> member.busy() < SPARE_BELOW).count();
       long[] costs =
           live.stream()
               .mapToLong(member -> member.status().costNanos())

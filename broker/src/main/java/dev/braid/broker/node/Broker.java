@@ -116,7 +116,7 @@ public final class Broker implements Connection.Listener {
     replicas.all().forEach(replica -> replica.setWilling(willing));
     follower.tick();
     roster.prune();
-    node.loop().schedule(TICK_NANOS, this::tick);
+    node.loop().schedule(node.loop().untilNext(TICK_NANOS), this::tick);
   }
 
   private void onOwnMessage(PeerMessage message) {

@@ -88,7 +88,7 @@ final class Leader {
       keepAt = term.nanos() + KEEP_NANOS;
       keeper.tick();
     }
-    term.schedule(TICK_NANOS, this::tick);
+    term.schedule(term.node().loop().untilNext(TICK_NANOS), this::tick);
   }
 
   void onAppend(Client client, Request.Append append) {
@@ -106,7 +106,7 @@ final class Leader {
     if (watching) {
       weaver.watch();
       intake.release();
-      term.schedule(Meter.STEP_NANOS - term.nanos() % Meter.STEP_NANOS, this::watch);
+      term.schedule(term.node().loop().untilNext(Meter.STEP_NANOS), this::watch);
     }
   }
 

@@ -44,20 +44,15 @@ record Heat(Meter meter, double perMessage, double perByte) {
   Optional<Alarm> alarm() {
     double now = over(0, SLOPE_STEPS);
     boolean sudden = isSudden();
-    double slope = sudden ? slope(SLOPE_STEPS) : slope(5 * SLOPE_STEPS);
+    double slope = sudden ? slope(SLOPE_STEPS) : 0;
     for (Span span : SPANS) {
       if (Math.min(surely(0, span.steps), surely(span.steps, span.steps)) > span.limit
-          && (span.steps >= LONG_STEPS || sudden)
-          && isMoreThanCatchingUp(2 * span.steps)) {
+          && (span.steps >= LONG_STEPS || sudden)) {
         double heat = Math.max(over(0, span.steps), over(span.steps, span.steps));
         return Optional.of(new Alarm(ahead(heat, slope), describe(heat, span.steps)));
       }
     }
-    if (sudden
-        && now > SLOPE_FROM
-        && now + slope * SOON_SECONDS > SOON_LIMIT
-        && slope > 0
-        && isMoreThanCatchingUp(SLOPE_STEPS)) {
+    if (sudden && now > SLOPE_FROM && now + slope * SOON_SECONDS > SOON_LIMIT && slope > 0) {
       return Optional.of(new Alarm(ahead(now, slope), describe(now, SLOPE_STEPS) + ", and rising"));
     }
     return Optional.empty();
@@ -80,6 +75,11 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * from moment to moment on a busy machine, so only longer spans can say that it has grown.
    */
   private boolean isSudden() {
+    return meter.age() >= 3 * LONG_STEPS && over(0, 2) > SUDDEN_FACTOR * usual();
+  }
+
+  /** The busiest half second of the last few, leaving out the present moment. */
+  private double usual() {
     double usual = 0;
     for (int ago = LONG_STEPS; ago < 10 * LONG_STEPS; ago += 2 * LONG_STEPS) {
       usual =
@@ -89,31 +89,23 @@ record Heat(Meter meter, double perMessage, double perByte) {
                   over(ago, 2 * LONG_STEPS),
                   meter.saved(ago, 2 * LONG_STEPS) * perMessage / seconds(2 * LONG_STEPS)));
     }
-    return meter.age() >= 3 * LONG_STEPS && over(0, 2) > SUDDEN_FACTOR * usual;
+    return usual;
   }
 
-  /** Whether the messages of just now already come faster than the lane can take them. */
-  boolean isFlooding() {
-    return meter.latestMessages() * perMessage > seconds(1);
+  /**
+   * How many messages in a step or two would be more than the lane can take, and far more than it
+   * is used to.
+   */
+  long floodMessages() {
+    return meter.age() < 3 * LONG_STEPS
+        ? Long.MAX_VALUE
+        : (long) (Math.max(1, SUDDEN_FACTOR * usual()) * seconds(1) / perMessage);
   }
 
   /** Over the last two seconds. */
   double lately() {
     int steps = Math.clamp(meter.age(), 1, 200);
     return Math.max(over(0, steps), meter.saved(0, steps) * perMessage / seconds(steps));
-  }
-
-  /**
-   * After any stall, of a client or of this node, a burst only makes up for the lull. That is not
-   * heat.
-   */
-  private boolean isMoreThanCatchingUp(int steps) {
-    int before = Math.min(meter.age() - 100, 200);
-    if (steps > 50 || before <= 0) {
-      return true;
-    }
-    double usual = meter.messages(100, before) * 100.0 / before;
-    return meter.messages(0, 100) - usual > meter.messages(0, steps) / 2.0;
   }
 
   private double over(int ago, int steps) {

@@ -29,10 +29,30 @@ public final class Meter {
   private static final int KEYS = 64;
   private static final int KEY_EVERY = 16;
 
-  /** A running total, and what it was at the start of each step. */
+  /**
+   * A running total, and what it was at the start of each step. After a stall, of clients or of
+   * this node, a burst only makes up for the lull. That is not heat, so it is left out.
+   */
   private static final class Series {
+    private static final int MEMORY_STEPS = 1_000;
+
     final long[] marks = new long[STEPS];
     long total;
+    private long lastMark;
+    private int steps;
+    private double usual;
+    private double owed;
+
+    void endStep(int slot) {
+      long count = total - lastMark;
+      long repaid = (long) Math.max(0, Math.min(count - usual, owed));
+      owed += Math.max(0, usual - count) - repaid - owed / MEMORY_STEPS;
+      steps = Math.min(steps + 1, MEMORY_STEPS);
+      usual += (count - usual) / steps;
+      total -= repaid;
+      marks[slot] = total;
+      lastMark = total;
+    }
   }
 
   private final Series offered = new Series();
@@ -43,6 +63,7 @@ public final class Meter {
   private final long firstStep;
   private long step;
   private long sampled;
+  private long floodMessages = Long.MAX_VALUE;
 
   Meter(long now) {
     firstStep = now / STEP_NANOS;
@@ -69,9 +90,9 @@ public final class Meter {
     long target = now / STEP_NANOS;
     for (step = Math.max(step, target - STEPS); step < target; ) {
       int slot = (int) (++step % STEPS);
-      offered.marks[slot] = offered.total;
-      offeredBytes.marks[slot] = offeredBytes.total;
-      saved.marks[slot] = saved.total;
+      offered.endStep(slot);
+      offeredBytes.endStep(slot);
+      saved.endStep(slot);
     }
   }
 
@@ -98,8 +119,13 @@ public final class Meter {
     return offered.total - markOf(offered, 1);
   }
 
-  boolean isBusy() {
-    return latestMessages() >= BUSY_MESSAGES;
+  /** Set at each step, so that the test for each message is one comparison. */
+  void floodAt(long messages) {
+    floodMessages = Math.max(BUSY_MESSAGES, messages);
+  }
+
+  boolean isFlooded() {
+    return latestMessages() >= floodMessages;
   }
 
   /** The messages saved in about the last tenth of a second. */

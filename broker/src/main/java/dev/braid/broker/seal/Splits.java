@@ -27,7 +27,7 @@ final class Splits {
 
   private static final int MAX_DEPTH = 16;
   private static final int MAX_EXTRA_LANES = 2_048;
-  private static final int MIN_AGE_STEPS = 3;
+
   private static final int MAX_QUIET_FACTOR = 16;
 
   private final Term term;
@@ -57,16 +57,17 @@ final class Splits {
             .isPresent();
   }
 
-  Heat heatOf(Lane lane) {
-    return Heat.of(meters.of(lane), feeds.readersOf(lane, true).costNanos(), term.tuning());
-  }
-
   Optional<Plan> ifHot(Lane lane) {
     Meter meter = meters.of(lane);
-    if (meter.age() < MIN_AGE_STEPS || meter.latestMessages() == 0 || !isAllowed(lane)) {
+    if (!isAllowed(lane)) {
+      meter.floodAt(Long.MAX_VALUE);
       return Optional.empty();
     }
-    Heat heat = heatOf(lane);
+    Heat heat = Heat.of(meter, feeds.readersOf(lane, true).costNanos(), term.tuning());
+    meter.floodAt(heat.floodMessages());
+    if (meter.latestMessages() == 0) {
+      return Optional.empty();
+    }
     return heat.alarm()
         .flatMap(
             alarm -> {
@@ -77,8 +78,11 @@ final class Splits {
                       feeds.readersOf(lane, true).spareWorkers() + 1L,
                       Math.round(rate / term.tuning().laneMessagesPerSecond() / CHILD_HEAT));
               int ways =
-                  Math.clamp(
-                      Math.min((long) Math.ceil(alarm.heat() / CHILD_HEAT), useful), 2, MAX_WAYS);
+                  evenOverLogs(
+                      Math.clamp(
+                          Math.min((long) Math.ceil(alarm.heat() / CHILD_HEAT), useful),
+                          2,
+                          MAX_WAYS));
               return plan(
                   lane,
                   Cuts.of(lane.info().range(), meter.sample(), ways, List.of()),
@@ -86,6 +90,13 @@ final class Splits {
                   0.5 / ways,
                   alarm.reason());
             });
+  }
+
+  /** With more children than logs, a few more give every log the same number. */
+  private int evenOverLogs(int ways) {
+    int logs = Math.max(1, term.directory().logsOfLanes().size());
+    int even = Math.ceilDiv(ways, logs) * logs;
+    return ways > logs && even <= MAX_WAYS ? even : ways;
   }
 
   Optional<Plan> byHand(Lane lane, int ways, String reason) {

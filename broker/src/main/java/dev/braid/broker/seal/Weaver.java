@@ -97,11 +97,7 @@ public final class Weaver {
    * forms.
    */
   public boolean isHoldingBack(Lane lane, long queuedMessages) {
-    boolean coming =
-        sealer.isSealing(lane)
-            || (meters.of(lane).isBusy()
-                && splits.heatOf(lane).isFlooding()
-                && splits.isAllowed(lane));
+    boolean coming = sealer.isSealing(lane) || meters.of(lane).isFlooded();
     return coming && feeds.unreadNanos(lane, queuedMessages) > ADMITTED_NANOS;
   }
 

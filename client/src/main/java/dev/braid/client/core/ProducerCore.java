@@ -296,6 +296,14 @@ public final class ProducerCore implements Link.Listener {
   private void followLeader(int log) {
     for (Outbox outbox : List.copyOf(outboxes.values())) {
       if (outbox.log() == log && outbox.node != leaders.of(log)) {
+        Link old = outbox.link;
+        if (old != null
+            && old.node() == outbox.node
+            && loop.nanos() - Math.max(old.heardAt(), outbox.progressAt) >= ASK_AROUND_NANOS) {
+          old
+              .abandon(); // TCP is backing off on it, and it would be slow to wake when its node
+                          // leads again.
+        }
         outbox.rewind(true);
         outbox.setbacks = 0; // A new route is owed no more patience than any other.
         outbox.paused = false;

@@ -128,6 +128,7 @@ public final class Raft {
                 .setRaftNodeReportListener(this::onReport)
                 .build();
     this.state = node.state();
+    timekeeper.observe(state.term(), true);
     this.ringGuard = new RingGuard(state.log());
   }
 
@@ -317,6 +318,7 @@ public final class Raft {
       throw new AssertionError(
           "log " + context.log() + " failed inside MicroRaft", handles.failure);
     }
+    timekeeper.observe(state.term(), state.leader() != null);
     if (isLeader()
         && tail.durableIndex() < tail.last().index()
         && syncAskedUpTo != tail.last().index()) {
@@ -380,7 +382,8 @@ public final class Raft {
         default -> {
           LogMessage.OfRaft translated = Translation.outgoing(message, canvassed);
           if (!(translated instanceof LogMessage.Canvass canvass)
-              || owner.mayElect(context.self(), canvass.last())) {
+              || (owner.mayElect(context.self(), canvass.last())
+                  && !(canvass.trial() && timekeeper.isElecting()))) {
             sendOnceDurable(to, translated);
           }
         }

@@ -6,6 +6,7 @@ import dev.braid.protocol.port.Clock;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -20,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   private static final int SPEED = 10;
   private static final long JITTER_SHARE = 4;
+  private static final long ELECTION_MILLIS = 200;
+  private static final int MAX_DOUBLINGS = 3;
 
   /** The most entries that may be uncommitted. One is usual. */
   static final int PENDING_ENTRIES = 256;
@@ -27,6 +30,9 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   private final ReplicaContext context;
   private final Runnable afterTasks;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private int term;
+  private int failedTerms;
+  private long termBegan;
   private boolean running;
   private boolean stopped;
 
@@ -43,13 +49,38 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
         .setLeaderHeartbeatTimeoutSecs(7)
-        .setLeaderElectionTimeoutMillis(2_000)
+        .setLeaderElectionTimeoutMillis(ELECTION_MILLIS * SPEED)
         .setRaftNodeReportPublishPeriodSecs(86_400)
         .setCommitCountToTakeSnapshot(settings.tailEntries())
         .setMaxPendingLogEntryCount(PENDING_ENTRIES)
         .setAppendEntriesRequestBatchSize(256)
         .setTransferSnapshotsFromFollowersEnabled(false)
         .build();
+  }
+
+  /** Notes the term, and whether anyone is known to lead in it. */
+  void observe(int newTerm, boolean led) {
+    if (led) {
+      failedTerms = 0;
+    } else if (newTerm != term) {
+      failedTerms++;
+      termBegan = context.nanos();
+    }
+    term = newTerm;
+  }
+
+  /**
+   * Guard: its elections have a fixed time, so on a machine too slow to finish one in that time
+   * they never end. Each that fails doubles the time for the next.
+   */
+  private long patience() {
+    return 1L << Math.clamp(failedTerms - 1, 0, MAX_DOUBLINGS);
+  }
+
+  /** Whether an election may still be under way, which a new one would only spoil. */
+  boolean isElecting() {
+    return failedTerms > 1
+        && context.nanos() - termBegan < patience() * ELECTION_MILLIS * Clock.MILLISECOND;
   }
 
   void stop() {
@@ -82,7 +113,8 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     // Its own jitter shrinks with the scale, to less than a slow disk's sync.
-    long nanos = unit.toNanos(delay) / SPEED;
+    long nanos =
+        unit.toNanos(delay) / SPEED * (task instanceof LeaderElectionTimeoutTask ? patience() : 1);
     context
         .loop()
         .schedule(

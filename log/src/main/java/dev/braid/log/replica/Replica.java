@@ -171,7 +171,7 @@ public final class Replica {
     if (open != null) {
       open.tick();
     }
-    context.loop().schedule(TICK_NANOS, this::tick);
+    context.loop().schedule(context.loop().untilNext(TICK_NANOS), this::tick);
   }
 
   private void recover() {

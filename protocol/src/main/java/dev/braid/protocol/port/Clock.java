@@ -8,6 +8,11 @@ public interface Clock {
   /** Monotonic and positive. Comparable only with other readings on the same host. */
   long nanos();
 
+  /** The time until the next multiple of a period. Timers that keep to it share their wake-ups. */
+  default long untilNext(long periodNanos) {
+    return periodNanos - nanos() % periodNanos;
+  }
+
   /**
    * Since 1970. Read from the wall at start and then advanced by {@link #nanos}: it never jumps.
    */
