@@ -26,3 +26,4 @@
 | The first fix for a node lost during a move took the outgoing voter back on stale news. If the leader had already removed it, the log never settled; and a newcomer that had already been promoted deleted its copy. | The whole system, 3 of 4,000 seeds. | `ReplacementTest` |
 | A relaying producer whose two relays both fell silent never wrote again: each resend reset the timer that would have replaced them. | Reading the code, then a scripted test. | `RelayTest.aProducerWhoseRelaysAllFallSilentFindsOthers` |
 | Among 100 brokers or more, an idle group never stopped moving slices: every leader chose the same lightest worker. | `braid sim scale`, which waited for it to settle and never returned. | `ScaleTest` (at 64 brokers) |
+| The second fix let that newcomer be deleted while it was still a learner. Restarted voters then waited for it for ever. | The whole system, 1 of 5,000 seeds. | `SeedsTest.aLearnerThatIsCalledOffIsNotDeletedWhileItIsAMember`, a bare seed |

@@ -59,6 +59,12 @@ class SeedsTest {
     }
   }
 
+  /** This seed told that story when the bug was fixed. It has no script yet, so it may drift. */
+  @Test
+  void aLearnerThatIsCalledOffIsNotDeletedWhileItIsAMember() {
+    assertThat(Outcome.of(SystemScenario::play, 4346).failure()).isEmpty();
+  }
+
   @Test
   void theSameSeedGivesTheSameTraceEvenWhenNarrated() {
     for (Scenario scenario : List.<Scenario>of(LogScenario::play, SystemScenario::play)) {

@@ -205,9 +205,20 @@ public final class Replicas {
                         it.getKey(),
                         node.id(),
                         it.getValue().replica.term(),
-                        it.getValue().replica.voters()));
+                        votersOf(it.getKey(), it.getValue().replica)));
     return Stream.concat(led, leaders().flatMap(Leader::news))
         .filter(node.directory()::isNews)
+        .toList();
+  }
+
+  /** With any member that the directory takes for a voter, which must not be deleted yet. */
+  private List<ReplicaId> votersOf(int log, Replica replica) {
+    List<ReplicaId> members =
+        replica.views().stream().flatMap(view -> view.all().stream()).toList();
+    Stream<ReplicaId> listed =
+        node.directory().log(log).stream().flatMap(it -> it.voters().stream());
+    return Stream.concat(replica.voters().stream(), listed.filter(members::contains))
+        .distinct()
         .toList();
   }
 

@@ -268,7 +268,7 @@ public final class Replica {
     return open != null && open.hasJoined() && inquiry.isCoveredBy(open.tail.last());
   }
 
-  private List<Members> views() {
+  public List<Members> views() {
     return open == null ? List.of() : open.applier.views();
   }
 
