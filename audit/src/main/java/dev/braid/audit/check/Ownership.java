@@ -48,7 +48,11 @@ record Ownership(Facts facts, Verdict verdict) {
     if (parents.stream().anyMatch(Objects::isNull)) {
       return false;
     }
-    Range whole = new Range(parents.getFirst().range().start(), parents.getLast().range().end());
+    Range whole =
+        parents.stream()
+            .map(LaneInfo::range)
+            .reduce((a, b) -> new Range(Math.min(a.start(), b.start()), Math.max(a.end(), b.end())))
+            .orElseThrow();
     int epoch = parents.stream().mapToInt(LaneInfo::epoch).max().orElseThrow() + 1;
     return whole.isTiledBy(parents.stream().map(LaneInfo::range).toList())
         && whole.isTiledBy(seal.children().stream().map(LaneInfo::range).toList())

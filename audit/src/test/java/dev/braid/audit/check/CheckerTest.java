@@ -85,6 +85,12 @@ class CheckerTest {
     assertThat(broken()).isEmpty();
   }
 
+  @Test
+  void parentsOutOfRangeOrderAreReported() {
+    events.add(seal(Seal.Kind.MERGE, lane(50_003, Range.ALL, 2, RIGHT.id(), LEFT.id())));
+    assertThat(broken()).containsExactly(Rule.LINEAGE);
+  }
+
   private void doctor(Rule rule) {
     switch (rule) {
       case ACKNOWLEDGED_IS_STORED, DELIVERED_IS_STORED -> events.remove(warmUp.stored());
