@@ -27,3 +27,4 @@
 | A relaying producer whose two relays both fell silent never wrote again: each resend reset the timer that would have replaced them. | Reading the code, then a scripted test. | `RelayTest.aProducerWhoseRelaysAllFallSilentFindsOthers` |
 | Among 100 brokers or more, an idle group never stopped moving slices: every leader chose the same lightest worker. | `braid sim scale`, which waited for it to settle and never returned. | `ScaleTest` (at 64 brokers) |
 | The second fix let that newcomer be deleted while it was still a learner. Restarted voters then waited for it for ever. | The whole system, 1 of 5,000 seeds. | `SeedsTest.aLearnerThatIsCalledOffIsNotDeletedWhileItIsAMember`, a bare seed |
+| Once failed elections backed off, a replica kept quiet after every new term, even one whose candidate it had refused. A candidate that could not win then silenced the only one that could, for ever. | The whole system, about 4 of 1,800 seeds, minutes after the change. | `RegressionsTest.aCandidateThatCannotWinDoesNotSilenceOneThatCan` |

@@ -33,6 +33,26 @@ class RegressionsTest {
   }
 
   @Test
+  void aCandidateThatCannotWinDoesNotSilenceOneThatCan() {
+    Cluster cluster = new Cluster(ROOMY);
+    Node ahead = cluster.node(1);
+    cluster.lose =
+        letter ->
+            letter.from() == ahead
+                || (letter.message() instanceof LogMessage.Ballot ballot && !ballot.trial());
+    cluster.offer(1);
+    cluster.await("fruitless elections", () -> ahead.replica.term() > 6);
+    cluster
+        .node(cluster.node(2).replica.leader() == 3 ? 2 : 3)
+        .machine
+        .kill(); // The candidate's only voter.
+    cluster.heal();
+    cluster.offer(1);
+
+    cluster.await("a leader", () -> cluster.leader().isPresent());
+  }
+
+  @Test
   void anEntryThatOnlyALearnerHasBarsNoCandidate() {
     Cluster cluster = new Cluster(ROOMY);
     Node leader = cluster.node(1);

@@ -383,7 +383,7 @@ public final class Raft {
           LogMessage.OfRaft translated = Translation.outgoing(message, canvassed);
           if (!(translated instanceof LogMessage.Canvass canvass)
               || (owner.mayElect(context.self(), canvass.last())
-                  && !(canvass.trial() && timekeeper.isElecting()))) {
+                  && !(canvass.trial() && votedFor().isPresent() && timekeeper.isElecting()))) {
             sendOnceDurable(to, translated);
           }
         }

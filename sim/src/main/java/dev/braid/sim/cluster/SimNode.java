@@ -74,8 +74,13 @@ public final class SimNode {
     return broker;
   }
 
+  /** Whether it is up, and has not been asked to stop. */
+  public boolean isRunning() {
+    return machine.isUp() && !stopping;
+  }
+
   public boolean isReady() {
-    return machine.isUp() && !stopping && broker.isReady();
+    return isRunning() && broker.isReady();
   }
 
   /** Whether it is up and believes that it leads the log. */

@@ -90,6 +90,9 @@ final class Operator {
     boolean bereaved = cluster.nodes().stream().anyMatch(SimNode::isDestroyed);
     if (bereaved) {
       // A replica that restarted while another was gone waits for this. Its disk is sound.
+      cluster.await(
+          "the rest are running",
+          () -> cluster.nodes().stream().allMatch(node -> node.isRunning() || node.isDestroyed()));
       world.runFor(2 * SECOND);
       cluster.nodes().forEach(cluster.admin()::vouch);
     }
