@@ -19,6 +19,7 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.LeadershipTransferState;
 import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesFailureResponse;
@@ -107,7 +108,7 @@ public final class Raft {
     this.tail = tail;
     this.archive = archive;
     this.owner = owner;
-    this.timekeeper = new Timekeeper(context, this::afterTasks);
+    this.timekeeper = new Timekeeper(context, this::afterTasks, this::transfer);
     this.handles = new Handles(tail, this::commitIndex);
     long restored = tail.last().index() - archive.latest().point().index();
     check(
@@ -183,9 +184,7 @@ public final class Raft {
 
   /** Whether it leads, with nothing uncommitted and no hand-over under way. */
   public boolean isAtRest() {
-    return isLeader()
-        && state.commitIndex() == tail.last().index()
-        && state.leadershipTransferState() == null;
+    return isLeader() && state.commitIndex() == tail.last().index() && transfer() == null;
   }
 
   public void propose(byte[] body) {
@@ -199,7 +198,7 @@ public final class Raft {
   /** Does nothing, and returns false, while another change is uncommitted. */
   public boolean changeMembers(MemberChange.Step step, ReplicaId subject) {
     RaftGroupMembersState members = state.committedGroupMembers();
-    if (members == state.effectiveGroupMembers() && state.leadershipTransferState() == null) {
+    if (members == state.effectiveGroupMembers() && transfer() == null) {
       // Guard: with four voters MicroRaft commits on two copies, which need not meet an election's
       // three.
       check(
@@ -220,6 +219,11 @@ public final class Raft {
     if (isAtRest() && matchIndex(target) == tail.last().index()) {
       var unused = node.transferLeadership(new Member(target));
     }
+  }
+
+  /** Null unless a hand-over is under way. */
+  private LeadershipTransferState transfer() {
+    return state.leadershipTransferState();
   }
 
   public void abandonTransfer() {

@@ -5,13 +5,16 @@ import dev.braid.log.ReplicaContext;
 import dev.braid.protocol.port.Clock;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.state.LeadershipTransferState;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.TransferLeadershipTask;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * MicroRaft's clock and executor, on our loop. Its tasks run at once, one after another.
@@ -29,6 +32,7 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
 
   private final ReplicaContext context;
   private final Runnable afterTasks;
+  private final Supplier<LeadershipTransferState> transfer;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private int term;
   private int failedTerms;
@@ -36,9 +40,11 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   private boolean running;
   private boolean stopped;
 
-  Timekeeper(ReplicaContext context, Runnable afterTasks) {
+  Timekeeper(
+      ReplicaContext context, Runnable afterTasks, Supplier<LeadershipTransferState> transfer) {
     this.context = context;
     this.afterTasks = afterTasks;
+    this.transfer = transfer;
   }
 
   /**
@@ -115,11 +121,22 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
     // Its own jitter shrinks with the scale, to less than a slow disk's sync.
     long nanos =
         unit.toNanos(delay) / SPEED * (task instanceof LeaderElectionTimeoutTask ? patience() : 1);
+    Runnable due =
+        task.getClass().getNestHost() == TransferLeadershipTask.class ? tied(task) : task;
     context
         .loop()
         .schedule(
-            nanos - context.host().random().nextLong(nanos / JITTER_SHARE + 1),
-            () -> execute(task));
+            nanos - context.host().random().nextLong(nanos / JITTER_SHARE + 1), () -> execute(due));
+  }
+
+  /** Guard: a transfer's retry outlives it, and would then report an error or drive the next. */
+  private Runnable tied(Runnable retry) {
+    LeadershipTransferState own = transfer.get();
+    return () -> {
+      if (transfer.get() == own) {
+        retry.run();
+      }
+    };
   }
 
   @Override

@@ -68,8 +68,8 @@ public final class WorldLogging implements SLF4JServiceProvider {
                 } else {
                   world.say("raft: " + line.replaceAll("\\s+", " "));
                 }
-                if (thrown != null && level == Level.ERROR) {
-                  Violation swallowed = new Violation("nothing is swallowed", thrown.toString());
+                if (level == Level.ERROR && (thrown != null || !ours)) {
+                  Violation swallowed = new Violation("nothing is swallowed", line + ": " + thrown);
                   swallowed.initCause(thrown);
                   world.fail(swallowed);
                 }
