@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.replica.Replica;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeStatus;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class Governor {
   private static final Logger LOG = LoggerFactory.getLogger(Governor.class);
   private static final long DOWN_NANOS = 2 * Clock.SECOND;
+  private static final long HOLD_NANOS = Clock.SECOND;
   private static final long REVIEW_NANOS = 200 * Clock.MILLISECOND;
   private static final long PUSH_NANOS = 10 * Clock.MILLISECOND;
   private static final int MAX_REQUESTS = 4_096;
@@ -40,11 +42,15 @@ final class Governor {
 
   private record Asked(Operation operation, Consumer<Result> done) {}
 
+  /** An answer that waits until the nodes have this version of the directory. */
+  private record Held(long version, long until, Runnable answer) {}
+
   /** What is known of a node without being worth a commit. */
   private static final class Pulse {
     NodeInfo info;
     long heardAt;
     long version = -1;
+    long confirmedVersion = -1;
   }
 
   private final NodeContext node;
@@ -56,6 +62,7 @@ final class Governor {
   private final Set<Change> news = new LinkedHashSet<>();
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
   private final List<Runnable> answers = new ArrayList<>();
+  private final ArrayDeque<Held> held = new ArrayDeque<>();
   private List<PeerMessage.Load> quietest = List.of();
   private long reviewAt;
   private boolean pushing;
@@ -78,6 +85,8 @@ final class Governor {
     pulse.info = heartbeat.node();
     pulse.heardAt = node.nanos();
     pulse.version = directory.version();
+    pulse.confirmedVersion = heartbeat.version();
+    releaseHeld();
     heartbeat.loads().forEach(load -> loads.put(load.log(), load));
     heartbeat.news().stream().filter(directory::isNews).forEach(news::add);
     node.peers()
@@ -88,7 +97,7 @@ final class Governor {
   }
 
   void perform(Operation operation, Consumer<Result> done) {
-    if (requests.size() >= MAX_REQUESTS) {
+    if (requests.size() + held.size() >= MAX_REQUESTS) {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the controller is overloaded"));
     } else {
       requests.add(new Asked(operation, done));
@@ -119,13 +128,42 @@ final class Governor {
       Catalog.Decision decision =
           new Catalog(directory, node.loop().wallMillis()).decide(asked.operation);
       changes.addAll(decision.changes());
-      answers.add(() -> asked.done.accept(deposed ? interrupted() : decision.result()));
+      Runnable answer = () -> asked.done.accept(deposed ? interrupted() : decision.result());
+      answers.add(startsAtTheEnd(asked.operation) ? () -> hold(answer) : answer);
     }
     news.stream().filter(directory::isNews).forEach(changes::add);
     news.clear();
     if (!changes.isEmpty() || !answers.isEmpty()) {
       replica.propose(Controller.encode(changes));
     }
+  }
+
+  private static boolean startsAtTheEnd(Operation operation) {
+    return switch (operation) {
+      case Operation.EnsureGroup ensure -> ensure.settings().startMillis() == GroupSettings.END;
+      case Operation.SeekGroup seek -> seek.startMillis() == GroupSettings.END;
+      default -> false;
+    };
+  }
+
+  /** Each log marks a group's "end" as it hears of it, so nothing sent before then is owed. */
+  private void hold(Runnable answer) {
+    held.add(new Held(directory.catalogVersion(), node.nanos() + HOLD_NANOS, answer));
+    releaseHeld();
+  }
+
+  private void releaseHeld() {
+    while (!held.isEmpty()
+        && (deposed || node.nanos() >= held.peek().until || isKnownToAll(held.peek().version))) {
+      held.poll().answer.run();
+    }
+  }
+
+  private boolean isKnownToAll(long version) {
+    return directory.nodes().stream()
+        .filter(NodeStatus::up)
+        .map(known -> pulses.get(known.id()))
+        .allMatch(pulse -> pulse != null && pulse.confirmedVersion >= version);
   }
 
   private List<Change> review() {
@@ -205,6 +243,7 @@ final class Governor {
   void onDeposed() {
     deposed = true;
     answers.forEach(Runnable::run);
+    releaseHeld();
     requests.forEach(asked -> asked.done.accept(interrupted()));
   }
 
