@@ -210,7 +210,10 @@ public final class Intake {
           "node " + term.node().id() + " has yet to hear what follows lane " + append.lane());
     }
     term.mark("intake.redirected_from_retired");
-    return new Refusal.Sealed(0, Long.MAX_VALUE, term.directory().mapOf(append.topic()));
+    return new Refusal.Sealed(
+        Refusal.Sealed.RETIRED,
+        term.lanes().forgottenBeforeMillis(),
+        term.directory().mapOf(append.topic()));
   }
 
   /** An append, and whom to answer. */

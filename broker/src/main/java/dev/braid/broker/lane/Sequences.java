@@ -24,6 +24,10 @@ public final class Sequences {
     return Math.max(0, next.get(producer));
   }
 
+  public boolean isEmpty() {
+    return next.isEmpty();
+  }
+
   Verdict admit(
       long producer,
       long sequence,

@@ -155,6 +155,7 @@ public final class Keeper {
   private boolean mayRetire(Lane lane, TopicSettings settings, long now) {
     Directory directory = term.directory();
     return Lanes.isSpent(lane)
+        && lane.sequences().isEmpty()
         && directory.sealOf(lane.id()).isPresent()
         && lane.info().parents().stream().noneMatch(directory::hasLane)
         && lane.seal().orElseThrow().timeMillis()

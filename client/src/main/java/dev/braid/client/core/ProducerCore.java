@@ -250,7 +250,7 @@ public final class ProducerCore implements Link.Listener {
       return;
     }
     redirects++;
-    mapFetches += sealed.forgottenBeforeMillis() == Long.MAX_VALUE ? 1 : 0;
+    mapFetches += sealed.next() == Refusal.Sealed.RETIRED ? 1 : 0;
     learn(sealed.successors());
     // Numbers are dense, so if the first is known to be unwritten, all are.
     Send first = outbox.first();
@@ -300,9 +300,8 @@ public final class ProducerCore implements Link.Listener {
         if (old != null
             && old.node() == outbox.node
             && loop.nanos() - Math.max(old.heardAt(), outbox.progressAt) >= ASK_AROUND_NANOS) {
-          old
-              .abandon(); // TCP is backing off on it, and it would be slow to wake when its node
-                          // leads again.
+          old.abandon(); // TCP is backing off on it, and it would be slow to wake when its node
+          // leads again.
         }
         outbox.rewind(true);
         outbox.setbacks = 0; // A new route is owed no more patience than any other.

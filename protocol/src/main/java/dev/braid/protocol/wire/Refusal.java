@@ -24,7 +24,10 @@ public sealed interface Refusal {
    * @param successors routes that cover the lane's range
    */
   @Tag(3)
-  record Sealed(long next, long forgottenBeforeMillis, Routes successors) implements Refusal {}
+  record Sealed(long next, long forgottenBeforeMillis, Routes successors) implements Refusal {
+    /** The {@code next} of a lane that retention has removed. Its successors are a whole map. */
+    public static final long RETIRED = -1;
+  }
 
   /** Send it again after a pause. */
   @Tag(4)
