@@ -48,3 +48,39 @@ times are reported and not judged. On one busy machine they are never judged.
 
 ## Results
 
+Every run is here. "Safe" means that every rule held but `BRIEF` and `QUIET`. The separate machines were small VMs (4 cores a node), whose
+network is tunnelled and now and then loses packets by itself; times there are from single runs.
+
+| run | commit | where, and faults | sends | result |
+| --- | --- | --- | --- | --- |
+| 1 | 829beb9 | one machine at load 100 to 128: kill, pause, wipe, graceful restart, rollback, kill all. The load ended before the last fault | 277,500 | **Failed** `SEND_ORDER` 10 times, all ties of the audit's own clock. Otherwise safe. An election storm (finding 4) |
+| 2 | 2e24770 | the same, and a rollback while the other holder is paused | 277,500 | safe |
+| 3 | 9a84d5e | as 2 | 277,500 | safe |
+| 4 | 829beb9 + a JVM flag | four machines, 13 faults: power loss on one, two and all; a partition, full and each way; 10% loss; 200 ms delay; a 20 IOPS disk; clocks 1 h ahead and behind; a bad network everywhere; a machine destroyed | 485,000 | **Failed** `QUIET` in 11 of 213 s, and the rules of order 33 times, all ties of the clock. Otherwise safe. Worst write in a single fault: 2.0 s |
+| 5 | as 4, with the clock mended | three machines: a rolling restart, a pause, a full disk, a 10 IOPS leader, five power losses of all in 15 s | 235,000 | Safe; worst write 0.8 s. **Failed** `QUIET` in 5 of 103 s |
+| 6 | as 5, with no fsync | three machines: one clock 25 h ahead for 12 s | 92,500 | safe |
+| 7 | 03d3249 + two unshared commits (5a42053) | as 4 | 485,000 | Safe; worst write in a single fault 1.4 s. **Failed** `QUIET` in 8 of 213 s |
+| 8 | as 4, **with no fsync** | power loss on all three | 65,000 | Failed, as it should: the topic and all 12,601 acknowledged messages were lost |
+| 9 | as 7, **with no fsync** | the same, 17 s after a `sync` by hand | 75,000 | The checker crashed; mended, it found 31,938 of 59,111 acknowledged messages lost |
+| 10 | 9735e66, **with no fsync** | as 9 | 75,000 | Failed, as it should: 30,619 of 58,687 lost |
+
+With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
+and replaced the destroyed machine's replicas in 32 s.
+
+### Findings, open when this was written
+
+1. **Promise 6 breaks when a partition heals** (runs 4 and 7, four times in four). About 4 s later the node is handed its log back, and that log's
+   keys stall for 1.1 to 1.9 s, with no fault in force. The likely cause: the clients' connections to it are still in TCP's back-off.
+2. **A rolling restart misses promise 6** (run 5): 54 ms at a hand-back, and 240 to 490 ms for 3 s while one node was down. Cause unknown.
+3. **A relaying producer stalls with its relay** (run 4), on logs that are well: for 1.9 s, and for 205 ms.
+4. **Elections feed on a starved machine** (run 1): after one restart, all five logs held them for 33 s, log 0 going from term 4 to 62, and a write waited 35 s.
+5. **A leader whose network is slow or lossy never gives way.** With 200 ms of delay its keys wait up to 1.6 s to be saved and 3.7 s to be delivered; with 10% loss,
+   up to 4.2 s. The checker excuses these keys, as led by the failed node.
+6. Single seconds of 70 to 260 ms have no known cause. Those in run 7's slow disk came with bursts of TCP retransmissions, so some may be the VMs' network.
+
+### Where the audit itself was wrong
+
+- Two handler calls in one microsecond were called out of order. A separate script found as many ties as reports (10 and 33), and no forbidden inversion. The clock now never repeats.
+- The local load had a fixed length, and a slow run outlasted it. It now stays on until the last fault.
+- Run 4's faults began while the driver was still starting, so its first fell at the end of the warm-up. They now wait for the load.
+- Parents that were out of range order crashed the checker. They are now reported.
