@@ -4,7 +4,7 @@
 measured that wait at [65 s](trials/kafka/RESULTS.md). Before designing a cure, we read how nine other
 systems reshard, and what went wrong for them.
 
-This is a reading, not a trial: nothing on this page was run by us. Defaults are those of the linked
+This is a reading, not a trial: we ran none of these systems for it. Defaults are those of the linked
 version, and the AWS guides date from 2023 or earlier. Northguard is known only at second hand.
 
 ## What exists
@@ -49,37 +49,39 @@ at 26 s after midnight, and Shopify's sales are [mostly unscheduled](https://www
 
 ## 27 reported bugs, as test cases
 
-Each happened to someone else. "Report" marks one whose cause we did not see confirmed. Tests refer to these numbers.
+Each happened to someone else. "Report" marks one whose cause we did not see confirmed. Each is acted out in
+[the simulator](../sim/src/test/java/dev/braid/sim/priorart). On their first run we had two of them ourselves, 12 and 26, and the
+test of 8 found a third bug: see [bugs.md](bugs.md).
 
 | # | Class | What happened | Test |
 |---|---|---|---|
-| 1 | Order | [Pravega 2470](https://github.com/pravega/pravega/issues/2470), [fix](https://github.com/pravega/pravega/pull/2471): 11 of 2.5 million events reordered; in a merge, new writes passed those in flight to the second parent | Merge with pipelined writes; delay one parent's refusal |
-| 2 | Order | [Pravega 2628](https://github.com/pravega/pravega/issues/2628), [fix](https://github.com/pravega/pravega/pull/2639): a second seal arrived during a resend; seen after two days | Seal a child while resends are in flight, 3 levels deep |
-| 3 | Order | [Pulsar 26274](https://github.com/apache/pulsar/issues/26274) (report): only active children were gated, so a sealed middle segment could be read beside its ancestor | Backlog in 3 generations; empty middle lane; rewind the consumer |
-| 4 | Order | [Flink 145](https://github.com/apache/flink-connector-aws/pull/145): review raised restoring an old snapshot across a merge and then a split | Resume from a checkpoint several generations old |
-| 5 | Duplicate | [Pravega 5062](https://github.com/pravega/pravega/issues/5062): a sealed segment would not tell a reconnecting writer what it had stored | Save, drop the ack, seal, retry; expect one copy |
-| 6 | Duplicate | [YugabyteDB 32697](https://github.com/yugabyte/yugabyte-db/issues/32697) (report): on restart a child replaced its retry state with the parent's older copy | Write to a child, drop the ack, restart, retry |
-| 7 | Duplicate | [Pravega 3820](https://github.com/pravega/pravega/pull/3820): the reconnect path and the seal path both resent the same events | Cut the connection as the refusal arrives |
-| 8 | Replay | [KCL 511](https://github.com/awslabs/amazon-kinesis-client/pull/511), [572](https://github.com/awslabs/amazon-kinesis-client/pull/572) (reports): a cleaned-up parent was rediscovered and read again | Race clean-up against a consumer with an old map |
-| 9 | Loss | [Pulsar 5218](https://github.com/apache/pulsar/issues/5218): the sequence was recorded before storage, so the retry of a failed write was discarded | Fail replication after the duplicate check, then retry |
-| 10 | Loss | [Pravega 3901](https://github.com/pravega/pravega/pull/3901): flush could return before resent events were durable | Flush across a seal, then kill the producer |
-| 11 | Loss | [Pulsar 25642](https://github.com/apache/pulsar/pull/25642): a consumer joining after a split never got the sealed parent | Start a new group after splits and merges |
-| 12 | Loss | [KAFKA-20030][kafka-exp]: starting at "latest" skips early records in new partitions | Children always start at their first offset |
-| 13 | Loss | [Debezium Spanner 172](https://github.com/debezium/debezium-connector-spanner/pull/172): a stream that ended with no child record was marked finished | Close a read just before the seal record |
-| 14 | Stuck | [YDB 30854](https://github.com/ydb-platform/ydb/pull/30854): resuming at the parent's end offset never started the children | Restart exactly at the seal offset |
-| 15 | Stuck | [zio-kinesis 902](https://github.com/svroonland/zio-kinesis/pull/902): a parent with nothing left to read could not be checkpointed | Split and merge empty lanes |
-| 16 | Stuck | [YDB 20241](https://github.com/ydb-platform/ydb/pull/20241), [Pravega 2528](https://github.com/pravega/pravega/issues/2528) (report): writes stopped after several splits | Pause a producer through many generations |
-| 17 | Stuck | [Pravega 2704](https://github.com/pravega/pravega/pull/2704): a writer deadlocked on a successor that was already truncated | Redirect to a lane that has been deleted |
-| 18 | Stuck | [Pravega 1726](https://github.com/pravega/pravega/issues/1726), [Pegasus 2209](https://github.com/apache/incubator-pegasus/issues/2209) (report): a half-done split never finished | Crash each party after each step; repeat each step |
-| 19 | Orphan | [KCL 339](https://github.com/awslabs/amazon-kinesis-client/issues/339) (report): after going from 340 to 435 shards, 5 went unread until a redeploy | Mass split; every lane must gain a reader |
-| 20 | Orphan | [Spring Kinesis 212](https://github.com/spring-attic/spring-cloud-stream-binder-aws-kinesis/issues/212) (report): static assignment left new shards unread | Split during consumer joins and leaves |
-| 21 | Orphan | [Pravega 2550](https://github.com/pravega/pravega/pull/2550): floating-point range ends did not match. [2814](https://github.com/pravega/pravega/pull/2814): the client updated the wrong range | Integer ranges; check exact cover in server and client maps |
-| 22 | Orphan | [Pulsar 25719](https://github.com/apache/pulsar/pull/25719): metadata could name a segment never created; a client could recreate a deleted one | Crash mid-create; send to a deleted lane |
-| 23 | Storm | [Pulsar 26617](https://github.com/apache/pulsar/pull/26617): at about 1 million msg/s, one split caused 2,958 producer creations in a second | Count connections, look-ups and log lines per seal |
-| 24 | Storm | [KPL 257](https://github.com/awslabs/amazon-kinesis-producer/issues/257) (report): map refreshes were rate-limited. [KPL 318](https://github.com/awslabs/amazon-kinesis-producer/pull/318): endless retries after a stream was recreated | 20,000 stale producers; never reuse a lane ID |
-| 25 | Storm | [Pravega 2471 review](https://github.com/pravega/pravega/pull/2471): a worry that the burst after a pause triggers another scale | A resend burst must not cause a needless split |
-| 26 | Storm | [AWS logging 183](https://github.com/aws-solutions/centralized-logging-with-opensearch/issues/183): a touchy scaler added shards fast and never shrank | Square-wave load; one hot order ID; return to baseline |
-| 27 | Balance | [KCL 50](https://github.com/awslabs/amazon-kinesis-client/issues/50): assigning by shard count overloaded workers. [Pulsar 26434 review](https://github.com/apache/pulsar/pull/26434): consumers left on a drained parent | Hot children must spread over consumers |
+| 1 | Order | [Pravega 2470](https://github.com/pravega/pravega/issues/2470), [fix](https://github.com/pravega/pravega/pull/2471): 11 of 2.5 million events reordered; in a merge, new writes passed those in flight to the second parent | Merge with pipelined writes; delay one parent's refusal: `OrderTest.newWritesDoNotPassThoseInFlightToAMergesSecondParent` |
+| 2 | Order | [Pravega 2628](https://github.com/pravega/pravega/issues/2628), [fix](https://github.com/pravega/pravega/pull/2639): a second seal arrived during a resend; seen after two days | Seal a child while resends are in flight, 3 levels deep: `OrderTest.childrenAreSealedUnderTheirResendsThreeLevelsDeep` |
+| 3 | Order | [Pulsar 26274](https://github.com/apache/pulsar/issues/26274) (report): only active children were gated, so a sealed middle segment could be read beside its ancestor | Backlog in 3 generations; empty middle lane; rewind the consumer: `OrderTest.anEmptyMiddleLaneHoldsItsChildrenBackAlsoAfterARewind` |
+| 4 | Order | [Flink 145](https://github.com/apache/flink-connector-aws/pull/145): review raised restoring an old snapshot across a merge and then a split | Resume from a checkpoint several generations old: `OrderTest.aGroupResumesFromBeforeAMergeAndASplit` (a worker keeps no checkpoint of its own, so only the log's can be old) |
+| 5 | Duplicate | [Pravega 5062](https://github.com/pravega/pravega/issues/5062): a sealed segment would not tell a reconnecting writer what it had stored | Save, drop the ack, seal, retry; expect one copy: `DuplicateTest.aSealedLaneTellsAReturningProducerWhatItSaved` |
+| 6 | Duplicate | [YugabyteDB 32697](https://github.com/yugabyte/yugabyte-db/issues/32697) (report): on restart a child replaced its retry state with the parent's older copy | Write to a child, drop the ack, restart, retry: `DuplicateTest.aChildRemembersItsOwnWritesAfterARestart` |
+| 7 | Duplicate | [Pravega 3820](https://github.com/pravega/pravega/pull/3820): the reconnect path and the seal path both resent the same events | Cut the connection as the refusal arrives: `DuplicateTest.aConnectionIsCutAsTheRefusalArrives` |
+| 8 | Replay | [KCL 511](https://github.com/awslabs/amazon-kinesis-client/pull/511), [572](https://github.com/awslabs/amazon-kinesis-client/pull/572) (reports): a cleaned-up parent was rediscovered and read again | Race clean-up against a consumer with an old map: `DuplicateTest.aWorkerThatSleptThroughAParentsRetirementDoesNotReadItAgain` |
+| 9 | Loss | [Pulsar 5218](https://github.com/apache/pulsar/issues/5218): the sequence was recorded before storage, so the retry of a failed write was discarded | Fail replication after the duplicate check, then retry: `LossTest.aWriteThatFailedToReplicateIsNotTakenForADuplicate` |
+| 10 | Loss | [Pravega 3901](https://github.com/pravega/pravega/pull/3901): flush could return before resent events were durable | Flush across a seal, then kill the producer: `LossTest.aResendIsAnsweredOnlyOnceTheChildHasSyncedIt` (the simulator has no `flush`: it tests the answers that `flush` waits for) |
+| 11 | Loss | [Pulsar 25642](https://github.com/apache/pulsar/pull/25642): a consumer joining after a split never got the sealed parent | Start a new group after splits and merges: `LossTest.aNewGroupGetsTheSealedParents` |
+| 12 | Loss | [KAFKA-20030][kafka-exp]: starting at "latest" skips early records in new partitions | Children always start at their first offset: `LossTest.aGroupThatStartsAtTheEndReadsLaterChildrenFromTheirStart` |
+| 13 | Loss | [Debezium Spanner 172](https://github.com/debezium/debezium-connector-spanner/pull/172): a stream that ended with no child record was marked finished | Close a read just before the seal record: `LossTest.aReadThatBreaksJustBeforeTheSealIsNotTakenForFinished` |
+| 14 | Stuck | [YDB 30854](https://github.com/ydb-platform/ydb/pull/30854): resuming at the parent's end offset never started the children | Restart exactly at the seal offset: `StuckTest.aGroupResumesExactlyAtTheSeal` |
+| 15 | Stuck | [zio-kinesis 902](https://github.com/svroonland/zio-kinesis/pull/902): a parent with nothing left to read could not be checkpointed | Split and merge empty lanes: `StuckTest.emptyLanesSplitAndMerge` |
+| 16 | Stuck | [YDB 20241](https://github.com/ydb-platform/ydb/pull/20241), [Pravega 2528](https://github.com/pravega/pravega/issues/2528) (report): writes stopped after several splits | Pause a producer through many generations: `StuckTest.aProducerSleepsThroughAHundredSeals` |
+| 17 | Stuck | [Pravega 2704](https://github.com/pravega/pravega/pull/2704): a writer deadlocked on a successor that was already truncated | Redirect to a lane that has been deleted: `StuckTest.aRefusalNamesALaneThatHasSinceBeenRetired` |
+| 18 | Stuck | [Pravega 1726](https://github.com/pravega/pravega/issues/1726), [Pegasus 2209](https://github.com/apache/incubator-pegasus/issues/2209) (report): a half-done split never finished | Crash each party after each step; repeat each step: `StuckTest.aSplitOutlivesACrashAtEachStep` |
+| 19 | Orphan | [KCL 339](https://github.com/awslabs/amazon-kinesis-client/issues/339) (report): after going from 340 to 435 shards, 5 went unread until a redeploy | Mass split; every lane must gain a reader: `OrphanTest.everyLaneOfAMassSplitGainsAReader` |
+| 20 | Orphan | [Spring Kinesis 212](https://github.com/spring-attic/spring-cloud-stream-binder-aws-kinesis/issues/212) (report): static assignment left new shards unread | Split during consumer joins and leaves: `OrphanTest.lanesSplitAsWorkersComeAndGo` |
+| 21 | Orphan | [Pravega 2550](https://github.com/pravega/pravega/pull/2550): floating-point range ends did not match. [2814](https://github.com/pravega/pravega/pull/2814): the client updated the wrong range | Integer ranges; check exact cover in server and client maps: `OrphanTest.unevenCutsLeaveNoGapInAnyMap` |
+| 22 | Orphan | [Pulsar 25719](https://github.com/apache/pulsar/pull/25719): metadata could name a segment never created; a client could recreate a deleted one | Crash mid-create; send to a deleted lane: `OrphanTest.aTopicThatIsNamedHasAllItsLanes`, `aSendDoesNotRecreateADeletedLane` |
+| 23 | Storm | [Pulsar 26617](https://github.com/apache/pulsar/pull/26617): at about 1 million msg/s, one split caused 2,958 producer creations in a second | Count connections, look-ups and log lines per seal: `StormTest.aSealCostsEachProducerOneRefusalAndNothingElse` |
+| 24 | Storm | [KPL 257](https://github.com/awslabs/amazon-kinesis-producer/issues/257) (report): map refreshes were rate-limited. [KPL 318](https://github.com/awslabs/amazon-kinesis-producer/pull/318): endless retries after a stream was recreated | 20,000 stale producers; never reuse a lane ID: `StormTest.twentyThousandStaleProducersFetchNoMap`, `aProducerOfARecreatedTopicFailsAtOnce` |
+| 25 | Storm | [Pravega 2471 review](https://github.com/pravega/pravega/pull/2471): a worry that the burst after a pause triggers another scale | A resend burst must not cause a needless split: `StormTest.aBurstOfResendsSplitsNothing` |
+| 26 | Storm | [AWS logging 183](https://github.com/aws-solutions/centralized-logging-with-opensearch/issues/183): a touchy scaler added shards fast and never shrank | Square-wave load; one hot order ID; return to baseline: `StormTest.aSquareWaveDoesNotFlapAndThenMergesBack`, `oneHotOrderIsIsolatedAndNotSplitAgain` |
+| 27 | Balance | [KCL 50](https://github.com/awslabs/amazon-kinesis-client/issues/50): assigning by shard count overloaded workers. [Pulsar 26434 review](https://github.com/apache/pulsar/pull/26434): consumers left on a drained parent | Hot children must spread over consumers: `StormTest.hotChildrenSpreadOverTheWorkers` |
 
 [d-key]: https://github.com/awsdocs/amazon-dynamodb-developer-guide/blob/cb6dd0d731fc9ac71eb8f82c1085f4f2656a77d4/doc_source/bp-partition-key-design.md
 [d-streams]: https://github.com/awsdocs/amazon-dynamodb-developer-guide/blob/cb6dd0d731fc9ac71eb8f82c1085f4f2656a77d4/doc_source/Streams.md
