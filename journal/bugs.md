@@ -31,3 +31,4 @@
 | A group created at the end could miss messages sent after its creation was answered, since each log marks "the end" only as it hears of the group. The controller now answers once the nodes have heard. | Acting out KAFKA-20030. | `LossTest.aGroupThatStartsAtTheEndReadsLaterChildrenFromTheirStart` |
 | A retired lane claimed to have forgotten everything, so a fresh send that had first met a dead connection failed as "unknown". It now gives the log's real horizon, and is retired only once it remembers no producer. | Acting out KCL 511. | `DuplicateTest.aWorkerThatSleptThroughAParentsRetirementDoesNotReadItAgain` |
 | MicroRaft's retry of a hand-over outlived it, and logged an error. That logger had been silenced; now the retry is dropped. Our first fix missed a leader that is deposed and re-elected in between. | A fault test on real processes; then the seeds. | `SeedsTest`, in which any error that MicroRaft logs now fails the run |
+| A producer that sent before its first welcome never set its clock by the cluster's. If that clock was minutes slow, its first send to a log, caught by a failover, failed as "unknown". | `BriefTest` went red when an unrelated change shifted its timing. | `BriefTest.aKill` |

@@ -46,6 +46,7 @@ public final class ProducerCore implements Link.Listener {
   private LaneMap map;
   private int topicId;
   private long clockOffsetMillis;
+  private boolean clockIsSet;
 
   /** Above every sequence number used so far, so that any lane can be started afresh. */
   private long sequences;
@@ -193,7 +194,8 @@ public final class ProducerCore implements Link.Listener {
     } else if (reply instanceof Reply.Located located) {
       learn(located.routes());
       located.routes().logs().forEach(route -> followLeader(route.log()));
-    } else if (reply instanceof Reply.Welcome welcome && sequences == 0) {
+    } else if (reply instanceof Reply.Welcome welcome && !clockIsSet) {
+      clockIsSet = true;
       clockOffsetMillis = welcome.wallMillis() - loop.wallMillis();
     } else if (reply instanceof Reply.Goodbye goodbye
         && goodbye.problem().code() != Problem.Code.UNAVAILABLE) {
