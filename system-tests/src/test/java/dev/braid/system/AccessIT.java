@@ -43,6 +43,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -190,7 +191,10 @@ class AccessIT {
       admin.createTopic("scratch-1", 1, TopicSettings.DEFAULT);
       Operation ownAndOther = new Operation.MergeLanes(lane("scratch-1").id(), List.of(vault));
       for (Address node : cluster.processes.seeds()) {
-        Wait.until(() -> assertThat(isDenied(node, ownAndOther)).isTrue());
+        Wait.until(
+            () ->
+                assertThat(denial(node, ownAndOther).orElse(""))
+                    .contains("may not administer topic vault"));
       }
       ClusterView view = admin.cluster();
       assertThat(view.topics()).extracting(TopicInfo::name).contains("pay").doesNotContain("vault");
@@ -308,14 +312,20 @@ class AccessIT {
   }
 
   private boolean isDenied(Address node, Operation operation) {
+    return denial(node, operation).isPresent();
+  }
+
+  private Optional<String> denial(Address node, Operation operation) {
     try (Wire wire = Tricks.dial(node, Tricks.context(mallory))) {
       wire.send(hello(0, ""));
-      if (wire.next() instanceof Reply.Goodbye) {
-        return true;
+      if (wire.next() instanceof Reply.Goodbye(Problem problem)) {
+        return Optional.of(problem.message());
       }
       wire.send(new Request.Call(1, operation));
       return ((Reply.Answer) wire.next()).result() instanceof Result.Failed(Problem problem)
-          && problem.code() == Problem.Code.DENIED;
+              && problem.code() == Problem.Code.DENIED
+          ? Optional.of(problem.message())
+          : Optional.empty();
     } catch (IOException e) {
       throw new AssertionError(e);
     }

@@ -164,6 +164,7 @@ class FaultsIT {
     assertThat(health().logs())
         .allSatisfy(log -> assertThat(log.inSync()).containsExactly(2, 3, 4));
     node(2).kill();
+    Wait.until(() -> assertThat(health().problems()).anyMatch(it -> it.contains("node 2")));
     load.check();
   }
 

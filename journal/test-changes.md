@@ -1,0 +1,43 @@
+# Changes to fault tests, checked by someone else
+
+**The rule.** When a fault test fails, fix the system. If the test itself is wrong, replace it with one as strict, and have someone
+who did not write the change check it.
+
+**How.** We read every line removed or altered, in any commit, in `system-tests`, `sim`, `log-tests`, `audit` and the bench's
+checker and chaos run. Pure additions, renames and formatting are not listed.
+
+## Weaker, and now mended
+
+| Commit | Change | What was lost | Mended by |
+| --- | --- | --- | --- |
+| bc54ab4 | MicroRaft's `TransferLeadershipTask` logger was turned off, after its error failed a fault test | The test no longer saw that error, and its cause stayed | `Timekeeper` drops the stale retry, and the logger is on again. Any error from MicroRaft now also fails a simulated run |
+| bc54ab4 | `aNodeThatIsGoneForGoodIsReplaced` expects a healthy cluster, not one complaint about node 1 | The old line was wrong, since a replaced node is forgotten, and the new one is stricter about replicas. But nothing checked any longer that health names a dead node | It must now name node 2, which is killed next |
+| 5786e5c | `AccessIT` asks each node to merge in another's lane, and waits for any denial | The reason for the denial | Each node must now give that reason |
+| 38acc90 | `SeedsTest` requires `log.lead_declined` and `log.witness_gone` only with 20 cores or more | Those branches went unchecked on small machines | The log's 2,000 seeds must reach them on any machine |
+
+## Weaker, and left
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 016b108 | `LEASED` lets a lease outlive its slice, if the worker was never sent that offset | Narrower. Sound, since it cannot handle what it was not sent; and `PlantedBugsTest` still catches a slice that changes hands under its lease |
+| c3b3ea9 | Ownership is sampled every 25 ms, not 10 | Coarser. The same commit checks each leader's lanes too, and looks for rival owners |
+| c3b3ea9 | The log's own scenario replaces its connections every 2 s, silent or not | A black hole now lasts 2 s at most there. That redialling is the test's; the node's is tested by the whole system's seeds |
+| 59c02fc | When a run has destroyed a node, the operator vouches for the others' disks | Such a run does not show recovery with no operator. That is a [stated limit](../docs/guarantees.md); other runs are unchanged |
+
+## As strict, or stricter
+
+| Commit | Change | Why |
+| --- | --- | --- |
+| 8cd4fee | Node logs are searched for ` ERROR `, not `[ERROR]`; the timeout moved to a file | The old pattern never matched. It is still 6 minutes |
+| 016b108 | A simulated send fails with the one ahead of it, on its way to the loop | It copies the threaded producer, which `BufferedProducerTest` holds to that |
+| d9ae3b6 | A rolled-back follower is 1,000 entries behind, not 50 | With 50, the test passed without its guard |
+| 13409b5 | The last check of ownership waits for the directory to hear of a lane | The condition is the same, and a lane's range never changes |
+| e3d6515 | A ballot is expected to name its log | One more field is compared |
+| c3b3ea9 | A returned grant is never leased again, and handling with no lease fails; a late group may miss nothing after its first message | Three new ways to fail |
+| 5786e5c | A flooder that is turned away at its greeting tries again | It is not counted among the 32 that must be cut off |
+| 38acc90 | Leases are forgotten at a seek | A seek makes a new group, and its workers are still checked against each other |
+| 56f28d4 | The log runs 2,000 seeds, not 100 a core | More below 20 cores, fewer above; the same on every machine |
+| 2e24770 | The audit's clock never repeats; its load lasts until the last fault | Ties became orders, so no inversion is excused. The load can only be longer |
+| 9735e66 | The audit reports parents that are out of order | It crashed before. A new test shows the report |
+
+The four repairs only add assertions, or remove a silencing. Their author wrote this page, so they have had no second check.
