@@ -43,6 +43,7 @@ public final class SimDisk implements Disk {
   private Consumer<byte[]> onDurable = bytes -> {};
   private long syncNanos = 400_000;
   private long freeBytes = PLENTY;
+  private long bytesRead;
   private boolean failing;
 
   SimDisk(World world, Machine machine, Dice dice) {
@@ -73,6 +74,11 @@ public final class SimDisk implements Disk {
   public void leaveFree(long bytes) {
     world.say(machine + " has " + bytes + " bytes free");
     freeBytes = bytes;
+  }
+
+  /** All that its programs have asked to read, as if there were no page cache. */
+  public long bytesRead() {
+    return bytesRead;
   }
 
   /** The typical time that a sync takes. Writes and reads take a fraction of it. */
@@ -198,6 +204,10 @@ public final class SimDisk implements Disk {
   void remove(String folder) {
     filesIfAny(folder).values().forEach(file -> allot(-file.size()));
     folders.remove(folder);
+  }
+
+  void countRead(int bytes) {
+    bytesRead += bytes;
   }
 
   long syncNanos() {

@@ -212,6 +212,7 @@ final class SimFolder implements Folder, Files {
   @Override
   public boolean read(String file, long at, byte[] into, int from, int length) {
     SimFile found = disk.filesIfAny(name).get(file);
+    disk.countRead(length);
     return found != null && found.read(at, into, from, length);
   }
 
