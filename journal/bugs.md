@@ -32,3 +32,10 @@
 | A retired lane claimed to have forgotten everything, so a fresh send that had first met a dead connection failed as "unknown". It now gives the log's real horizon, and is retired only once it remembers no producer. | Acting out KCL 511. | `DuplicateTest.aWorkerThatSleptThroughAParentsRetirementDoesNotReadItAgain` |
 | MicroRaft's retry of a hand-over outlived it, and logged an error. That logger had been silenced; now the retry is dropped. Our first fix missed a leader that is deposed and re-elected in between. | A fault test on real processes; then the seeds. | `SeedsTest`, in which any error that MicroRaft logs now fails the run |
 | A producer that sent before its first welcome never set its clock by the cluster's. If that clock was minutes slow, its first send to a log, caught by a failover, failed as "unknown". | `BriefTest` went red when an unrelated change shifted its timing. | `BriefTest.aKill` |
+| A producer that a lane had forgotten could get a second copy in, if a straggler with a lower number but a later stamp came first and made it known again. An old stamp is now refused from anyone. | A property test. | `SequencesTest.aStragglerWithALaterStampDoesNotOpenTheWayForASecondCopy` |
+| Chance, a burst or a step was taken for a ramp, and a ramp is planned for at eight times its load. Under a square wave, children at a quarter of their capacity split and merged without end. | Scripted loads in the simulator: 70 seals in six cycles. | `MergingTest.aLoadThatComesAndGoesQuicklyKeepsItsLanes`, `SplittingTest.shortBursts…` |
+| A slow lane was cut by its last 512 messages, most from before the flood: the lane-mates into ten, the hot key into two. The hot key was also held back too late. | The same, with workers that take 1 ms. | `SplittingTest.aCliffOfFiveTimes…` |
+| Lane-mates that had left the home log went back only when idle, so a starting lane with real traffic never became whole again. | The same. | `MergingTest.quietChildrenMergeBack…` |
+| Under retention by size, one empty lane kept itself and all its descendants in the directory until the age limit. | The same. | `MergingTest.lineageIsRetiredBySize…` |
+| A restarted node was ready before workers had dialled it again, so a rolling restart handed it a lead and stalled delivery for 330 ms. | The same. | `NodesTest.aRollingRestartStallsNobody` |
+| A wave that came and went was taken for a burst that makes up for a stall, so its lanes looked quiet, merged and split again. | A square wave, among the prior-art tests. | `StormTest.aSquareWaveDoesNotFlapAndThenMergesBack` |

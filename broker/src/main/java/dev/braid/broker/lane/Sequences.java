@@ -10,8 +10,8 @@ import org.agrona.collections.Long2LongHashMap;
  * The next sequence number of each producer that has written to a lane lately.
  *
  * <p>A producer is forgotten only once all the stamps it used are below {@code forgottenBefore},
- * and an unknown producer's append with such a stamp is refused. So forgetting never lets in a
- * second copy, whatever the clocks say.
+ * and no append with such a stamp is saved. So forgetting never lets in a second copy, whatever the
+ * clocks say.
  */
 public final class Sequences {
   private static final long NONE = -1;
@@ -38,7 +38,7 @@ public final class Sequences {
     long expected = next.get(producer);
     if (sequence < expected) {
       return Verdict.ALREADY_SAVED;
-    } else if (expected == NONE && stampMillis < forgottenBeforeMillis) {
+    } else if (stampMillis < forgottenBeforeMillis) {
       return Verdict.TOO_OLD;
     } else if (sequence != Math.max(expected, floor)) {
       return Verdict.OUT_OF_ORDER;

@@ -17,7 +17,7 @@ import java.util.Set;
 public final class Expiry {
   private final Term term;
 
-  /** Lanes of this log for which a child is waiting. */
+  /** Lanes of this log that a child has asked to expire. */
   private final Set<Long> doomed = new HashSet<>();
 
   /** Parents, in any log, that have answered. */
@@ -58,7 +58,8 @@ public final class Expiry {
         ? term.lanes().isGone(question.lane())
         : Lanes.isSpent(lane) && lingeringParents(lane).isEmpty()) {
       term.node().peers().send(from, new PeerMessage.Expired(question.fromLog(), question.lane()));
-    } else if (lane != null) {
+    }
+    if (lane != null) {
       doomed.add(lane.id());
     }
   }

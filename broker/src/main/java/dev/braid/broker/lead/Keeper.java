@@ -161,7 +161,7 @@ public final class Keeper {
         && lane.seal().orElseThrow().timeMillis()
             < Math.min(
                 term.lanes().forgottenBeforeMillis(),
-                now - (lane.end() == 0 ? settings.retentionMillis() : 0));
+                now - (lane.end() == 0 && !expiry.isDoomed(lane) ? settings.retentionMillis() : 0));
   }
 
   private void freeSoon() {

@@ -31,6 +31,9 @@ public final class Broker implements Connection.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long HAND_OVER_NANOS = 3 * Clock.SECOND;
 
+  /** Until clients have dialled a restarted node again, it is no place to hand a lead to. */
+  private static final long REDIAL_NANOS = 1_500 * Clock.MILLISECOND;
+
   /** How long a node that has handed over stays, to tell clients where to go. */
   private static final long LINGER_NANOS = 300 * Clock.MILLISECOND;
 
@@ -43,6 +46,7 @@ public final class Broker implements Connection.Listener {
   private final Map<Connection, Session> sessions = new HashMap<>();
   private long lastSession;
   private boolean started;
+  private long foundAt;
   private boolean stopping;
 
   public Broker(Host host, Disk disk, BrokerSettings settings) {
@@ -64,6 +68,7 @@ public final class Broker implements Connection.Listener {
   }
 
   public void start() {
+    foundAt = node.nanos() + (node.settings().formatNodes() > 0 ? 0 : REDIAL_NANOS);
     follower.start(
         replicas,
         () -> {
@@ -91,6 +96,7 @@ public final class Broker implements Connection.Listener {
   public boolean isReady() {
     Directory directory = node.directory();
     return !stopping
+        && node.nanos() >= foundAt
         && directory.node(node.id()).filter(NodeStatus::up).isPresent()
         && !directory.logsOfLanes().isEmpty()
         && directory.logs().stream().allMatch(log -> log.term() > 0)

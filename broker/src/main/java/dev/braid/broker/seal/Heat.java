@@ -16,7 +16,12 @@ record Heat(Meter meter, double perMessage, double perByte) {
   private record Span(int steps, double limit) {}
 
   private static final List<Span> SPANS =
-      List.of(new Span(1, 1.0), new Span(5, 0.85), new Span(25, 0.7), new Span(250, 0.6));
+      List.of(
+          new Span(1, 1.0),
+          new Span(3, 0.9),
+          new Span(5, 0.85),
+          new Span(25, 0.7),
+          new Span(250, 0.6));
   private static final int LONG_STEPS = 25;
   private static final double SUDDEN_FACTOR = 5;
   private static final int SLOPE_STEPS = 5;
@@ -31,8 +36,8 @@ record Heat(Meter meter, double perMessage, double perByte) {
 
   private static final double PLAN_GROWTH = 8;
 
-  /** The heat to plan for, and why. */
-  record Alarm(double heat, String reason) {}
+  /** The heat to plan for, over how many steps it was seen, and why. */
+  record Alarm(double heat, int steps, String reason) {}
 
   static Heat of(Meter meter, long costNanos, Tuning tuning) {
     return new Heat(
@@ -44,22 +49,39 @@ record Heat(Meter meter, double perMessage, double perByte) {
   Optional<Alarm> alarm() {
     double now = over(0, SLOPE_STEPS);
     boolean sudden = isSudden();
-    double slope = sudden ? slope(SLOPE_STEPS) : 0;
+    double slope = sudden && isRising() ? slope(SLOPE_STEPS) : 0;
     for (Span span : SPANS) {
       if (Math.min(surely(0, span.steps), surely(span.steps, span.steps)) > span.limit
           && (span.steps >= LONG_STEPS || sudden)) {
         double heat = Math.max(over(0, span.steps), over(span.steps, span.steps));
-        return Optional.of(new Alarm(ahead(heat, slope), describe(heat, span.steps)));
+        return Optional.of(
+            new Alarm(ahead(heat, slope), 2 * span.steps, describe(heat, span.steps)));
       }
     }
     if (sudden && now > SLOPE_FROM && now + slope * SOON_SECONDS > SOON_LIMIT && slope > 0) {
-      return Optional.of(new Alarm(ahead(now, slope), describe(now, SLOPE_STEPS) + ", and rising"));
+      return Optional.of(
+          new Alarm(ahead(now, slope), SLOPE_STEPS, describe(now, SLOPE_STEPS) + ", and rising"));
     }
     return Optional.empty();
   }
 
   private static double ahead(double heat, double slope) {
     return Math.min(heat + slope * PLAN_SECONDS, heat * PLAN_GROWTH);
+  }
+
+  /**
+   * Whether it has twice risen by more than chance, and still rises. A step that falls across two
+   * spans looks like two rises, but is flat within the last.
+   */
+  private boolean isRising() {
+    long before = meter.messages(SLOPE_STEPS, SLOPE_STEPS);
+    return exceeds(meter.messages(0, SLOPE_STEPS), before, 3)
+        && exceeds(before, meter.messages(2 * SLOPE_STEPS, SLOPE_STEPS), 3)
+        && exceeds(meter.messages(0, 2), meter.messages(SLOPE_STEPS - 2, 2), 2);
+  }
+
+  private static boolean exceeds(long count, long other, int deviations) {
+    return count - other > deviations * Math.sqrt((double) count + other);
   }
 
   /** The lesser of two rises in a row, so that a step is not taken for a ramp. */
@@ -105,7 +127,7 @@ record Heat(Meter meter, double perMessage, double perByte) {
   /** Over the last two seconds. */
   double lately() {
     int steps = Math.clamp(meter.age(), 1, 200);
-    return Math.max(over(0, steps), meter.saved(0, steps) * perMessage / seconds(steps));
+    return Math.max(over(0, steps), meter.savedInFact(steps) * perMessage / seconds(steps));
   }
 
   private double over(int ago, int steps) {

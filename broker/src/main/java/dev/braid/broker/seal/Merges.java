@@ -29,6 +29,8 @@ final class Merges {
   /** A lane that was quiet enough to move or merge need not prove it at length again. */
   private static final int SHORT_WAIT_SHARE = 10;
 
+  private static final int FEW_LANES = 8;
+
   /** When a lane was last above each of the two heats. */
   private static final class Calm {
     long idleSince;
@@ -61,7 +63,10 @@ final class Merges {
     fragments.forEach(this::observe);
     List<Plan> plans = new ArrayList<>();
     for (Lane lane : fragments) {
-      if (!isHome(lane) && isReady(lane, calms.get(lane.id()).idleSince)) {
+      Calm calm = calms.get(lane.id());
+      if (!isHome(lane)
+          && (isReady(lane, calm.idleSince)
+              || (isReady(lane, calm.calmSince) && isLeftOver(lane)))) {
         plans.add(move(lane, lane.info().origin().homeLog(), "quiet, so going home to merge"));
       }
     }
@@ -101,6 +106,23 @@ final class Merges {
             .topic(lane.info().topic())
             .filter(topic -> topic.settings().splitting())
             .isPresent();
+  }
+
+  /**
+   * Whether it is a lane of ordinary keys, and one of the last of a family that has been merging.
+   * Such a lane may never be idle, and yet belongs in the starting lane again.
+   */
+  private boolean isLeftOver(Lane lane) {
+    LaneInfo info = lane.info();
+    if (info.range().isWithinOneKey()) {
+      return false;
+    }
+    List<LaneInfo> family =
+        term.directory().openLanes(info.topic()).stream()
+            .filter(other -> other.origin().root().equals(info.origin().root()))
+            .toList();
+    return family.size() <= FEW_LANES
+        && family.stream().anyMatch(other -> other.parents().size() > 1);
   }
 
   private boolean isHome(Lane lane) {

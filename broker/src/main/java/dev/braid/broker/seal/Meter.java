@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * What has been offered to one lane in the last five seconds, in steps of 10 ms, with a sample of
@@ -22,9 +23,10 @@ public final class Meter {
   private static final int STEPS = 512;
 
   /** Fewer messages than this, in the last step or two, are no flood however slow the workers. */
-  private static final int BUSY_MESSAGES = 64;
+  private static final int BUSY_MESSAGES = 24;
 
   private static final int SAMPLE = 512;
+  private static final int LEAST_SAMPLE = 48;
   private static final int RECENT = 16;
   private static final int KEYS = 64;
   private static final int KEY_EVERY = 16;
@@ -58,11 +60,13 @@ public final class Meter {
   private final Series offered = new Series();
   private final Series offeredBytes = new Series();
   private final Series saved = new Series();
+  private final long[] savedInFactMarks = new long[STEPS];
   private final long[] sample = new long[SAMPLE];
   private final String[] keys = new String[KEYS];
   private final long firstStep;
   private long step;
   private long sampled;
+  private long savedInFact;
   private long floodMessages = Long.MAX_VALUE;
 
   Meter(long now) {
@@ -84,6 +88,7 @@ public final class Meter {
 
   public void onSaved() {
     saved.total++;
+    savedInFact++;
   }
 
   void advance(long now) {
@@ -93,6 +98,7 @@ public final class Meter {
       offered.endStep(slot);
       offeredBytes.endStep(slot);
       saved.endStep(slot);
+      savedInFactMarks[slot] = savedInFact;
     }
   }
 
@@ -112,6 +118,11 @@ public final class Meter {
 
   long saved(int ago, int steps) {
     return between(saved, ago, steps);
+  }
+
+  /** In the last whole steps, with no burst left out: a load that comes and goes is not quiet. */
+  long savedInFact(int steps) {
+    return markOf(savedInFactMarks, 0) - markOf(savedInFactMarks, steps);
   }
 
   /** Those of the step that is not yet whole, and the one before. */
@@ -138,11 +149,26 @@ public final class Meter {
   }
 
   private long markOf(Series series, int ago) {
-    return step - ago <= firstStep ? 0 : series.marks[(int) ((step - ago) % STEPS)];
+    return markOf(series.marks, ago);
+  }
+
+  private long markOf(long[] marks, int ago) {
+    return step - ago <= firstStep ? 0 : marks[(int) ((step - ago) % STEPS)];
   }
 
   long[] sample() {
-    return Arrays.copyOf(sample, (int) Math.min(sampled, SAMPLE));
+    return latest(SAMPLE);
+  }
+
+  /** Of the last few steps alone: in a slow lane, the rest would be from before the trouble. */
+  long[] sample(int steps) {
+    return latest(Math.clamp(offered.total - markOf(offered, steps), LEAST_SAMPLE, SAMPLE));
+  }
+
+  private long[] latest(int count) {
+    return LongStream.range(Math.max(0, sampled - count), sampled)
+        .map(i -> sample[(int) (i % SAMPLE)])
+        .toArray();
   }
 
   /** Whether most of the latest messages had this position's key. */

@@ -85,9 +85,9 @@ final class Splits {
                           MAX_WAYS));
               return plan(
                   lane,
-                  Cuts.of(lane.info().range(), meter.sample(), ways, List.of()),
+                  Cuts.of(lane.info().range(), meter.sample(alarm.steps()), ways, List.of()),
                   rate,
-                  0.5 / ways,
+                  1.0 / ways,
                   alarm.reason());
             });
   }
@@ -112,7 +112,7 @@ final class Splits {
 
   /**
    * The lightest pieces, up to {@code stayingShare} in all, are the lane-mates: they stay where
-   * they are.
+   * they are. A part of a hot key may yet grow, so it must be lighter still.
    */
   private Optional<Plan> plan(
       Lane lane, List<Cuts.Piece> pieces, double rate, double stayingShare, String reason) {
@@ -124,7 +124,7 @@ final class Splits {
     for (Cuts.Piece piece :
         pieces.stream().sorted(Comparator.comparingDouble(Cuts.Piece::share)).toList()) {
       share += piece.share();
-      if (share <= stayingShare) {
+      if (share <= (piece.range().isWithinOneKey() ? stayingShare / 2 : stayingShare)) {
         staying.add(piece.range());
       }
     }

@@ -20,6 +20,10 @@ public record Range(long start, long end) {
     return end - start;
   }
 
+  public boolean isWithinOneKey() {
+    return Position.keyStart(start) == Position.keyStart(end - 1);
+  }
+
   public boolean contains(long position) {
     return start <= position && position < end;
   }

@@ -81,8 +81,6 @@ class BacklogTest {
   void thirtyTwoSlicesDoNotCostThirtyTwoScans(int valueBytes, double mostScans) {
     long one = bytesReadToDrain(1, valueBytes);
     long many = bytesReadToDrain(32, valueBytes);
-    System.out.println(
-        "SCANS " + valueBytes + " " + one + " " + bytesReadToDrain(8, valueBytes) + " " + many);
 
     assertThat(one).isGreaterThan(BACKLOG_BYTES / 2);
     assertThat((double) many / one).isLessThan(mostScans);

@@ -1,11 +1,14 @@
 package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -28,7 +31,8 @@ class GateTest {
     Crew ledger = shop.ledger(6, MILLISECOND);
     Traffic before = shop.everyone().burst(backlog);
     shop.run(0.03);
-    shop.admin.split(shop.startingLanes.getFirst().id(), 4);
+    shop.admin.call(
+        new Operation.SplitLane(shop.startingLanes.getFirst().id(), 4), Result.Done.class);
     Traffic after = shop.everyone().burst(100);
     shop.close();
 
@@ -40,7 +44,7 @@ class GateTest {
     Shop shop = Shop.byHand(3, 1);
     Crew ledger = shop.ledger(6, MILLISECOND);
     List<LaneInfo> parents = shop.admin.split(shop.startingLanes.getFirst().id(), 3);
-    Traffic before = shop.everyone().burst(750);
+    Traffic before = shop.everyone().burst(9_000);
     shop.run(0.03);
     shop.admin.merge(parents);
     Traffic after = shop.everyone().burst(100);
@@ -53,7 +57,7 @@ class GateTest {
   void emptyGenerationsHoldTheirDescendantsBackAndAddNoDelay() {
     Shop shop = Shop.byHand(3, 1);
     Crew ledger = shop.ledger(6, MILLISECOND);
-    Traffic before = shop.everyone().burst(3_000);
+    Traffic before = shop.everyone().burst(9_000);
     shop.run(0.03);
     LaneInfo merged = shop.admin.merge(shop.admin.split(shop.startingLanes.getFirst().id(), 3));
     shop.admin.split(merged.id(), 4);
@@ -72,7 +76,7 @@ class GateTest {
                     sent -> sent.stored().orElseThrow().lane(),
                     sent -> crew.handledAt(sent) - end,
                     Math::min));
-    assertThat(after.deliveriesTo(crew).longest()).as("the gate was shut").isGreaterThan(50);
+    assertThat(after.lastAnsweredAt()).as("the children had messages waiting").isLessThan(end);
     assertThat(waits).hasSize(children);
     assertThat(waits.values()).allMatch(wait -> wait >= 0 && wait < GATE_NANOS);
   }
@@ -82,10 +86,9 @@ class GateTest {
   void optingOutFreesALaneMateFromAHotBacklog(boolean working) {
     double strict = laneMatesLongestDelay(true, working);
     double relaxed = laneMatesLongestDelay(false, working);
-    System.out.println("OPTOUT " + working + " " + strict + " " + relaxed);
 
     assertThat(strict).isGreaterThan(2_000);
-    assertThat(relaxed).isLessThan(strict / 10);
+    assertThat(relaxed).isLessThan(QUIET_MILLIS);
   }
 
   /** Of the messages sent after the seal, while four workers have 20 s of the hot key's to do. */

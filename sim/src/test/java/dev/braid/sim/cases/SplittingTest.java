@@ -237,10 +237,10 @@ class SplittingTest {
   @Test
   void aKeyThatKeepsGrowingSplitsThreeLevelsDeepWithinAMinute() {
     Shop shop = new Shop(3, 3);
-    Crew ledger = shop.ledger(40, 4 * MILLISECOND);
-    Traffic sale = shop.merchant(HOT).at(50);
+    Crew ledger = shop.ledger(80, 8 * MILLISECOND);
+    Traffic sale = shop.merchant(HOT).at(25);
     for (int second = 0; second < 40; second++) {
-      sale.rampTo(50 * StrictMath.pow(80, (second + 1) / 40.0), 1);
+      sale.rampTo(25 * StrictMath.pow(200, (second + 1) / 40.0), 1);
     }
     shop.run(3);
     shop.close();

@@ -107,6 +107,10 @@ final class Traffic {
     return trips.stream().map(Trip::sent).toList();
   }
 
+  long lastAnsweredAt() {
+    return trips.stream().mapToLong(trip -> trip.at + trip.sent.waitNanos()).max().orElseThrow();
+  }
+
   Delays acknowledgements() {
     return delays(trip -> trip.sent.waitNanos());
   }

@@ -1,0 +1,117 @@
+package dev.braid.broker.lane;
+
+import static dev.braid.broker.lane.Verdict.ALREADY_SAVED;
+import static dev.braid.broker.lane.Verdict.OUT_OF_ORDER;
+import static dev.braid.broker.lane.Verdict.SAVED;
+import static dev.braid.broker.lane.Verdict.TOO_OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class SequencesTest {
+  private static final long PRODUCER = 7;
+
+  private record Append(long producer, long sequence, long floor, long stampMillis) {}
+
+  @Test
+  void eachNumberIsSavedOnceAndInTurn() {
+    Sequences sequences = new Sequences();
+
+    assertThat(admit(sequences, 41, 40)).isEqualTo(OUT_OF_ORDER);
+    assertThat(admit(sequences, 40, 40)).isEqualTo(SAVED);
+    assertThat(admit(sequences, 40, 40)).isEqualTo(ALREADY_SAVED);
+    assertThat(admit(sequences, 42, 40)).isEqualTo(OUT_OF_ORDER);
+    assertThat(admit(sequences, 41, 40)).isEqualTo(SAVED);
+    assertThat(sequences.next(PRODUCER)).isEqualTo(42);
+    assertThat(sequences.next(PRODUCER + 1)).isZero();
+  }
+
+  @Test
+  void aFloorVoidsTheNumbersBelowIt() {
+    Sequences sequences = new Sequences();
+    admit(sequences, 0, 0);
+
+    assertThat(admit(sequences, 5, 5)).isEqualTo(SAVED);
+    assertThat(admit(sequences, 1, 1)).as("a straggler").isNotEqualTo(SAVED);
+  }
+
+  @Test
+  void aForgottenProducerIsRefusedOldStampsButMayStartAfresh() {
+    Sequences sequences = new Sequences();
+    sequences.admit(PRODUCER, 0, 0, 100, 100, 0);
+    sequences.forgetBefore(101);
+
+    assertThat(sequences.admit(PRODUCER, 0, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
+    assertThat(sequences.admit(PRODUCER, 9, 9, 101, 200, 101)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aStragglerWithALaterStampDoesNotOpenTheWayForASecondCopy() {
+    Sequences sequences = new Sequences();
+    sequences.admit(PRODUCER, 1, 1, 100, 100, 0);
+    sequences.forgetBefore(101);
+    sequences.admit(PRODUCER, 0, 0, 150, 200, 101);
+
+    assertThat(sequences.admit(PRODUCER, 1, 1, 100, 200, 101)).isEqualTo(TOO_OLD);
+  }
+
+  @Test
+  void aProducerWhoseClockIsAheadIsRememberedUntilItsStampHasPassed() {
+    Sequences sequences = new Sequences();
+    sequences.admit(PRODUCER, 0, 0, 5_000, 100, 0);
+    sequences.forgetBefore(5_000);
+
+    assertThat(sequences.admit(PRODUCER, 0, 0, 5_000, 6_000, 5_000)).isEqualTo(ALREADY_SAVED);
+  }
+
+  /**
+   * Appends are lost, repeated, reordered and wrongly stamped, while the lane forgets and restarts.
+   */
+  @Property(tries = 300)
+  void nothingIsSavedTwiceOrWithoutWhatItWasSentBehind(@ForAll long seed) {
+    Random random = new Random(seed);
+    Sequences sequences = new Sequences();
+    List<Append> sent = new ArrayList<>();
+    Set<List<Long>> saved = new HashSet<>();
+    long[] next = new long[3];
+    long[] floor = new long[3];
+    long forgotten = 0;
+    for (long now = 1_000; now < 2_000; now++) {
+      int producer = random.nextInt(next.length);
+      floor[producer] = random.nextInt(4) == 0 ? next[producer] : floor[producer];
+      sent.add(
+          new Append(producer, next[producer]++, floor[producer], now + random.nextInt(-9, 9)));
+      for (int attempts = random.nextInt(4); attempts > 0; attempts--) {
+        int reach = random.nextInt(4) == 0 ? sent.size() : Math.min(4, sent.size());
+        Append it = sent.get(sent.size() - 1 - random.nextInt(reach));
+        if (sequences.admit(it.producer, it.sequence, it.floor, it.stampMillis, now, forgotten)
+            == SAVED) {
+          assertThat(saved.add(List.of(it.producer, it.sequence))).as("the first copy").isTrue();
+          assertThat(
+                  it.sequence == it.floor || saved.contains(List.of(it.producer, it.sequence - 1)))
+              .as("no gap")
+              .isTrue();
+        }
+      }
+      if (random.nextInt(10) == 0) {
+        forgotten = Math.max(forgotten, now - random.nextInt(10));
+        sequences.forgetBefore(forgotten);
+        byte[] checkpoint = sequences.encode();
+        sequences = new Sequences();
+        sequences.restore(checkpoint);
+      }
+    }
+    assertThat(saved).hasSizeGreaterThan(50);
+  }
+
+  private static Verdict admit(Sequences sequences, long sequence, long floor) {
+    return sequences.admit(PRODUCER, sequence, floor, 1, 1, 0);
+  }
+}
