@@ -1,6 +1,5 @@
 package dev.braid.broker.access;
 
-
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Identities;

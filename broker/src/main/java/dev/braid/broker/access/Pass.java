@@ -1,6 +1,5 @@
 package dev.braid.broker.access;
 
-
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
