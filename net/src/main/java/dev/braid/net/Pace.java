@@ -14,16 +14,20 @@ final class Pace {
   /** Two events a turn. */
   private static final long BUSY_EVENTS_PER_WINDOW = 40;
 
+  /** The busier the thread, the longer its turns, up to this many times the shortest. */
+  private static final int LONGEST_TURNS = 3;
+
   private long turnBegan;
   private long windowBegan = System.nanoTime();
   private long events;
-  private boolean busy;
+  private long turnNanos;
 
   void beginTurn() {
     turnBegan = System.nanoTime();
     long window = turnBegan - windowBegan;
     if (window >= WINDOW_NANOS) {
-      busy = events >= BUSY_EVENTS_PER_WINDOW * window / WINDOW_NANOS;
+      double busy = (double) events * WINDOW_NANOS / window / BUSY_EVENTS_PER_WINDOW;
+      turnNanos = busy < 1 ? 0 : (long) (TURN_NANOS * Math.min(busy, LONGEST_TURNS));
       windowBegan = turnBegan;
       events = 0;
     }
@@ -34,8 +38,8 @@ final class Pace {
   }
 
   void endTurn() {
-    if (busy) {
-      LockSupport.parkNanos(turnBegan + TURN_NANOS - System.nanoTime());
+    if (turnNanos > 0) {
+      LockSupport.parkNanos(turnBegan + turnNanos - System.nanoTime());
     }
   }
 }

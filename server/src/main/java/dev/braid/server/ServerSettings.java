@@ -59,7 +59,7 @@ public record ServerSettings(
             format,
             given.fill(LogSettings.class, LogSettings.DEFAULT),
             given.fill(Tuning.class, Tuning.DEFAULT));
-    int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2);
     int ioThreads = given.integer("io-threads", 1, MOST_IO_THREADS).orElse(byCores);
     Optional<Address> http = http(given, listen);
     SecuritySettings security = security(given, listen);

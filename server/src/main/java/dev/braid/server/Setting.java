@@ -27,7 +27,7 @@ public record Setting(String name, String label, String fallback, String meaning
     all.add(new Setting("machine", "NAME", "the host name", "Replicas never share a machine."));
     all.add(new Setting("data", "FOLDER", ".braid/data", "Where messages are kept."));
     all.add(new Setting("format", "N", "0", "Founds a cluster of N nodes. First start only."));
-    all.add(new Setting("io-threads", "N", "1 to 4, by cores", "Threads for clients' sockets."));
+    all.add(new Setting("io-threads", "N", "1 or 2, by cores", "Threads for clients' sockets."));
     all.add(new Setting("credentials", "FOLDER", "none", "Holds ca.crt, tls.crt and tls.key."));
     all.add(new Setting("access", "FILE", "none", "Who may do what. Goes with credentials."));
     all.add(new Setting("insecure", "BOOL", "false", "Faces the network without credentials."));

@@ -59,6 +59,8 @@ final class Agents {
             "-XX:+UseTransparentHugePages",
             "-Xms" + heapMegabytes + "m",
             "-Xmx8g",
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
             "-XX:ParallelGCThreads=6",
             "-XX:+AlwaysPreTouch",
             "-XX:+ExitOnOutOfMemoryError",
