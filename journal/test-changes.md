@@ -23,6 +23,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | c3b3ea9 | Ownership is sampled every 25 ms, not 10 | Coarser. The same commit checks each leader's lanes too, and looks for rival owners |
 | c3b3ea9 | The log's own scenario replaces its connections every 2 s, silent or not | A black hole now lasts 2 s at most there. That redialling is the test's; the node's is tested by the whole system's seeds |
 | 59c02fc | When a run has destroyed a node, the operator vouches for the others' disks | Such a run does not show recovery with no operator. That is a [stated limit](../docs/guarantees.md); other runs are unchanged |
+| 0f266c1 | The key that must split three levels deep grows 200-fold, not 80-fold, on slower workers | A changed workload, with the same assertions, before the test was first shared. It no longer shows three levels on the gentler ramp |
 
 ## As strict, or stricter
 
@@ -38,6 +39,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | 38acc90 | Leases are forgotten at a seek | A seek makes a new group, and its workers are still checked against each other |
 | 56f28d4 | The log runs 2,000 seeds, not 100 a core | More below 20 cores, fewer above; the same on every machine |
 | 2e24770 | The audit's clock never repeats; its load lasts until the last fault | Ties became orders, so no inversion is excused. The load can only be longer |
+| 0f266c1 | `GateTest` has larger backlogs; it requires the children's messages to be saved before the parent is finished, not to wait 50 ms; and a relaxed lane-mate gets 50 ms, not a tenth of 2 s or more | The first two show more directly that the gate was shut. The last is tighter |
 | 9735e66 | The audit reports parents that are out of order | It crashed before. A new test shows the report |
 
 The four repairs only add assertions, or remove a silencing. Their author wrote this page, so they have had no second check.

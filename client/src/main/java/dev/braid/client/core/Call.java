@@ -28,6 +28,9 @@ public final class Call implements Link.Listener {
   private int redirects;
   private boolean inDoubt;
 
+  /** The last reason given, which a last attempt cut short by the deadline must not hide. */
+  private String refusal = "";
+
   private Call(
       Host host, Contact contact, Operation operation, long timeoutNanos, Consumer<Result> done) {
     this.host = host;
@@ -79,7 +82,8 @@ public final class Call implements Link.Listener {
       done.accept(result);
     } else if (failed.problem().code() == Problem.Code.UNAVAILABLE) {
       inDoubt = true;
-      retry(failed.problem().message());
+      refusal = failed.problem().message();
+      retry(refusal);
     } else if (inDoubt) {
       done.accept(
           Result.Failed.of(
@@ -97,7 +101,7 @@ public final class Call implements Link.Listener {
         lost.wasWelcomed()
             && (operation instanceof Operation.OnController
                 || operation instanceof Operation.OnLane);
-    retry("no answer from " + asked);
+    retry("no answer from " + asked + (refusal.isEmpty() ? "" : "; before that, " + refusal));
   }
 
   private void retry(String why) {
