@@ -60,9 +60,12 @@ final class Courier {
     return home.node == node || (link != null && !isSuspect(home)) ? link : detour();
   }
 
-  /** The same, for a question that must not be lost with a home that has yet to be suspected. */
-  Link surestLinkFor(int node) {
-    return relays() && node != Ids.NO_NODE ? detour() : links.to(node);
+  /** Asks a node who leads a log, through the surest home; or with no node, asks that home. */
+  void locate(int log, int node) {
+    Link link = detour();
+    if (link != null) {
+      send(link, node == Ids.NO_NODE ? link.node() : node, new Request.Locate(log));
+    }
   }
 
   static void send(Link link, int node, Request request) {

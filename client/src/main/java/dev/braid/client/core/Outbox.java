@@ -27,6 +27,7 @@ final class Outbox {
   int node;
   int round;
   int setbacks;
+  int questions;
   boolean paused;
 
   /** When this round began, or last had an answer. */
@@ -80,6 +81,7 @@ final class Outbox {
     if (any) {
       probing = false;
       setbacks = 0;
+      questions = 0;
     }
     return any;
   }

@@ -1,5 +1,6 @@
 package dev.braid.client.core;
 
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
@@ -331,11 +332,17 @@ public final class ProducerCore implements Link.Listener {
 
   private void askAround(Outbox outbox) {
     outbox.askedAroundAt = loop.nanos();
+    if (courier.relays()) {
+      // A large cluster's producers would swamp two followers, so they ask mostly their relays.
+      boolean ofReplica = ++outbox.questions % 4 == 0;
+      courier.locate(outbox.log(), ofReplica ? leaders.another(outbox.log()) : Ids.NO_NODE);
+      return;
+    }
     // A log's replicas can all be replaced while a producer sleeps, so now and then ask any node.
-    int node = outbox.setbacks % 4 == 3 ? links.anyNode() : leaders.another(outbox.log());
-    Link link = courier.surestLinkFor(node);
+    Link link =
+        links.to(outbox.setbacks % 4 == 3 ? links.anyNode() : leaders.another(outbox.log()));
     if (link != null) {
-      Courier.send(link, node, new Request.Locate(outbox.log()));
+      link.send(new Request.Locate(outbox.log()));
     }
   }
 
@@ -374,7 +381,8 @@ public final class ProducerCore implements Link.Listener {
         Math.max(RELAY_PATIENCE_NANOS, 3 * typicalAnswerNanos)
             << Math.min(2 * outbox.setbacks, MAX_DOUBLINGS);
     boolean heard = link.node() == outbox.node && now - link.heardAt() < ASK_AROUND_NANOS;
-    if (!heard && silence >= ASK_AROUND_NANOS && now - outbox.askedAroundAt >= ASK_AROUND_NANOS) {
+    long askEvery = ASK_AROUND_NANOS << Math.min(outbox.questions / 8, 2);
+    if (!heard && silence >= ASK_AROUND_NANOS && now - outbox.askedAroundAt >= askEvery) {
       askAround(outbox);
     }
     if (silence >= RESEND_NANOS && now - link.heardAt() >= DEAD_LINK_NANOS) {
