@@ -52,6 +52,24 @@ class SplittingTest {
     assertThat(sale.deliveriesTo(ledger).lastSecond().p99()).isLessThan(QUIET_MILLIS);
   }
 
+  /** The first second of the real thing: 20 µs a message, and a climb to 250,000 a second in 3 s. */
+  @Test
+  void aFlashSaleIsSplitByItsSlopeBeforeItsWorkerIsFull() {
+    Shop shop = new Shop(3, 3);
+    Crew ledger = shop.ledger(24, 20_000);
+    Traffic mates = shop.matesOf(HOT).at(750);
+    Traffic sale = shop.merchant(HOT).at(400);
+    shop.run(5);
+    long start = shop.world.wallMillis();
+    sale.rampTo(250_000 / 3.0, 1);
+    shop.close();
+
+    assertThat(shop.seals()).hasSize(1);
+    assertThat(shop.seals().getFirst().timeMillis() - start).as("at 70%").isLessThan(400);
+    assertThat(shop.lanesOf(HOT)).as("enough for the peak").hasSizeGreaterThan(250_000 / 35_000);
+    assertQuiet(ledger, mates, sale);
+  }
+
   @Test
   void aCrowdOfWarmKeysIsCutBetweenKeys() {
     Shop shop = new Shop(3, 3);
