@@ -40,3 +40,4 @@
 | A restarted node was ready before workers had dialled it again, so a rolling restart handed it a lead and stalled delivery for 330 ms. | The same. | `NodesTest.aRollingRestartStallsNobody` |
 | A wave that came and went was taken for a burst that makes up for a stall, so its lanes looked quiet, merged and split again. | A square wave, among the prior-art tests. | `StormTest.aSquareWaveDoesNotFlapAndThenMergesBack` |
 | When its deadline cut a call's last attempt short, the error said "no answer" and hid the real reason, such as a bad certificate. | CI on a busy machine. | `CredentialsIT.oneCommandMakesCredentialsThatAClusterHonours`, by chance only |
+| Parts of a hot key that a small sample happened to miss were taken for lane-mates, and stayed with the parent's worker: four on one. | `SplittingTest` on other seeds. | `CutsTest.partsOfAHotKeyThatTheSampleMissed…` |

@@ -56,6 +56,27 @@ public final class Cuts {
         .toList();
   }
 
+  /**
+   * For messages that are yet to come. Their sub-keys will be others, so the parts of one key share
+   * its load by their widths, however the sample happened to fall.
+   */
+  public static List<Piece> levelled(List<Piece> pieces) {
+    return pieces.stream().map(piece -> isPartOfKey(piece) ? level(piece, pieces) : piece).toList();
+  }
+
+  private static Piece level(Piece piece, List<Piece> all) {
+    Range key = Position.keyRange(piece.range.start());
+    List<Piece> parts =
+        all.stream().filter(other -> isPartOfKey(other) && other.range.overlaps(key)).toList();
+    double share = parts.stream().mapToDouble(Piece::share).sum();
+    long width = parts.stream().mapToLong(part -> part.range.width()).sum();
+    return new Piece(piece.range, share * piece.range.width() / width);
+  }
+
+  private static boolean isPartOfKey(Piece piece) {
+    return piece.range.isWithinOneKey() && piece.range.width() > 1;
+  }
+
   private void cutBetweenKeys() {
     int sinceCut = 0;
     for (int from = 0, to; from < sample.length; from = to) {

@@ -85,7 +85,8 @@ final class Splits {
                           MAX_WAYS));
               return plan(
                   lane,
-                  Cuts.of(lane.info().range(), meter.sample(alarm.steps()), ways, List.of()),
+                  Cuts.levelled(
+                      Cuts.of(lane.info().range(), meter.sample(alarm.steps()), ways, List.of())),
                   rate,
                   1.0 / ways,
                   alarm.reason());

@@ -49,6 +49,14 @@ class CutsTest {
   }
 
   @Test
+  void partsOfAHotKeyThatTheSampleMissedAreExpectedToBeAsHotAsTheRest() {
+    List<Cuts.Piece> pieces = cut(16, i -> Position.of("hot", "order" + i % 16));
+
+    assertThat(pieces.subList(1, 17)).anyMatch(piece -> piece.share() == 0);
+    assertThat(Cuts.levelled(pieces).subList(1, 17)).allMatch(piece -> piece.share() == 1.0 / 16);
+  }
+
+  @Test
   void onePositionCannotBeCut() {
     Range one = new Range(RUNAWAY, RUNAWAY + 1);
 

@@ -52,7 +52,9 @@ class SplittingTest {
     assertThat(sale.deliveriesTo(ledger).lastSecond().p99()).isLessThan(QUIET_MILLIS);
   }
 
-  /** The first second of the real thing: 20 µs a message, and a climb to 250,000 a second in 3 s. */
+  /**
+   * The first second of the real thing: 20 µs a message, and a climb to 250,000 a second in 3 s.
+   */
   @Test
   void aFlashSaleIsSplitByItsSlopeBeforeItsWorkerIsFull() {
     Shop shop = new Shop(3, 3);
