@@ -21,12 +21,12 @@
     <module>client</module>
     <module>log</module>
     <module>broker</module>
+    <module>sim-world</module>
     <module>view</module>
     <module>console</module>
     <module>server</module>
     <module>cli</module>
     <module>examples</module>
-    <module>sim-world</module>
     <module>sim</module>
     <module>log-tests</module>
     <module>console-tests</module>

@@ -23,7 +23,7 @@ class DependenciesTest {
           broker,    protocol log
           view,      protocol client
           console,   protocol client view
-          server,    protocol net log broker client console
+          server,    protocol net log broker client console sim.world
           cli,       protocol client view server
           sim.world, protocol log.disk
           sim,       protocol log broker client

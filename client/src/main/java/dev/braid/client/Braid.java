@@ -1,6 +1,7 @@
 package dev.braid.client;
 
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.Rehearsal;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.net.Threads;
 import dev.braid.net.Tls;
@@ -37,6 +38,10 @@ public final class Braid implements AutoCloseable {
   private final Duration timeout;
   private final SecureRandom identities = new SecureRandom();
   private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
+
+  static {
+    Rehearsal.play();
+  }
 
   private Braid(Builder builder) {
     this.contact = new Contact(builder.seeds, builder.tokenToSend());

@@ -1,0 +1,51 @@
+# What a message costs, and where the flash sale's time goes
+
+**Problem.** The first `flash-sale` on a quiet 32-vCPU machine collapsed at about 200,000 of its 280,000 messages a second:
+safe, but seconds late. Brokers, generators and workers share that machine.
+
+All figures are from a shortened sale (5 s at the peak), each checked by the checker. Except where a range is given they are
+single runs, made to choose a direction; [performance](../docs/performance.md) has the full workloads.
+
+**Where the time went.** At the peak the run used 24 of 32 cores: producers' threads 10 (half in the kernel), the nodes' I/O
+threads 6, their loops 2.8, generators 2.4, syncs 1.3, workers 1.2. The profiles were flat, with no method above 7% but one of
+ours (counting spare workers for each message, now cached). A dependent cache miss on this VM takes 690 ns on small pages and
+320 ns on huge ones, and every message touches two cold sockets and their objects. Appending and syncing 18 files at the sale's
+rate took 1.7 ms (p99 3.8), so the disk was not it; preallocation (1.3 ms) and direct writes (1.0 ms) were left out.
+
+| change | worst second for other keys | kept |
+| --- | --- | --- |
+| the start | 3,260 to 8,913 ms (3 runs) | |
+| huge pages; G1 for the generators | 2,556 to 6,324 ms (3 runs) | yes |
+| the quick compiler only | 2,703 ms; no warm-up stall, but the loop was saturated | no |
+| every send through one relay | 245 ms | no |
+| the same, with packets 8 ms apart | 5,276 ms | no |
+| **compile untaken branches too** | 125, 129, 179 ms, and once 5,833 (below) | yes |
+| two I/O threads, turns of 1.5 ms | 122 ms, and a tenth less CPU | yes |
+| convoys, 15 ms | 123, 205 ms | no |
+| convoys, 25 ms | 84, 144 ms | no |
+
+**The compiler was the largest cause.** C2 leaves out branches that have not run. A sale takes them all at once, so the nodes
+fell back to the interpreter and spent 1.5 to 5 cores recompiling, just as their load rose tenfold. With the trap limits at 0,
+compiling during the sale fell to 0.2 of a core.
+
+**Convoys** ([the patch](trials/convoy)) gather a split key's sends into one packet through one relay. I expected them to halve
+the network's cost. They cut the producers' threads from 9.0 cores to 6.6 and the I/O threads from 5.6 to 3.4, but the relaying
+took the busiest loop from 59% to 78%, the hot key's p99 stayed above 50 ms, and the worst second did not clearly move. That
+was not worth a second path for every hot message.
+
+**The first split** stalled both the loop and the generators for about 100 ms, loading and linking code. A node now plays a
+small sale on a simulated cluster after it starts, and a client handles one made-up seal.
+
+**Splitting too much.** The first policy believed any steep slope. On a busy machine every stall ends in a burst, and 40 lanes
+became 656; one run reached 501 in its warm-up, and then had no room to split the real sale (the 5,833 above). Now a burst that
+only repays a lull is not counted, short spans are believed only at several times a lane's usual load, and readers can justify
+at most four extra lanes a worker.
+
+**Wrong guesses.** That the reflective codec would dominate (9% of the loop). That system calls, not cache misses, set the cost,
+so that fewer packets would fix it. That the quick compiler would be fast enough for a memory-bound loop.
+
+**Not understood.** The first sale in a freshly started VM collapsed in every trial, whatever the settings, and later ones did
+not. Memory that the guest has never touched is the suspect (3.5 to 13 µs a page here). And stalls of 60 to 100 ms remain at
+random moments of the peak; collections (4 ms in nodes, 9 ms in generators) are too short to explain them.
+
+**Not tried:** io_uring, more than one log a node, and commit paces other than 2 ms.

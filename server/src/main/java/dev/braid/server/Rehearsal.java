@@ -1,0 +1,198 @@
+package dev.braid.server;
+
+import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.Tuning;
+import dev.braid.broker.node.Broker;
+import dev.braid.client.core.Call;
+import dev.braid.client.core.Contact;
+import dev.braid.client.core.ProducerCore;
+import dev.braid.client.core.Send;
+import dev.braid.client.core.WorkerCore;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.World;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Plays a small sale on a simulated cluster, once, in the background. A node's first real split
+ * comes at its busiest moment, and loading and linking that code then stalled its loop for 100 ms.
+ */
+final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final Duration DELAY = Duration.ofSeconds(1);
+
+  /** With fewer, it would take more from the node than it gives. */
+  private static final int LEAST_CORES = 4;
+
+  private static final String TOPIC = "rehearsal";
+  private static final int NODES = 3;
+  private static final int WORKERS = 3;
+  private static final long COST_NANOS = 5 * Clock.MILLISECOND;
+  private static final long PATIENCE_NANOS = 10 * Clock.SECOND;
+  private static final LogSettings LOG_SETTINGS =
+      new LogSettings(8 << 10, 1_024, 2 << 10, 100 << 20, 4 << 20, false);
+  private static final Tuning TUNING =
+      new Tuning(1, 10_000_000, 80_000, 40 << 20, 500, 120_000, 30_000, 0);
+
+  private final World world = new World(1);
+  private final List<Broker> brokers = new ArrayList<>();
+  private final Host clients = world.machine("clients").boot();
+  private final Contact contact;
+  private long sent;
+
+  Rehearsal() {
+    List<Machine> machines =
+        IntStream.rangeClosed(1, NODES).mapToObj(id -> world.machine("node-" + id)).toList();
+    contact = new Contact(machines.stream().map(Machine::address).toList(), "");
+    for (Machine machine : machines) {
+      NodeInfo self = new NodeInfo(brokers.size() + 1, machine.address(), "", machine.toString());
+      brokers.add(
+          new Broker(
+              machine.boot(),
+              machine.disk(),
+              new BrokerSettings(self, contact.seeds(), NODES, LOG_SETTINGS, TUNING)));
+      machine.listen(brokers.getLast());
+      brokers.getLast().start();
+    }
+  }
+
+  static void startSoon() {
+    if (Runtime.getRuntime().availableProcessors() >= LEAST_CORES) {
+      Thread thread =
+          Thread.ofPlatform().name("braid-rehearsal").daemon().unstarted(Rehearsal::playUnheard);
+      mute(thread);
+      thread.start();
+    }
+  }
+
+  private static void playUnheard() {
+    try {
+      Thread.sleep(DELAY);
+      new Rehearsal().play();
+    } catch (InterruptedException | RuntimeException | AssertionError e) {
+      Thread.ofVirtual()
+          .start(() -> LOG.warn("the rehearsal failed, so the first split will be slower", e));
+    }
+  }
+
+  /** The log is on standard error, and must not tell of nodes and splits that are not real. */
+  private static void mute(Thread thread) {
+    PrintStream real = System.err;
+    OutputStream filter =
+        new OutputStream() {
+          @Override
+          public void write(int value) {
+            write(new byte[] {(byte) value}, 0, 1);
+          }
+
+          @Override
+          public void write(byte[] bytes, int from, int length) {
+            if (!Thread.currentThread().equals(thread)) {
+              real.write(bytes, from, length);
+            }
+          }
+        };
+    System.setErr(new PrintStream(filter, true, real.charset()));
+  }
+
+  /** Returns the seals that the sale caused. */
+  List<Seal> play() {
+    Call.start(
+        clients,
+        contact,
+        new Operation.CreateTopic(TOPIC, 1, TopicSettings.DEFAULT),
+        PATIENCE_NANOS,
+        created -> {});
+    world.runUntil(() -> brokers.getFirst().view().topic(TOPIC).isPresent(), PATIENCE_NANOS);
+    IntStream.rangeClosed(1, WORKERS)
+        .forEach(id -> new Reader(id).core.start(PATIENCE_NANOS, () -> {}));
+    ProducerCore producer = new ProducerCore(clients, contact, TOPIC, NODES);
+    producer.start(PATIENCE_NANOS, problem -> {});
+    for (int i = 0; i < 40; i++) {
+      send(producer, "quiet-" + i, 40 * Clock.MILLISECOND);
+    }
+    for (int i = 0; i < 400; i++) {
+      send(producer, "hot", Clock.MILLISECOND / 4);
+    }
+    world.runUntil(
+        () ->
+            brokers.getFirst().view().seals().stream()
+                .anyMatch(seal -> seal.kind() == Seal.Kind.MERGE),
+        PATIENCE_NANOS);
+    return brokers.getFirst().view().seals();
+  }
+
+  private void send(ProducerCore producer, String key, long pauseNanos) {
+    Message message = Message.of(key, "order-" + sent, new byte[64]);
+    producer.send(
+        new Send(Records.encode(new MessageId(1, sent++), message), Long.MAX_VALUE) {
+          @Override
+          protected void saved() {}
+
+          @Override
+          protected void failed(boolean mayBeWritten, String reason) {}
+        });
+    world.runFor(pauseNanos);
+  }
+
+  /** A slow worker. Its handler's time passes on its own clock. */
+  private final class Reader implements WorkerCore.Owner, Clock {
+    final WorkerCore core;
+    private long busyUntil;
+
+    Reader(long id) {
+      core =
+          new WorkerCore(
+              clients,
+              contact,
+              new WorkerCore.Spec(
+                  id, "", TOPIC, "readers", GroupSettings.DEFAULT, PATIENCE_NANOS, 1 << 20),
+              this);
+    }
+
+    @Override
+    public void wake() {
+      if (clients.loop().nanos() >= busyUntil && core.inbox().takeTurn(this::handle, this)) {
+        clients.loop().schedule(nanos() - clients.loop().nanos(), this::wake);
+      }
+    }
+
+    private boolean handle(Delivery delivery) {
+      busyUntil = nanos() + COST_NANOS;
+      return true;
+    }
+
+    @Override
+    public void onStopped(Optional<Problem> problem) {}
+
+    @Override
+    public long nanos() {
+      return Math.max(busyUntil, clients.loop().nanos());
+    }
+
+    @Override
+    public long wallMillis() {
+      return clients.loop().wallMillis();
+    }
+  }
+}

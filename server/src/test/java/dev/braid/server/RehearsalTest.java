@@ -1,0 +1,13 @@
+package dev.braid.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.Seal;
+import org.junit.jupiter.api.Test;
+
+class RehearsalTest {
+  @Test
+  void itReachesEveryKindOfSeal() {
+    assertThat(new Rehearsal().play()).extracting(Seal::kind).contains(Seal.Kind.values());
+  }
+}
