@@ -11,7 +11,7 @@
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
-    <dependency><groupId>dev.braid</groupId><artifactId>braid-sim-world</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-sim-world</artifactId><version>${project.version}</version></dependency>
   </dependencies>
   <build>
     <plugins>

@@ -89,7 +89,7 @@ final class Rehearsal {
     try {
       Thread.sleep(DELAY);
       new Rehearsal().play();
-    } catch (InterruptedException | RuntimeException | AssertionError e) {
+    } catch (InterruptedException | RuntimeException | AssertionError | LinkageError e) {
       Thread.ofVirtual()
           .start(() -> LOG.warn("the rehearsal failed, so the first split will be slower", e));
     }
