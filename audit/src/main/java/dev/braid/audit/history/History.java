@@ -1,5 +1,7 @@
 package dev.braid.audit.history;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SequenceWriter;
@@ -22,7 +24,8 @@ public final class History {
   private static final long ORIGIN =
       System.currentTimeMillis() * MILLISECOND - System.nanoTime() / 1_000;
   private static final AtomicLong LATEST = new AtomicLong();
-  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final ObjectMapper JSON =
+      new ObjectMapper().setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE);
 
   static {
     JSON.registerSubtypes(Event.class.getPermittedSubclasses());

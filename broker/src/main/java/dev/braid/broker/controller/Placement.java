@@ -75,7 +75,7 @@ final class Placement {
     if (changes.isEmpty() && directory.logs().stream().allMatch(LogInfo::isSettled)) {
       int fewestLeads = fewest(leads);
       int fewestReplicas = fewest(replicas);
-      var unused =
+      var _ =
           directory.logsOfLanes().stream()
               .anyMatch(log -> evenLeads(log) || evenReplicas(log, fewestLeads, fewestReplicas));
     }

@@ -167,7 +167,7 @@ public final class Feeds {
       // At random moments, so that leaders see each other's moves before making their own.
       rebalanceAt = now + REBALANCE_NANOS + term.node().host().random().nextLong(REBALANCE_NANOS);
       Collections.shuffle(byWork, term.node().host().random());
-      var unused = byWork.stream().anyMatch(balancer::rebalance);
+      var _ = byWork.stream().anyMatch(balancer::rebalance);
     }
   }
 

@@ -202,8 +202,7 @@ public final class Lanes {
 
   private void update(long lane, int group, UnaryOperator<Cursor> change) {
     find(lane)
-        .ifPresent(
-            it -> it.cursors.computeIfPresent(group, (unused, cursor) -> change.apply(cursor)));
+        .ifPresent(it -> it.cursors.computeIfPresent(group, (_, cursor) -> change.apply(cursor)));
   }
 
   private void adopt(Command.Adopt adopt) {

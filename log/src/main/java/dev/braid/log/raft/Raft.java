@@ -140,7 +140,7 @@ public final class Raft {
   }
 
   public void start() {
-    var unused = node.start();
+    var _ = node.start();
   }
 
   public void stop() {
@@ -179,7 +179,7 @@ public final class Raft {
   }
 
   public Follower follower(ReplicaId id) {
-    return followers.computeIfAbsent(id, unused -> new Follower());
+    return followers.computeIfAbsent(id, _ -> new Follower());
   }
 
   /** Whether it leads, with nothing uncommitted and no hand-over under way. */
@@ -217,7 +217,7 @@ public final class Raft {
    */
   public void tryTransfer(ReplicaId target) {
     if (isAtRest() && matchIndex(target) == tail.last().index()) {
-      var unused = node.transferLeadership(new Member(target));
+      var _ = node.transferLeadership(new Member(target));
     }
   }
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bugs 14 to 18. */
 class StuckTest extends Stage {
-  private enum Victim {
+  enum Victim {
     SENDER,
     RECEIVER,
     CONTROLLER,
