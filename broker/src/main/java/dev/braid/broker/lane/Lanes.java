@@ -141,7 +141,14 @@ public final class Lanes {
             if (verdict == Verdict.SAVED) {
               long position = Records.position(frame, at, length);
               check(lane.info().range().contains(position), "a message is in its lane's range");
-              lane.index().add(entry.segment(), position, entry.at() + at, length, timeMillis);
+              lane.index()
+                  .add(
+                      entry.segment(),
+                      position,
+                      entry.at() + at,
+                      length,
+                      timeMillis,
+                      Records.checksum(frame, at));
             }
             outcomes.onAppend(verdict);
           }

@@ -11,12 +11,12 @@ import java.util.List;
  * disk: blocks of a checksum and then up to {@link #BLOCK_ITEMS} items, in offset order.
  *
  * <pre>
- * item = position:8  at:4  length:4  millisSinceFirst:4
+ * item = position:8  at:4  length:4  millisSinceFirst:4  recordChecksum:4
  * </pre>
  */
 public final class Run {
   static final int BLOCK_ITEMS = 512;
-  static final int ITEM_BYTES = 20;
+  static final int ITEM_BYTES = 24;
   static final int BLOCK_BYTES = 4 + BLOCK_ITEMS * ITEM_BYTES;
 
   /** Its blocks start at {@code indexAt} in its segment's index file. */
@@ -75,7 +75,7 @@ public final class Run {
     return 4 + item % BLOCK_ITEMS * ITEM_BYTES;
   }
 
-  void add(long position, int at, int length, long millis) {
+  void add(long position, int at, int length, long millis, int checksum) {
     int itemAt = itemAt(count);
     if (count % BLOCK_ITEMS == 0) {
       blocks.add(new byte[count == 0 ? itemAt(8) : BLOCK_BYTES]);
@@ -87,7 +87,8 @@ public final class Run {
         .putLong(itemAt, position)
         .putInt(itemAt + 8, at)
         .putInt(itemAt + 12, length)
-        .putInt(itemAt + 16, sinceFirst);
+        .putInt(itemAt + 16, sinceFirst)
+        .putInt(itemAt + 20, checksum);
     count++;
     bytes += length;
     lastMillis = millis;

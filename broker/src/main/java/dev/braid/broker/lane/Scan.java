@@ -28,7 +28,7 @@ final class Scan {
 
   private static final int SPAN_BYTES = 1 << 20;
 
-  private record Item(long offset, long position, int at, int length, long millis) {}
+  private record Item(long offset, int at, int length, long millis, int checksum) {}
 
   private final Run.Summary run;
   private final List<byte[]> blocks;
@@ -84,8 +84,9 @@ final class Scan {
         return Optional.empty();
       }
       for (Item item : items.subList(first, next)) {
+        // An intact record is not enough: it may be another one, written in the wrong place.
         if (!Checksum.isStamped(span, item.at - start, item.length)
-            || Records.position(span, item.at - start, item.length) != item.position) {
+            || Records.checksum(span, item.at - start) != item.checksum) {
           return Optional.empty();
         }
         head(out, request, item).raw(span, item.at - start, item.length);
@@ -130,10 +131,10 @@ final class Scan {
         items.add(
             new Item(
                 run.firstOffset() + item,
-                position,
                 block.getInt(at + 8),
                 block.getInt(at + 12),
-                run.firstMillis() + block.getInt(at + 16)));
+                run.firstMillis() + block.getInt(at + 16),
+                block.getInt(at + 20)));
         itemBytes += block.getInt(at + 12) + 12;
       }
     }

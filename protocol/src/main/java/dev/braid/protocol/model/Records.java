@@ -61,6 +61,11 @@ public final class Records {
     in.expectEnd();
   }
 
+  /** The checksum that the record claims to have. */
+  public static int checksum(byte[] bytes, int from) {
+    return new ByteReader(bytes, from, 4).int32();
+  }
+
   public static long producer(byte[] bytes, int from) {
     return new ByteReader(bytes, from + 4, 8).int64();
   }

@@ -73,7 +73,7 @@ class BacklogTest {
   }
 
   /**
-   * Each slice reads all of the index, 20 bytes a message, and the short gaps between its records.
+   * Each slice reads all of the index, 24 bytes a message, and the short gaps between its records.
    * That weighs more where messages are small.
    */
   @ParameterizedTest(name = "{0}-byte messages")
