@@ -41,3 +41,6 @@
 | A wave that came and went was taken for a burst that makes up for a stall, so its lanes looked quiet, merged and split again. | A square wave, among the prior-art tests. | `StormTest.aSquareWaveDoesNotFlapAndThenMergesBack` |
 | When its deadline cut a call's last attempt short, the error said "no answer" and hid the real reason, such as a bad certificate. | CI on a busy machine. | `CredentialsIT.oneCommandMakesCredentialsThatAClusterHonours`, by chance only |
 | Parts of a hot key that a small sample happened to miss were taken for lane-mates, and stayed with the parent's worker: four on one. | `SplittingTest` on other seeds. | `CutsTest.partsOfAHotKeyThatTheSampleMissed…` |
+| The first fix for a group that starts at the end answered after a second, whoever had heard. A log that heard later skipped what was sent meanwhile. The answer now waits until every log has committed the group, or else is "unavailable". | Reading the code, then a scripted test. | `GroupStartTest.aGroupAtTheEndIsOwed…`, `withALogDown…` |
+| A seek, or a delete and re-create, gave out slices while the old group's leases ran, so two workers were in one range. A log that had not heard also fed the old group a child while the new one read its parent. The controller now says when the old leases have ended (`Adoptions`). | Reading the code, then scripted tests. The simulator had seen the overlap, and its checker had been told to excuse it. | `GroupStartTest.aGroupThatStartsAgain…`, `aSeekWaitsForALog…` |
+| A read from disk took an intact record in the wrong place for the right one, if it had the same sub-key and length. The index now holds each record's checksum: 4 more bytes a message. | Reading the code, then a test. | `ScanTest` |

@@ -22,5 +22,8 @@ public final class Limits {
   /** How long a worker may go on handling a slice after asking for its lease. */
   public static final long LEASE_NANOS = 2_000_000_000L;
 
+  /** How long a node waits for a lease to run out: their clocks may differ in rate. */
+  public static final long LEASE_WAIT_NANOS = LEASE_NANOS + LEASE_NANOS / 10;
+
   private Limits() {}
 }

@@ -49,4 +49,8 @@ public sealed interface Change {
 
   @Tag(11)
   record LaneRetired(long lane) implements Change {}
+
+  /** No worker of a deleted group can hold a lease any longer. */
+  @Tag(12)
+  record LeasesEnded(Directory.Departure departure) implements Change {}
 }

@@ -37,12 +37,20 @@ public final class Directory {
   /** A copy that is further behind than this many changes is sent the whole directory. */
   private static final int REMEMBERED_CHANGES = 4096;
 
+  /** A group that was deleted at this version, and whose workers may still hold leases. */
+  public record Departure(int topic, String group, long version) {
+    boolean isOf(GroupInfo other) {
+      return topic == other.topic() && group.equals(other.name());
+    }
+  }
+
   /** The whole of a directory. */
   public record Image(
       Change.Founded founding,
       long catalogVersion,
       int lastId,
       long lastLaneNumber,
+      List<Departure> departures,
       ClusterView view) {
     public static final Codec<Image> CODEC = Codec.of(Image.class);
   }
@@ -57,6 +65,7 @@ public final class Directory {
   /** By topic, then by the start of their ranges. */
   private final Map<Integer, TreeMap<Long, LaneInfo>> open = new TreeMap<>();
 
+  private final List<Departure> departures = new ArrayList<>();
   private final ArrayDeque<Change> recent = new ArrayDeque<>();
   private Change.Founded founding = new Change.Founded(0, 0, 0);
   private long version;
@@ -68,6 +77,8 @@ public final class Directory {
   public void restore(Image image) {
     Stream.of(nodes, logs, topics, groups, lanes, seals, open).forEach(Map::clear);
     recent.clear();
+    departures.clear();
+    departures.addAll(image.departures);
     ClusterView view = image.view;
     view.nodes().forEach(node -> nodes.put(node.id(), node));
     view.logs().forEach(log -> logs.put(log.id(), log));
@@ -90,7 +101,7 @@ public final class Directory {
   }
 
   public Image image() {
-    return new Image(founding, catalogVersion, lastId, lastLaneNumber, view());
+    return new Image(founding, catalogVersion, lastId, lastLaneNumber, departures(), view());
   }
 
   public ClusterView view() {
@@ -153,6 +164,7 @@ public final class Directory {
         seals.remove(retired.lane());
         lanes.remove(retired.lane());
       }
+      case Change.LeasesEnded ended -> departures.remove(ended.departure());
       case Change.LogLed _, Change.LanesSealed _, Change.LaneRetired _ -> {}
       default -> changeCatalog(change);
     }
@@ -199,7 +211,11 @@ public final class Directory {
         groups.put(group.id(), group);
         lastId = group.id();
       }
-      case Change.GroupDeleted(int group) -> groups.remove(group);
+      case Change.GroupDeleted(int id) -> {
+        GroupInfo group = groups.remove(id);
+        departures.removeIf(earlier -> earlier.isOf(group));
+        departures.add(new Departure(group.topic(), group.name(), version));
+      }
       default -> throw new AssertionError(change);
     }
   }
@@ -355,6 +371,15 @@ public final class Directory {
     return groups.values().stream()
         .filter(group -> group.topic() == topic && group.name().equals(name))
         .findAny();
+  }
+
+  public List<Departure> departures() {
+    return List.copyOf(departures);
+  }
+
+  /** Whether the group is known here, and no earlier one of its name may still be at work. */
+  public boolean mayStart(GroupInfo group) {
+    return groups.containsKey(group.id()) && departures.stream().noneMatch(it -> it.isOf(group));
   }
 
   public Collection<LaneInfo> lanes() {

@@ -23,6 +23,9 @@ public sealed interface PeerMessage {
   /** How many messages a second a log is taking. */
   record Load(int log, double messagesPerSecond) {}
 
+  /** A log has committed the directory's topics and groups as of this version. */
+  record Adopted(int log, long version) {}
+
   /** The first message on a connection. */
   @Tag(1)
   record Introduce(NodeInfo node) implements PeerMessage {}
@@ -37,7 +40,8 @@ public sealed interface PeerMessage {
    * Update}.
    */
   @Tag(10)
-  record Heartbeat(NodeInfo node, long version, List<Change> news, List<Load> loads)
+  record Heartbeat(
+      NodeInfo node, long version, List<Change> news, List<Load> loads, List<Adopted> adopted)
       implements PeerMessage {}
 
   /**

@@ -158,7 +158,7 @@ final class Catalog {
       return badName(ensure.group());
     } else if (directory.group(topic.id(), ensure.group()).isPresent()) {
       return Decision.of();
-    } else if (directory.groups().size() >= MAX_GROUPS) {
+    } else if (directory.groups().size() + directory.departures().size() >= MAX_GROUPS) {
       return Decision.refuse(
           Problem.Code.INVALID, "a cluster has at most " + MAX_GROUPS + " groups");
     }

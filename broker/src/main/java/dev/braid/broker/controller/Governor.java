@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -42,20 +43,20 @@ final class Governor {
 
   private record Asked(Operation operation, Consumer<Result> done) {}
 
-  /** An answer that waits until the nodes have this version of the directory. */
-  private record Held(long version, long until, Runnable answer) {}
+  /** An answer that waits until every log has adopted this version of the directory. */
+  private record Held(long version, long until, Consumer<Result> done) {}
 
   /** What is known of a node without being worth a commit. */
   private static final class Pulse {
     NodeInfo info;
     long heardAt;
     long version = -1;
-    long confirmedVersion = -1;
   }
 
   private final NodeContext node;
   private final Replica replica;
   private final Directory directory;
+  private final Adoptions adoptions;
   private final long since;
   private final Map<Integer, Pulse> pulses = new TreeMap<>();
   private final Map<Integer, PeerMessage.Load> loads = new TreeMap<>();
@@ -72,6 +73,7 @@ final class Governor {
     this.node = node;
     this.replica = replica;
     this.directory = directory;
+    this.adoptions = new Adoptions(directory);
     this.since = node.nanos();
   }
 
@@ -85,7 +87,7 @@ final class Governor {
     pulse.info = heartbeat.node();
     pulse.heardAt = node.nanos();
     pulse.version = directory.version();
-    pulse.confirmedVersion = heartbeat.version();
+    heartbeat.adopted().forEach(adoptions::hear);
     releaseHeld();
     heartbeat.loads().forEach(load -> loads.put(load.log(), load));
     heartbeat.news().stream().filter(directory::isNews).forEach(news::add);
@@ -128,13 +130,22 @@ final class Governor {
       Catalog.Decision decision =
           new Catalog(directory, node.loop().wallMillis()).decide(asked.operation);
       changes.addAll(decision.changes());
-      Runnable answer = () -> asked.done.accept(deposed ? interrupted() : decision.result());
-      answers.add(startsAtTheEnd(asked.operation) ? () -> hold(answer) : answer);
+      answers.add(() -> answer(asked, decision.result()));
     }
     news.stream().filter(directory::isNews).forEach(changes::add);
     news.clear();
     if (!changes.isEmpty() || !answers.isEmpty()) {
       replica.propose(Controller.encode(changes));
+    }
+  }
+
+  private void answer(Asked asked, Result result) {
+    if (deposed) {
+      asked.done.accept(interrupted());
+    } else if (result instanceof Result.Done && startsAtTheEnd(asked.operation)) {
+      hold(asked.done);
+    } else {
+      asked.done.accept(result);
     }
   }
 
@@ -146,24 +157,25 @@ final class Governor {
     };
   }
 
-  /** Each log marks a group's "end" as it hears of it, so nothing sent before then is owed. */
-  private void hold(Runnable answer) {
-    held.add(new Held(directory.catalogVersion(), node.nanos() + HOLD_NANOS, answer));
+  /** Each log marks a group's "end" as it adopts it, so the group has not begun until all have. */
+  private void hold(Consumer<Result> done) {
+    held.add(new Held(directory.catalogVersion(), node.nanos() + HOLD_NANOS, done));
     releaseHeld();
   }
 
   private void releaseHeld() {
-    while (!held.isEmpty()
-        && (deposed || node.nanos() >= held.peek().until || isKnownToAll(held.peek().version))) {
-      held.poll().answer.run();
+    while (!held.isEmpty()) {
+      OptionalInt laggard = adoptions.firstLogBehind(held.peek().version);
+      if (laggard.isPresent() && !deposed && node.nanos() < held.peek().until) {
+        return;
+      }
+      held.poll().done.accept(laggard.isEmpty() ? new Result.Done() : notBegun(laggard.getAsInt()));
     }
   }
 
-  private boolean isKnownToAll(long version) {
-    return directory.nodes().stream()
-        .filter(NodeStatus::up)
-        .map(known -> pulses.get(known.id()))
-        .allMatch(pulse -> pulse != null && pulse.confirmedVersion >= version);
+  private static Result notBegun(int log) {
+    return Result.Failed.of(
+        Problem.Code.UNAVAILABLE, "log " + log + " has yet to mark the end for the group");
   }
 
   private List<Change> review() {
@@ -205,6 +217,7 @@ final class Governor {
             .limit(HINTED_LOGS)
             .toList();
     Homes.nextMove(directory, node.host().random()).ifPresent(node.peers()::sendToLeader);
+    changes.addAll(adoptions.endedLeases(now));
     changes.addAll(new Placement(directory, node.tuning().logsPerNode(), lost).decide());
     directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
     lost.stream().sorted().forEach(id -> changes.add(new Change.NodeRemoved(id)));

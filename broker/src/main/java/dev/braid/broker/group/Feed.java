@@ -43,6 +43,7 @@ final class Feed {
   private final Map<Range, Double> plannedShares = new HashMap<>();
   private List<Flow> flows = List.of();
   private long stopAt = NO_STOP;
+  private boolean started;
 
   Feed(Term term, Roster roster, Lane lane, GroupInfo group) {
     this.term = term;
@@ -73,6 +74,12 @@ final class Feed {
 
   boolean isReleased() {
     return waitingFor.isEmpty();
+  }
+
+  /** Not before its parents are finished, nor while a group that it replaces may hold leases. */
+  boolean maySend() {
+    started = started || term.directory().mayStart(group);
+    return started && isReleased();
   }
 
   /**

@@ -24,9 +24,6 @@ import java.util.List;
  * waits out a whole lease; so a deposed leader cannot keep a second worker going.
  */
 final class Flow {
-  /** Covers a difference in the rates of two clocks. */
-  static final long LEASE_NANOS = Limits.LEASE_NANOS + Limits.LEASE_NANOS / 10;
-
   private static final long RESEND_NANOS = Clock.SECOND;
   private static final long RETRY_READ_NANOS = 200 * Clock.MILLISECOND;
 
@@ -83,7 +80,7 @@ final class Flow {
     this.share = share;
     this.handled = slice.offset();
     this.committed = handled;
-    this.leaseUntil = inherited && worker != 0 ? term.nanos() + LEASE_NANOS : 0;
+    this.leaseUntil = inherited && worker != 0 ? term.nanos() + Limits.LEASE_WAIT_NANOS : 0;
   }
 
   /** Null if it has no worker, or that worker is not known here. */
@@ -136,7 +133,7 @@ final class Flow {
       return 0;
     }
     leasedStamp = heard.status().stampNanos();
-    leaseUntil = Math.max(leaseUntil, heard.at() + LEASE_NANOS);
+    leaseUntil = Math.max(leaseUntil, heard.at() + Limits.LEASE_WAIT_NANOS);
     return leasedStamp;
   }
 
@@ -194,7 +191,7 @@ final class Flow {
 
   /** Sends what credit allows. */
   void pump() {
-    if (pumping || !feed.isReleased() || !announce()) {
+    if (pumping || !feed.maySend() || !announce()) {
       return;
     }
     pumping = true;

@@ -132,7 +132,8 @@ public final class Follower {
             node.settings().self(),
             directory.version(),
             replicas.news(),
-            replicas.leaders().map(Leader::load).toList());
+            replicas.leaders().map(Leader::load).toList(),
+            replicas.leaders().map(Leader::adopted).toList());
     Set<Integer> targets = new TreeSet<>(List.of(controller()));
     if (answeredAt == 0 || node.nanos() - answeredAt > LOST_NANOS) {
       // Any node can say where the controller has gone, and pass on what it has heard from it.

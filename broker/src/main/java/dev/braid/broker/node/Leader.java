@@ -174,6 +174,10 @@ final class Leader {
     return new PeerMessage.Load(term.log(), weaver.messagesPerSecond());
   }
 
+  PeerMessage.Adopted adopted() {
+    return new PeerMessage.Adopted(term.log(), term.lanes().catalog().version());
+  }
+
   Stream<NodeReport.OfLane> report() {
     return term.lanes().all().stream().map(weaver::report);
   }

@@ -85,11 +85,6 @@ public final class Leases {
 
   private final List<Holder> holders = new ArrayList<>();
 
-  /** A seek makes a new group, on which the old one's leases have no claim. */
-  public void forget() {
-    holders.forEach(holder -> holder.leasedUntil.clear());
-  }
-
   public Holder join(String name, Clock clock) {
     Holder holder = new Holder(name, clock);
     holders.add(holder);

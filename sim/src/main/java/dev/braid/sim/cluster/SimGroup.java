@@ -57,7 +57,6 @@ public final class SimGroup {
   /** Starts its history afresh, so that after a seek it is owed everything again, in order. */
   public void forget() {
     handled = new GroupHistory(topic, name, settings.strict());
-    leases.forget();
   }
 
   String debt() {

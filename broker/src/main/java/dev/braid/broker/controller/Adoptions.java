@@ -1,0 +1,50 @@
+package dev.braid.broker.controller;
+
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.LogInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/** How far each log has adopted the directory's groups, as heard in one term of the controller. */
+final class Adoptions {
+  private final Directory directory;
+  private final Map<Integer, Long> versions = new HashMap<>();
+
+  /** When each deleted group was first known to have been dropped by every log. */
+  private final Map<Directory.Departure, Long> droppedAt = new HashMap<>();
+
+  Adoptions(Directory directory) {
+    this.directory = directory;
+  }
+
+  void hear(PeerMessage.Adopted adopted) {
+    versions.merge(adopted.log(), adopted.version(), Math::max);
+  }
+
+  OptionalInt firstLogBehind(long version) {
+    return directory.logsOfLanes().stream()
+        .mapToInt(LogInfo::id)
+        .filter(log -> versions.getOrDefault(log, 0L) < version)
+        .findFirst();
+  }
+
+  /** Once a log has dropped a group, not even a deposed leader can give it a later lease. */
+  List<Change> endedLeases(long now) {
+    List<Directory.Departure> departures = directory.departures();
+    droppedAt.keySet().retainAll(departures);
+    List<Change> ended = new ArrayList<>();
+    for (Directory.Departure departure : departures) {
+      if (firstLogBehind(departure.version()).isEmpty()
+          && now - droppedAt.computeIfAbsent(departure, _ -> now) >= Limits.LEASE_WAIT_NANOS) {
+        ended.add(new Change.LeasesEnded(departure));
+      }
+    }
+    return ended;
+  }
+}
