@@ -31,7 +31,7 @@ thread in simulated time. `sim-world` has the ports; `sim` has the stories and t
 | A message was stored after a gap. | The simulated producer lacked the threaded one's rule for sends on their way to the loop. | It has the rule. |
 | Two workers held one range. | After a rejoin the old lease runs on, with nothing left to handle. | A rival must also have been sent that offset or a later one; and each handling needs a lease of its own. |
 | A message was in no lane. | The directory had yet to hear of the last seal. | The check waits for it. |
-| Two workers held one range, after a seek. | The lease was the old group's, with nothing left to handle. | A seek starts the leases afresh, as it does the history. |
+| Two workers held one range, after a seek. | We took it for a harmless lease of the old group's. The simulator was right. | The excuse is gone, and a seek waits those leases out. |
 | A log never healed after a node was destroyed. | The operator had vouched while a node was still down. | It waits until the rest are running. |
 | Nothing. | Its kernel broke a silent connection after 10 s, which hid a real stall. | 15 minutes, as in Linux. |
 

@@ -36,10 +36,27 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | e3d6515 | A ballot is expected to name its log | One more field is compared |
 | c3b3ea9 | A returned grant is never leased again, and handling with no lease fails; a late group may miss nothing after its first message | Three new ways to fail |
 | 5786e5c | A flooder that is turned away at its greeting tries again | It is not counted among the 32 that must be cut off |
-| 38acc90 | Leases are forgotten at a seek | A seek makes a new group, and its workers are still checked against each other |
 | 56f28d4 | The log runs 2,000 seeds, not 100 a core | More below 20 cores, fewer above; the same on every machine |
 | 2e24770 | The audit's clock never repeats; its load lasts until the last fault | Ties became orders, so no inversion is excused. The load can only be longer |
 | 0f266c1 | `GateTest` has larger backlogs; it requires the children's messages to be saved before the parent is finished, not to wait 50 ms; and a relaxed lane-mate gets 50 ms, not a tenth of 2 s or more | The first two show more directly that the gate was shut. The last is tighter |
 | 9735e66 | The audit reports parents that are out of order | It crashed before. A new test shows the report |
 
 The four repairs only add assertions, or remove a silencing. Their author wrote this page, so they have had no second check.
+
+## A second reading
+
+By someone who wrote none of these, of the corrections in [simulation.md](simulation.md) and [audit.md](audit.md) and of the fault
+workloads. The rest of those, and the flood and merge attacks, are above.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 38acc90 | Leases are forgotten at a seek | **Weaker, and it hid a bug**: the old group's leases did outlive a seek. This page first passed it. 128fb4a fixes the system, and removes the excuse |
+| 6eed6a1 | A write that a power cut tore counts as durable if its bytes all landed | As strict. It compares the bytes, so it also no longer credits a write that a later tear overwrote |
+| b867145 | A backup holds only what is durable | As strict: a rollback loses at least as much. A copy that includes the page cache is left to `audit/run`, which takes one |
+| 016b108 | Frames that a dead process never read stop counting against the sender | As strict. No check changed; frames still in flight count as before, and the sender is still not told of the death |
+| 13409b5 | A silent connection breaks after 15 minutes, not 10 s | Stricter. It found a stall |
+| 59c02fc | The operator vouches only once the other nodes are running | No check changed, and a vouch to a node that is down did nothing. Vouching at all is listed above |
+| 3257ab0 | The fault workloads' `larch` and `maple` became `oak` and `rowan` | As strict for the 13 faults: only names changed. We hashed them: the old two shared lanes with `juniper` and `ivy`, and all 13 now differ. Lost: a second sale in one starting lane, and two faults at once, both by accident. `faults-at-drains` has timed faults, and did not need it |
+| none | The audit's faults on separate machines wait for the load | Stricter as described, but that plan is not in the repository, so we could not read it |
+
+Removing the excuse only deletes an exemption from the checker. It has had no second check.
