@@ -4,6 +4,7 @@ import dev.braid.broker.Tuning;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Reads a lane's meter against what the lane can take. A heat of 1 is all of it: one worker never
@@ -28,6 +29,8 @@ record Heat(Meter meter, double perMessage, double perByte) {
   private static final double SLOPE_FROM = 0.3;
   private static final double SOON_SECONDS = 0.3;
   private static final double SOON_LIMIT = 0.7;
+  private static final double BACKLOG_SECONDS = 0.015;
+  private static final int BACKLOG_MESSAGES = 15;
 
   /**
    * Children are sized for this far ahead, but for no more than this many times the present load.
@@ -58,11 +61,27 @@ record Heat(Meter meter, double perMessage, double perByte) {
             new Alarm(ahead(heat, slope), 2 * span.steps, describe(heat, span.steps)));
       }
     }
+    for (int third = 1; sudden && third <= SLOPE_STEPS; third++) {
+      if (hasFallenBehind(third)) {
+        double heat = over(0, 3 * third);
+        return Optional.of(new Alarm(ahead(heat, slope), 3 * third, describe(heat, 3 * third)));
+      }
+    }
     if (sudden && now > SLOPE_FROM && now + slope * SOON_SECONDS > SOON_LIMIT && slope > 0) {
       return Optional.of(
           new Alarm(ahead(now, slope), SLOPE_STEPS, describe(now, SLOPE_STEPS) + ", and rising"));
     }
     return Optional.empty();
+  }
+
+  /**
+   * Whether three spans in a row were each too much, and have left a backlog. A slow lane has too
+   * few messages to be sure of its rate before its lane-mates suffer; but a backlog is a fact.
+   */
+  private boolean hasFallenBehind(int steps) {
+    double backlog = (over(0, 3 * steps) - 1) * seconds(3 * steps);
+    return backlog > Math.max(BACKLOG_SECONDS, BACKLOG_MESSAGES * perMessage)
+        && IntStream.range(0, 3).allMatch(span -> over(span * steps, steps) > 1);
   }
 
   private static double ahead(double heat, double slope) {
