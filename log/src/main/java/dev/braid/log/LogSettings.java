@@ -5,7 +5,8 @@ package dev.braid.log;
  *
  * @param segmentBytes the size at which a leader closes a segment
  * @param tailEntries the most entries between checkpoints; the same on every node
- * @param cacheBytes how much of the applied log stays in memory, for workers and slow followers
+ * @param cacheBytes how much of the applied log a leader keeps in memory, for workers and slow
+ *     followers
  * @param copyBytesPerSecond the pace at which a replica copies files from a peer
  * @param scrubBytesPerSecond the pace at which closed segments are reread for damage
  * @param trustDisk skip the wait after a restart; only for disks that are never restored from

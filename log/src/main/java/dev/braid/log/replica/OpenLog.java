@@ -11,10 +11,13 @@ import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Tail;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +31,19 @@ final class OpenLog implements Raft.Owner {
   /** How long the founders of a log leave its first election to the preferred one. */
   private static final long HEAD_START_NANOS = Clock.SECOND;
 
+  /**
+   * A disk is slow once a sync has been this late at each tick for as long as {@link
+   * #SLOW_FOR_NANOS}.
+   */
+  private static final long LATE_SYNC_NANOS = 100 * Clock.MILLISECOND;
+
+  private static final long SLOW_FOR_NANOS = 500 * Clock.MILLISECOND;
+
   /** What an open log asks of its replica. */
   interface Owner {
     List<ReplicaId> wanted();
 
-    boolean isFit();
+    boolean isWilling();
 
     void onGap(ReplicaId leader);
 
@@ -51,6 +62,7 @@ final class OpenLog implements Raft.Owner {
   private final Owner owner;
   private Raft raft;
   private long joinedAt;
+  private long syncTimelyAt;
 
   /** Not null just while this replica serves as leader. */
   private Steward steward;
@@ -75,6 +87,7 @@ final class OpenLog implements Raft.Owner {
     this.inquiry = inquiry;
     this.machine = machine;
     this.owner = owner;
+    this.syncTimelyAt = context.nanos();
   }
 
   /** Applies the entries that the log itself shows to have been committed. */
@@ -114,11 +127,40 @@ final class OpenLog implements Raft.Owner {
   }
 
   void tick() {
+    if (tail.syncDelayNanos() < LATE_SYNC_NANOS) {
+      syncTimelyAt = context.nanos();
+    }
     mender.tick(applier.members().all());
     if (steward != null) {
       steward.tick(applier.members(), owner.wanted(), isFit());
       onChange();
     }
+  }
+
+  /** Once it has joined. */
+  NodeReport.OfReplica report() {
+    NodeReport.Role following =
+        inquiry.isCoveredBy(tail.last()) ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
+    int broken = mender.brokenCount();
+    return report(
+        isServing() ? NodeReport.Role.LEADER : following,
+        broken == 0 ? "" : broken + " damaged files to fetch");
+  }
+
+  NodeReport.OfReplica report(NodeReport.Role role, String detail) {
+    Stream<ReplicaId> inSync =
+        isServing() ? Stream.concat(Stream.of(context.self()), inSync().stream()) : Stream.empty();
+    int leader = leader().map(ReplicaId::node).orElse(Ids.NO_NODE);
+    return new NodeReport.OfReplica(
+        context.log(),
+        role,
+        tail.term(),
+        leader,
+        tail.last().index(),
+        appliedIndex(),
+        archive.bytes(),
+        inSync.map(ReplicaId::node).toList(),
+        detail);
   }
 
   boolean isServing() {
@@ -143,7 +185,7 @@ final class OpenLog implements Raft.Owner {
     return raft == null ? Optional.empty() : raft.leader().or(raft::votedFor);
   }
 
-  List<ReplicaId> inSync() {
+  private List<ReplicaId> inSync() {
     return steward == null ? List.of() : steward.inSync();
   }
 
@@ -173,6 +215,7 @@ final class OpenLog implements Raft.Owner {
     if (!raft.isLeader() || servingTerm != tail.term()) {
       stepDown();
     }
+    tail.setLeading(raft.isLeader());
     applier.applyUpTo(raft.commitIndex());
     if (steward == null
         && raft.isLeader()
@@ -218,7 +261,7 @@ final class OpenLog implements Raft.Owner {
 
   @Override
   public boolean isFit() {
-    return owner.isFit();
+    return owner.isWilling() && context.nanos() - syncTimelyAt < SLOW_FOR_NANOS;
   }
 
   @Override

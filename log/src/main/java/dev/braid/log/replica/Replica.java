@@ -21,7 +21,6 @@ import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,14 +36,6 @@ public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
 
-  /**
-   * A disk is slow once a sync has been this late at each tick for as long as {@link
-   * #SLOW_FOR_NANOS}.
-   */
-  private static final long LATE_SYNC_NANOS = 100 * Clock.MILLISECOND;
-
-  private static final long SLOW_FOR_NANOS = 500 * Clock.MILLISECOND;
-
   private final ReplicaContext context;
   private final Folder live;
   private final Folder bulk;
@@ -58,7 +49,6 @@ public final class Replica {
   private boolean damaged;
   private boolean recovering;
   private boolean closed;
-  private long syncTimelyAt;
 
   /** Null while recovering, and on an empty disk. */
   private OpenLog open;
@@ -156,9 +146,6 @@ public final class Replica {
   private void tick() {
     if (closed) {
       return;
-    }
-    if (open == null || open.tail.syncDelayNanos() < LATE_SYNC_NANOS) {
-      syncTimelyAt = context.nanos();
     }
     advance();
     if (damaged && isCaughtUp()) {
@@ -392,47 +379,24 @@ public final class Replica {
   }
 
   public NodeReport.OfReplica report() {
-    NodeReport.Role role;
-    String detail = "";
     if (recovering) {
-      role = NodeReport.Role.RECOVERING;
+      return report(NodeReport.Role.RECOVERING, "");
     } else if (refill != null) {
-      role = NodeReport.Role.CATCHING_UP;
-      detail = "copying segments from a peer";
-    } else if (open == null || !open.hasJoined()) {
-      role = NodeReport.Role.WAITING;
-      detail =
-          (open == null ? "has no log, and waits" : "restarted, and waits")
-              + " to hear from nodes "
-              + inquiry.missing(views(), info, infoVersion).stream().map(ReplicaId::node).toList();
-    } else {
-      role =
-          isServing()
-              ? NodeReport.Role.LEADER
-              : isCaughtUp() ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
-      detail =
-          open.mender.brokenCount() == 0
-              ? ""
-              : open.mender.brokenCount() + " damaged files to fetch";
+      return report(NodeReport.Role.CATCHING_UP, "copying segments from a peer");
+    } else if (open != null && open.hasJoined()) {
+      return open.report();
     }
-    List<Integer> inSync =
-        !isServing()
-            ? List.of()
-            : Stream.concat(Stream.of(context.self()), open.inSync().stream())
-                .map(ReplicaId::node)
-                .toList();
+    List<Integer> missing =
+        inquiry.missing(views(), info, infoVersion).stream().map(ReplicaId::node).toList();
+    return report(
+        NodeReport.Role.WAITING,
+        (open == null ? "has no log" : "restarted") + ", and waits to hear from nodes " + missing);
+  }
+
+  private NodeReport.OfReplica report(NodeReport.Role role, String detail) {
     return open == null
-        ? new NodeReport.OfReplica(context.log(), role, 0, Ids.NO_NODE, 0, 0, 0, inSync, detail)
-        : new NodeReport.OfReplica(
-            context.log(),
-            role,
-            term(),
-            leader(),
-            open.tail.last().index(),
-            open.appliedIndex(),
-            open.archive.bytes(),
-            inSync,
-            detail);
+        ? new NodeReport.OfReplica(context.log(), role, 0, Ids.NO_NODE, 0, 0, 0, List.of(), detail)
+        : open.report(role, detail);
   }
 
   private final class Hooks implements OpenLog.Owner {
@@ -453,8 +417,8 @@ public final class Replica {
     }
 
     @Override
-    public boolean isFit() {
-      return willing && context.nanos() - syncTimelyAt < SLOW_FOR_NANOS;
+    public boolean isWilling() {
+      return willing;
     }
 
     @Override

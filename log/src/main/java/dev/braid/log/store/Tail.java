@@ -35,6 +35,7 @@ public final class Tail {
   private int segment;
   private int at;
   private boolean closeSoon;
+  private boolean leading;
   private int term;
   private long writes;
   private long writesAsked;
@@ -184,6 +185,14 @@ public final class Tail {
     return syncsAskedAt.isEmpty() ? 0 : context.nanos() - syncsAskedAt.peek();
   }
 
+  /**
+   * Only a leader keeps what it has applied. On a follower nobody reads it, and each collection
+   * would copy it.
+   */
+  public void setLeading(boolean value) {
+    leading = value;
+  }
+
   public long cachedBytes() {
     return cachedBytes;
   }
@@ -250,7 +259,7 @@ public final class Tail {
 
   /** Lets go of the bytes, and in time the handles, of entries up to {@code applied}. */
   public void release(long applied) {
-    while (cachedBytes > context.settings().cacheBytes()
+    while (cachedBytes > (leading ? context.settings().cacheBytes() : 0)
         && firstCached <= Math.min(applied, durableIndex)) {
       Entry entry = entry(firstCached++);
       cachedBytes -= entry.length();
