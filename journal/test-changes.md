@@ -55,7 +55,7 @@ workloads. The rest of those, and the flood and merge attacks, are above.
 | b867145 | A backup holds only what is durable | As strict: a rollback loses at least as much. A copy that includes the page cache is left to `audit/run`, which takes one |
 | 016b108 | Frames that a dead process never read stop counting against the sender | As strict. No check changed; frames still in flight count as before, and the sender is still not told of the death |
 | 13409b5 | A silent connection breaks after 15 minutes, not 10 s | Stricter. It found a stall |
-| 59c02fc | The operator vouches only once the other nodes are running | No check changed, and a vouch to a node that is down did nothing. Vouching at all is listed above |
+| a82f393 | The operator vouches only once the other nodes are running | No check changed, and a vouch to a node that is down did nothing. Vouching at all is listed above |
 | 3257ab0 | The fault workloads' `larch` and `maple` became `oak` and `rowan` | As strict for the 13 faults: only names changed. We hashed them: the old two shared lanes with `juniper` and `ivy`, and all 13 now differ. Lost: a second sale in one starting lane, and two faults at once, both by accident. `faults-at-drains` has timed faults, and did not need it |
 | none | The audit's faults on separate machines wait for the load | Stricter as described, but that plan is not in the repository, so we could not read it |
 
