@@ -23,7 +23,8 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | c3b3ea9 | Ownership is sampled every 25 ms, not 10 | Coarser. The same commit checks each leader's lanes too, and looks for rival owners |
 | c3b3ea9 | The log's own scenario replaces its connections every 2 s, silent or not | A black hole now lasts 2 s at most there. That redialling is the test's; the node's is tested by the whole system's seeds |
 | 59c02fc | When a run has destroyed a node, the operator vouches for the others' disks | Such a run does not show recovery with no operator. That is a [stated limit](../docs/guarantees.md); other runs are unchanged |
-| 0f266c1 | The key that must split three levels deep grows 200-fold, not 80-fold, on slower workers | A changed workload, with the same assertions, before the test was first shared. It no longer shows three levels on the gentler ramp |
+| 0f266c1 | The key that must split three levels deep grows 200-fold, not 80-fold, on slower workers | A changed workload, with the same assertions, before the test was first shared. The old ramp needed only two levels |
+| after 1d4e608 | The server may depend on `sim-world`, and the archive may hold that one jar | Not fault tests. The product changed on purpose, for the node's rehearsal. The rest of the simulator is still barred |
 
 ## As strict, or stricter
 

@@ -164,8 +164,9 @@ class CommandLineIT {
 
   @Test
   void theArchiveHoldsTheProductAndNoMore() throws Exception {
+    // A node rehearses a split in the simulated world, so that one jar is part of the product.
     assertThat(braid.folder.resolve("lib"))
-        .isDirectoryNotContaining("regex:.*/[^/]*(bench|kafka|braid-sim)[^/]*");
+        .isDirectoryNotContaining("regex:.*/[^/]*(bench|kafka|braid-sim(?!-world))[^/]*");
     assertThat(braid.folder.resolve("braid.service")).content().contains("braid server");
     assertThat(braid.text("--version")).matches("braid \\d.*\n");
     assertThat(braid.text("completion")).contains("complete -F", "--retention");
