@@ -19,6 +19,8 @@ import java.util.TreeMap;
 final class Courier {
   private static final long SUSPECT_NANOS = Clock.SECOND;
   private static final long ANSWER_NANOS = Clock.SECOND;
+  private static final long HEDGE_NANOS = Clock.SECOND;
+  private static final int SAVED_HEDGES = 2;
 
   private static final class Home {
     int node;
@@ -31,6 +33,7 @@ final class Courier {
   private final Links links;
   private final int districts;
   private final Map<Integer, Home> homes = new TreeMap<>();
+  private long hedgeAt = Long.MIN_VALUE;
 
   Courier(Host host, Links links, int connections) {
     this.host = host;
@@ -71,6 +74,21 @@ final class Courier {
   static void send(Link link, int node, Request request) {
     link.send(
         link.node() == node ? request : new Request.Relay(node, Request.CODEC.encode(request)));
+  }
+
+  /**
+   * Whether a send may go again by another way, early. That is rationed: in a cluster that is only
+   * busy, sending everything twice would finish it off.
+   */
+  boolean mayHedge(Link link) {
+    long now = host.loop().nanos();
+    if (isSuspect(homeFor(link.node()))) {
+      return true;
+    } else if (now < hedgeAt) {
+      return false;
+    }
+    hedgeAt = Math.max(hedgeAt, now - SAVED_HEDGES * HEDGE_NANOS) + HEDGE_NANOS;
+    return true;
   }
 
   /** The relay or the log's leader is slow. The relay is avoided, and asked which it is. */

@@ -29,6 +29,7 @@ public final class ProducerCore implements Link.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long RELAY_TICK_NANOS = 5 * Clock.MILLISECOND;
   private static final long RELAY_PATIENCE_NANOS = 20 * Clock.MILLISECOND;
+  private static final long SLOW_RELAY_NANOS = 600 * Clock.MILLISECOND;
   private static final long ASK_AROUND_NANOS = 150 * Clock.MILLISECOND;
   private static final long RESEND_NANOS = 2 * Clock.SECOND;
   private static final long DEAD_LINK_NANOS = 3 * Clock.SECOND;
@@ -389,7 +390,9 @@ public final class ProducerCore implements Link.Listener {
       link.abandon();
     } else if (silence >= RESEND_NANOS) {
       retryLater(outbox, "no answer from node " + outbox.node);
-    } else if (link.node() != outbox.node && silence >= patience) {
+    } else if (link.node() != outbox.node
+        && silence >= patience
+        && (silence >= SLOW_RELAY_NANOS || courier.mayHedge(link))) {
       courier.distrust(link, outbox.log());
       outbox.rewind(outbox.setbacks++ > 0);
       pump(outbox);
