@@ -42,7 +42,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | 0f266c1 | `GateTest` has larger backlogs; it requires the children's messages to be saved before the parent is finished, not to wait 50 ms; and a relaxed lane-mate gets 50 ms, not a tenth of 2 s or more | The first two show more directly that the gate was shut. The last is tighter |
 | 9735e66 | The audit reports parents that are out of order | It crashed before. A new test shows the report |
 
-The four repairs only add assertions, or remove a silencing. Their author wrote this page, so they have had no second check.
+The four repairs only add assertions, or remove a silencing. They, and the change to the archive's test, are by the first author of this page.
 
 ## A second reading
 

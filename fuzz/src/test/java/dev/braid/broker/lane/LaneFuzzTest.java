@@ -59,7 +59,12 @@ class LaneFuzzTest {
     for (int i = 0; i < MESSAGES; i++) {
       byte[] record =
           Records.encode(new MessageId(1, i), Message.of("k", "s" + i % 2, new byte[3]));
-      run.add(Records.position(record, 0, record.length), records.size(), record.length, i);
+      run.add(
+          Records.position(record, 0, record.length),
+          records.size(),
+          record.length,
+          i,
+          Records.checksum(record, 0));
       records.raw(record, 0, record.length);
     }
     List<byte[]> blocks = new ArrayList<>();
