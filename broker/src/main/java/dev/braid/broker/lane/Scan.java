@@ -21,7 +21,8 @@ import java.util.stream.LongStream;
  * changes, and may run off the loop.
  */
 final class Scan {
-  private static final int PAGE_BYTES = 256 << 10;
+  /** Twice this is under half a heap region, past which the collector treats an array apart. */
+  private static final int PAGE_BYTES = 224 << 10;
 
   /** Records this close together are read in one call. */
   private static final int GAP_BYTES = 2 << 10;

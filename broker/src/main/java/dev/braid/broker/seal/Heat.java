@@ -49,9 +49,13 @@ record Heat(Meter meter, double perMessage, double perByte) {
         1.0 / tuning.laneBytesPerSecond());
   }
 
-  Optional<Alarm> alarm() {
+  /**
+   * A lane that is still {@code settling} from a split meets the burst that the split held up, so
+   * only long spans count.
+   */
+  Optional<Alarm> alarm(boolean settling) {
     double now = over(0, SLOPE_STEPS);
-    boolean sudden = isSudden();
+    boolean sudden = !settling && isSudden();
     double slope = sudden && isRising() ? slope(SLOPE_STEPS) : 0;
     for (Span span : SPANS) {
       if (Math.min(surely(0, span.steps), surely(span.steps, span.steps)) > span.limit

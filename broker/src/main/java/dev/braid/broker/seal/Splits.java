@@ -6,6 +6,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Cuts;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ final class Splits {
   /** The heat that each child is meant to have. */
   private static final double CHILD_HEAT = 0.25;
 
+  private static final long SETTLING_MILLIS = 5_000;
+  private static final int SETTLING_WAYS = 4;
   private static final int MAX_DEPTH = 16;
   private static final int MAX_EXTRA_LANES = 2_048;
 
@@ -64,11 +67,12 @@ final class Splits {
       return Optional.empty();
     }
     Heat heat = Heat.of(meter, feeds.readersOf(lane, true).costNanos(), term.tuning());
-    meter.floodAt(heat.floodMessages());
+    boolean settling = isSettling(lane);
+    meter.floodAt(settling ? Long.MAX_VALUE : heat.floodMessages());
     if (meter.latestMessages() == 0) {
       return Optional.empty();
     }
-    return heat.alarm()
+    return heat.alarm(settling)
         .flatMap(
             alarm -> {
               double rate = alarm.heat() / heat.perMessage();
@@ -82,7 +86,7 @@ final class Splits {
                       Math.clamp(
                           Math.min((long) Math.ceil(alarm.heat() / CHILD_HEAT), useful),
                           2,
-                          MAX_WAYS));
+                          settling ? SETTLING_WAYS : MAX_WAYS));
               return plan(
                   lane,
                   Cuts.levelled(
@@ -91,6 +95,13 @@ final class Splits {
                   1.0 / ways,
                   alarm.reason());
             });
+  }
+
+  /** Whether it is a part of one hot key, and was split off a moment ago. */
+  private boolean isSettling(Lane lane) {
+    Range range = lane.info().range();
+    return Position.keyStart(range.start()) == Position.keyStart(range.end() - 1)
+        && term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
   }
 
   /** With more children than logs, a few more give every log the same number. */

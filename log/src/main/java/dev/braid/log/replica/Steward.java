@@ -34,6 +34,13 @@ final class Steward {
    */
   private static final long STEADY_NANOS = 3 * Clock.SECOND;
 
+  /**
+   * A node that has just started runs slowly at first, so a log as busy as this waits far longer.
+   */
+  private static final long BUSY_BYTES_PER_TICK = 150 << 10;
+
+  private static final long BUSY_STEADY_NANOS = 60 * Clock.SECOND;
+
   private static final long CAUGHT_UP_NANOS = 200 * Clock.MILLISECOND;
 
   /** One slow sync is not worth an operator's notice. */
@@ -45,6 +52,8 @@ final class Steward {
   private final Map<ReplicaId, Long> keepingUpSince = new TreeMap<>();
   private final Map<ReplicaId, Long> keptUpAt = new TreeMap<>();
   private long lastIndexAtTick;
+  private int openBytesAtTick;
+  private long busyAt;
   private ReplicaId successor;
   private long handOverAt;
 
@@ -56,6 +65,7 @@ final class Steward {
     this.raft = raft;
     this.tail = tail;
     this.lastIndexAtTick = tail.last().index();
+    this.openBytesAtTick = tail.openBytes();
   }
 
   /** While it is handing over, nothing may be proposed. */
@@ -98,6 +108,8 @@ final class Steward {
       }
     }
     lastIndexAtTick = tail.last().index();
+    busyAt = tail.openBytes() - openBytesAtTick > BUSY_BYTES_PER_TICK ? now : busyAt;
+    openBytesAtTick = tail.openBytes();
     promoting = null;
     if (successor != null && now - handOverAt > HAND_OVER_NANOS) {
       context.marks().hit("log.hand_over_abandoned");
@@ -108,12 +120,18 @@ final class Steward {
     }
   }
 
+  private long steadyNanos() {
+    return busyAt != 0 && context.nanos() - busyAt < Clock.SECOND
+        ? BUSY_STEADY_NANOS
+        : STEADY_NANOS;
+  }
+
   private boolean considerHandOver(Members members, List<ReplicaId> wanted, boolean fit) {
     boolean mustGo = !fit || (!wanted.isEmpty() && !wanted.contains(context.self()));
     Stream<ReplicaId> candidates =
         mustGo
             ? Stream.concat(wanted.stream(), fit ? Stream.empty() : members.voters().stream())
-            : wanted.stream().limit(1).filter(peer -> hasKeptUp(peer, STEADY_NANOS));
+            : wanted.stream().limit(1).filter(peer -> hasKeptUp(peer, steadyNanos()));
     if (context.nanos() - handOverAt > HAND_OVER_RETRY_NANOS) {
       successor =
           candidates
