@@ -27,9 +27,10 @@ public sealed interface Change {
   @Tag(4)
   record LogPlaced(int log, List<ReplicaId> wanted) implements Change {}
 
-  /** A leader's account of its log. */
+  /** A leader's account of its log, whose members last changed at entry {@code since}. */
   @Tag(5)
-  record LogLed(int log, int leader, int term, List<ReplicaId> voters) implements Change {}
+  record LogLed(int log, int leader, int term, long since, List<ReplicaId> voters)
+      implements Change {}
 
   /** Creates a topic, or with no lanes, alters it. */
   @Tag(6)

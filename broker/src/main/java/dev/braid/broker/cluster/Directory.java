@@ -50,6 +50,7 @@ public final class Directory {
       long catalogVersion,
       int lastId,
       long lastLaneNumber,
+      List<Change.LogLed> accounts,
       List<Departure> departures,
       ClusterView view) {
     public static final Codec<Image> CODEC = Codec.of(Image.class);
@@ -65,6 +66,11 @@ public final class Directory {
   /** By topic, then by the start of their ranges. */
   private final Map<Integer, TreeMap<Long, LaneInfo>> open = new TreeMap<>();
 
+  /**
+   * The last that was taken of each log. An earlier one can still arrive, by another connection.
+   */
+  private final Map<Integer, Change.LogLed> accounts = new TreeMap<>();
+
   private final List<Departure> departures = new ArrayList<>();
   private final ArrayDeque<Change> recent = new ArrayDeque<>();
   private Change.Founded founding = new Change.Founded(0, 0, 0);
@@ -75,8 +81,9 @@ public final class Directory {
   private long lastLaneNumber = -1;
 
   public void restore(Image image) {
-    Stream.of(nodes, logs, topics, groups, lanes, seals, open).forEach(Map::clear);
+    Stream.of(nodes, logs, topics, groups, lanes, seals, open, accounts).forEach(Map::clear);
     recent.clear();
+    image.accounts.forEach(led -> accounts.put(led.log(), led));
     departures.clear();
     departures.addAll(image.departures);
     ClusterView view = image.view;
@@ -101,7 +108,14 @@ public final class Directory {
   }
 
   public Image image() {
-    return new Image(founding, catalogVersion, lastId, lastLaneNumber, departures(), view());
+    return new Image(
+        founding,
+        catalogVersion,
+        lastId,
+        lastLaneNumber,
+        List.copyOf(accounts.values()),
+        departures(),
+        view());
   }
 
   public ClusterView view() {
@@ -128,7 +142,9 @@ public final class Directory {
               .filter(
                   log ->
                       led.term() > log.term()
-                          || (led.term() == log.term() && !led.voters().equals(log.voters())))
+                          || (led.term() == log.term()
+                              && led.since() >= accounts.get(led.log()).since()
+                              && !led.voters().equals(log.voters())))
               .isPresent();
       case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(this::isOpen);
       case Change.LaneRetired retired -> seals.containsKey(retired.lane());
@@ -157,8 +173,10 @@ public final class Directory {
               placed.log(),
               new LogInfo(placed.log(), placed.wanted(), placed.wanted(), Ids.NO_NODE, 0),
               (old, afresh) -> old.term() == 0 ? afresh : asPlaced(old, placed.wanted()));
-      case Change.LogLed led when isNews(led) ->
-          logs.put(led.log(), asLed(logs.get(led.log()), led));
+      case Change.LogLed led when isNews(led) -> {
+        logs.put(led.log(), asLed(logs.get(led.log()), led));
+        accounts.put(led.log(), led);
+      }
       case Change.LanesSealed sealed when isNews(sealed) -> seal(sealed.seal());
       case Change.LaneRetired retired when isNews(retired) -> {
         seals.remove(retired.lane());

@@ -205,6 +205,7 @@ public final class Replicas {
                         it.getKey(),
                         node.id(),
                         it.getValue().replica.term(),
+                        it.getValue().replica.views().getFirst().index(),
                         votersOf(it.getKey(), it.getValue().replica)));
     return Stream.concat(led, leaders().flatMap(Leader::news))
         .filter(node.directory()::isNews)

@@ -18,7 +18,7 @@ class ReplacementTest {
 
   ReplacementTest() {
     directory.apply(new Change.LogPlaced(1, List.of(A, B, OUTGOING)));
-    directory.apply(new Change.LogLed(1, 1, 1, List.of(A, B, OUTGOING)));
+    directory.apply(new Change.LogLed(1, 1, 1, 0, List.of(A, B, OUTGOING)));
     directory.apply(new Change.LogPlaced(1, List.of(A, B, NEWCOMER)));
     directory.apply(new Change.LogPlaced(1, List.of(A, B, OUTGOING)));
   }
@@ -28,16 +28,28 @@ class ReplacementTest {
     assertThat(log().isSettled()).isFalse();
     assertThat(log().replicas()).contains(NEWCOMER);
 
-    directory.apply(new Change.LogLed(1, 1, 1, List.of(A, B, OUTGOING)));
+    directory.apply(new Change.LogLed(1, 1, 1, 0, List.of(A, B, OUTGOING)));
 
     assertThat(log().isSettled()).isTrue();
   }
 
   @Test
   void aVoterThatWasAlreadyRemovedReturnsAsANewReplica() {
-    directory.apply(new Change.LogLed(1, 1, 1, List.of(A, B, NEWCOMER)));
+    directory.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
 
     assertThat(log().wanted()).containsExactly(A, B, new ReplicaId(3, directory.version()));
+  }
+
+  @Test
+  void anAccountThatIsOvertakenDoesNotUnseatTheNewcomer() {
+    directory.apply(new Change.LogPlaced(1, List.of(A, B, NEWCOMER)));
+    directory.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
+    directory.restore(directory.image());
+
+    directory.apply(new Change.LogLed(1, 1, 1, 20, List.of(A, B)));
+
+    assertThat(log().wanted()).containsExactly(A, B, NEWCOMER);
+    assertThat(log().isSettled()).isTrue();
   }
 
   private LogInfo log() {
