@@ -49,3 +49,12 @@ not. Memory that the guest has never touched is the suspect (3.5 to 13 µs a pag
 random moments of the peak; collections (4 ms in nodes, 9 ms in generators) are too short to explain them.
 
 **Not tried:** io_uring, more than one log a node, and commit paces other than 2 ms.
+
+## After the first full runs
+
+Made from reading the runs' logs, and checked in the simulator; their effect on a quiet machine was measured only together.
+- In `cliff` and `slow-drain`, new lanes took the burst that their own split had held up for a second flood, and split again
+  (40 lanes became 233). For its first 5 s, a part of one key now believes only spans of half a second, and splits four ways at most.
+- In `failover-at-peak`, other keys waited 1.4 s, three seconds after the killed node came back: about when it was handed its
+  log, with a cold JVM. A log that writes over 3 MB a second is now handed back only after a minute.
+- Followers kept 4 MB of applied entries each, which nobody read and every collection copied. They now keep none.

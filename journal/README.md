@@ -1,0 +1,27 @@
+# The journal
+
+One file for each decision: the problem, what was tried, the numbers, and the wrong guesses.
+
+**Before the code**
+- [Prior art](prior-art.md): how others split shards, and 27 of their bugs, each now a test
+- [The engine](engine.md): why MicroRaft, from the [trials](trials)
+
+**The design**
+- [Segments as snapshots](segments-as-snapshots.md): one way to catch up, refill and repair
+- [Restarted replicas](restarted-replicas.md): one rule for every disk that comes back
+- [A producer's order](producer-ordering.md): why it never waits for a seal to settle
+- [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage
+- [A node's threads](node-threads.md)
+- [Security](security.md), and [the console](console.md)
+
+**Speed and size**
+- [The baseline](baseline.md)
+- [The cost of a message](cost-of-a-message.md): where a flash sale's time goes
+- [What grows with the cluster](scale.md)
+
+**Evidence**
+- [Bugs](bugs.md), and how each was found
+- [The guards](guards.md): does each test fail without its guard?
+- [The simulation](simulation.md), and its [scripted loads](scripted-loads.md)
+- [The benchmark's runner and checker](benchmark-runner.md)
+- [The independent audit](audit.md), and [changes to fault tests](test-changes.md)
