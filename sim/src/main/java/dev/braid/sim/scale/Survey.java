@@ -158,6 +158,7 @@ public final class Survey {
     worker = new Gauge(world, cluster.worker(group).machine());
     for (int i = 1; i < size; i++) {
       cluster.worker(group);
+      world.runFor(MILLISECOND / 50); // A million handshakes in one instant would pass for a loop.
     }
     await("a new group has read every lane", group::hasCaughtUp);
     world.runFor(began + 5 * SECOND - world.now());
