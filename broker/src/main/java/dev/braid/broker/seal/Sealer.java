@@ -33,11 +33,12 @@ public final class Sealer {
   private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
 
   /**
-   * A split goes ahead with half its candidates after the first of these, and with any after the
-   * second.
+   * After the first of these a split goes ahead with a log for each child, or with half its
+   * candidates if they are too few for that; after the second with half; after the third with any.
    */
   private static final long PROMPT_NANOS = 10 * Clock.MILLISECOND;
 
+  private static final long DIALLED_NANOS = 30 * Clock.MILLISECOND;
   private static final long PATIENT_NANOS = 150 * Clock.MILLISECOND;
   private static final long RESEND_NANOS = 100 * Clock.MILLISECOND;
   private static final long REMIND_NANOS = Clock.SECOND;
@@ -115,7 +116,10 @@ public final class Sealer {
         plan.parentIds(),
         plan.range(),
         plan.reason());
-    term.schedule(PROMPT_NANOS, () -> settleFor(attempt, (plan.candidates().size() + 1) / 2));
+    int half = (plan.candidates().size() + 1) / 2;
+    int oneEach = plan.candidates().size() > plan.leaving() ? plan.leaving() : half;
+    term.schedule(PROMPT_NANOS, () -> settleFor(attempt, oneEach));
+    term.schedule(DIALLED_NANOS, () -> settleFor(attempt, half));
     term.schedule(PATIENT_NANOS, () -> settleFor(attempt, 0));
     settleFor(attempt, attempt.enough);
   }
