@@ -2,7 +2,7 @@
 
 Written by someone who wrote none of Braid, from the design's promises, `docs/` and the public client's Javadoc. The broker's
 code and tests, and the bench's checker, were not read. (The client's public package was read whole, bodies included.)
-There was no README or `docs/guarantees.md` yet: what they add is not in this list.
+There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the last check](#the-last-check).
 
 `audit/run` repeats it on one machine. On several, start the nodes with `--merge-quiet-millis 3000`, run
 `./braid audit HISTORY --seeds ... --faults FILE --timed` on another, and add a line to that file for each fault that you cause.
@@ -35,6 +35,34 @@ There was no README or `docs/guarantees.md` yet: what they add is not in this li
 `seekGroup`, `drainNode`, `vouch`, and adding a node; a retry older than the producer window; a handler that throws or hangs; a
 redelivery's order; a stopped group never slows producers; the speed of draining a backlog; no map is fetched for a seal; bounds on
 connections, lanes and memory; TLS and access rules; any rate above 3,500 messages a second.
+
+### What the README and `docs/guarantees.md` add
+
+Their seven promises are those above. These are their further claims.
+
+| where | claim | does the driver check it? |
+| --- | --- | --- |
+| opening | 1 to 4 and 7 hold under any crash, partition, delay or clock | Yes, for the faults below. Clocks are stepped, never sped up: the 10% bound is not tried |
+| 1, README | A restarted replica waits for both others, which "costs time, never data" | Yes, the data: `audit/run`'s last fault |
+| 1 | A full disk refuses writes | Only in run 5, and only that nothing is lost |
+| 1 | A group that starts at the end is owed all that is sent after its creation is answered; so is a seek | No: every group starts at the beginning |
+| 1 | Retention after 24 hours; zones; a failed sync; `vouch` and `trust-disk` | No |
+| 2 | Order is that of first deliveries, across a worker's crash | Yes, by the rules of order |
+| 2 | After a crash, slices replay in order from their committed progress | No: only that replays are intact, and never overlap |
+| 2 | A failed send fails all that producer's unanswered sends to the lane | In part: `NO_GAPS` looks within one sub-key |
+| 2 | A worker checks its 2 s lease before each call | In part: `ONE_WORKER_AT_A_TIME`, with workers that crash or lose a leader, but never freeze |
+| 2 | One sub-key is never split | Yes: `OWNED` |
+| 2 | Nothing comes for about 3 s after a seek or a re-creation; a handler that throws is offered the message for ever | No |
+| 3 | A group that is not strict keeps promise 2 | Yes |
+| 4 | A producer is remembered for 2 minutes, and an older retry is never stored twice | No: no send waits that long |
+| 5 | A silent leader is replaced after 0.7 s; a send is retried for 60 s | In part: `BRIEF` allows 5 s, and `ANSWERED` 65 s |
+| 5 | Overload is pushed back on | No |
+| 6 | Lane-mates stay quiet in a split or a merge; a failure touches only what that node led | Yes: `QUIET`, on separate machines |
+| 6 | A leader with a slow disk hands over | No: it is caused, but that leader's keys are excused for as long as it leads |
+| 6 | Splitting stops at a depth of 16, or at 2,048 more lanes | No |
+| 7 | Seals go on while the controller is down | No: nothing times a seal |
+| README | A sale of 250,000 events a second | No: 2,500, on slow workers |
+| README | The quick start, the demo, and a client on Java 17 | No |
 
 ## How it is judged
 
