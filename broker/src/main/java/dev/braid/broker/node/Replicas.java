@@ -88,7 +88,8 @@ public final class Replicas {
           && log.isSettled()
           && !log.voters().contains(here.id)) {
         drop(log.id());
-      } else if (here != null) {
+      } else if (here != null && (log.term() > 0 || here.id.generation() <= directory.version())) {
+        // A directory that is older than the replica may name founders that were since given up on.
         here.replica.direct(log, directory.version());
       }
     }

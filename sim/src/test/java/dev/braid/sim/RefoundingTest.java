@@ -1,0 +1,84 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.log.LogMessage;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.Trap;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A log that loses a founder is founded afresh, and the first attempt may outlive that. */
+class RefoundingTest {
+  private static final int LOG = 4;
+
+  private final SimCluster cluster = SimCluster.start(3);
+  private final World world = cluster.world();
+  private final List<Machine> first = cluster.nodes().stream().map(SimNode::machine).toList();
+
+  @Test
+  void aNewFounderWithAnOldDirectoryDoesNotCopyTheFirstAttempt() {
+    Machine lost = loseTheOnlyFounderThatHasTheLog();
+    List<Machine> founders = new ArrayList<>();
+    cluster
+        .aim()
+        .atLogLine(
+            "log " + LOG + ": this node's replica has been",
+            machine -> {
+              founders.add(machine);
+              world.after(
+                  0, machine::kill); // It has its new folder, and has yet to save the directory.
+            });
+    cluster.await("it is founded afresh", () -> !founders.isEmpty() && !founders.getFirst().isUp());
+
+    SimNode restarted = cluster.nodeOn(founders.getFirst());
+    world.network().heal();
+    world
+        .network()
+        .partition(
+            List.of(lost, restarted.machine()),
+            first.stream().filter(it -> it != restarted.machine()).toList());
+    restarted.start();
+    world.runFor(SECOND);
+    assertThat(restarted.broker().view().log(LOG).orElseThrow().voters())
+        .anyMatch(founder -> founder.node() == cluster.nodeOn(lost).id());
+
+    world.network().heal();
+    cluster.awaitWhole();
+  }
+
+  private Machine loseTheOnlyFounderThatHasTheLog() {
+    SimNode added = cluster.addNode();
+    Trap testimonies =
+        cluster
+            .aim()
+            .atPeerFrame(frame -> frame.from() == added.machine() && isTestimony(frame.bytes()))
+            .always()
+            .drop();
+    cluster.await(
+        "it has the log",
+        () ->
+            added.broker().report().replicas().stream()
+                .anyMatch(it -> it.log() == LOG && it.role() == NodeReport.Role.FOLLOWER));
+    world.network().isolate(added.machine());
+    testimonies.disarm();
+    return added.machine();
+  }
+
+  private static boolean isTestimony(byte[] frame) {
+    try {
+      return PeerMessage.CODEC.decode(frame) instanceof PeerMessage.OfLog it
+          && it.message() instanceof LogMessage.Testimony;
+    } catch (MalformedException greeting) {
+      return false;
+    }
+  }
+}
