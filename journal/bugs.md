@@ -47,3 +47,5 @@
 | A slow lane at 160% had too few messages to be sure of its rate until its lane-mates had waited 50 to 70 ms. A sudden backlog of 15 ms is now believed too. | `SplittingTest`, on 6 of 8 other seeds. | `SplittingTest.aRunawaySubKeyIsIsolated…`, with `-Dbraid.seed=5` |
 | A leader's account of its voters, from the middle of a replacement, arrived after its later one. The controller took the new voter for removed and had its copy deleted; with one more restart the log stopped. Accounts now carry the entry at which the members last changed. | The whole system, 1 of 20,000 seeds. | `ReplacementTest.anAccountThatIsOvertakenDoesNotUnseatTheNewcomer` |
 | A founder of a log that had been founded afresh restarted with an older directory, and copied the first attempt from a node that had come back. The log never formed, and no node was ready again. Such a directory now directs nothing. | The whole system, 2 of 30,000 seeds. | `RefoundingTest` |
+| Relaying producers resent everything that took over 20 ms, which overloaded a busy cluster. | `tallyway-tenth`, relayed, on separate machines. | Nothing yet; see [scale.md](scale.md) |
+| A split doubled its children up on the few logs that answered within 10 ms, which a first connection cannot. | `tallyway-tenth` on separate machines. | Nothing yet; see [scale.md](scale.md) |

@@ -31,3 +31,17 @@ resend reset the timer that would have. `RelayTest` failed on that before the ch
 
 A stalled send used to ask the log's other replicas who leads every 150 ms. By arithmetic, 20,000 producers behind one dead leader
 would then send each follower 66,000 questions a second. They now ask their own relays three times in four, and back off.
+
+## On real machines
+- **Resending after 20 ms collapsed the first relayed sale.** Once the cluster was merely busy, every send went twice: 400,000 a second
+  were offered and about 270,000 saved. Each producer may now start one early resend a second. The next run, on more machines, saved about
+  350,000 and still fell behind, so the cause is reasoned and the cure only partly shown.
+- **A split took half of its candidates after 10 ms.** That was tuned on one machine. Between machines a first connection takes longer, so
+  children doubled up while twenty logs had none, and one write waited 39 s. It now waits up to 30 ms for a log for each child. The next
+  run had one each, and its longest wait was 1 s. No test holds this change or the rationing yet.
+- **Wrong guess: one broker a machine would cure the tenth.** It was worse, because of that split.
+- **Wrong guess: the half failed only for want of load machines.** Theirs were the full tunnels, but a third with plenty of them collapsed
+  in another way, which is open.
+- A run's fault is made on the victim's own machine, which must come to the same victim as the runner. So on several machines `leader:KEY`
+  is the lane at the middle of the key, and not the busiest. They agreed in both runs.
+- Sixty nodes and 20,000 producers on one shared 32-core machine drove its load to 240. That run was safe, and measured nothing else.
