@@ -68,7 +68,7 @@ class PageTest {
       record(shop, "captured");
 
       shop.sale(false);
-      until(() -> assertThat(page.text("#figures")).contains("6open lanes, from 6"));
+      until(() -> assertThat(page.text("#figures")).containsPattern("(^|\\D)6open lanes, from 6"));
       assertThat(page.text("#seals")).contains("merged", "quiet");
       record(shop, "settled");
 
