@@ -91,11 +91,15 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 8 | as 4, **with no fsync** | power loss on all three | 65,000 | Failed, as it should: the topic and all 12,601 acknowledged messages were lost |
 | 9 | as 7, **with no fsync** | the same, 17 s after a `sync` by hand | 75,000 | The checker crashed; mended, it found 31,938 of 59,111 acknowledged messages lost |
 | 10 | 9735e66, **with no fsync** | as 9 | 75,000 | Failed, as it should: 30,619 of 58,687 lost |
+| 11 | 6844211 | as 2, at load 47 | 277,500 | safe |
+| 12 | 6844211 | as 4 | 485,000 | Safe; worst write in a single fault 1.9 s. **Failed** `QUIET` in 15 of 213 s |
+| 13 | 6844211, **with no fsync** | as 9 | 75,000 | Failed, as it should: 32,248 of 66,553 lost |
+| 14 | 6844211 | three machines: only a rolling restart, one node every 10 s, each down for 2 s | 92,500 | Safe; no send failed; worst write 48 ms. **Failed** `QUIET` in 2 of 48 s |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
 
-### Findings, open when this was written
+### Findings of runs 1 to 10
 
 1. **Promise 6 breaks when a partition heals** (runs 4 and 7, four times in four). About 4 s later the node is handed its log back, and that log's
    keys stall for 1.1 to 1.9 s, with no fault in force. The likely cause: the clients' connections to it are still in TCP's back-off.
@@ -105,6 +109,23 @@ and replaced the destroyed machine's replicas in 32 s.
 5. **A leader whose network is slow or lossy never gives way.** With 200 ms of delay its keys wait up to 1.6 s to be saved and 3.7 s to be delivered; with 10% loss,
    up to 4.2 s. The checker excuses these keys, as led by the failed node.
 6. Single seconds of 70 to 260 ms have no known cause. Those in run 7's slow disk came with bursts of TCP retransmissions, so some may be the VMs' network.
+
+### The last check
+
+Runs 11 to 14 were made once each, after the round's last fix, by a second outsider. The driver's load and limits were unchanged.
+**Promises 1 to 5 and 7 held. Promise 6 did not**, and missed more seconds than in run 7, though by less: 488 ms at worst, against 1.2 s.
+
+| bad seconds | worst p99 | what happened |
+| --- | --- | --- |
+| run 12: 28, 45, 62, 113, 130; run 14: 28, 45 | 54 to 144 ms, to delivery only | **Each is the first second of a sale.** Run 7 missed none of these five, and split 58 times to this run's 16. So the hot key's lane-mates may now wait longer for a split; the cause was not traced |
+| run 12: 95 to 101 | 488 ms | Finding 3 is open. With node 2 delayed by 200 ms, the relaying producer, and no other, was slow on a log that node 4 led |
+| run 12: 102, 103 | 365 ms | As that delay ended, deliveries were late on other nodes' logs too. Cause unknown |
+| run 12: 30 | 107 ms | A log was handed back to the node that had lost power |
+
+- Finding 1 was not seen again, after any of the three partitions.
+- Finding 2 was not seen again: run 14's acknowledgements all came within 48 ms, and its two bad seconds were sales.
+- Finding 4 was not tried again: no machine was as starved.
+- Finding 5 is open, and worse. The delayed leader's keys waited up to 1.9 s to be saved and 6.1 s to be delivered.
 
 ### Where the audit itself was wrong
 
