@@ -35,6 +35,21 @@ thread in simulated time. `sim-world` has the ports; `sim` has the stories and t
 | A log never healed after a node was destroyed. | The operator had vouched while a node was still down. | It waits until the rest are running. |
 | Nothing. | Its kernel broke a silent connection after 10 s, which hid a real stall. | 15 minutes, as in Linux. |
 
+## The long run
+
+We set out to run 100,000 seeds, and reached 75,000 in the time that we had. Each ran once, on the newest commit of the moment.
+
+| Seeds | Commit | Failed |
+| --- | --- | --- |
+| 1 to 20,000 | 128fb4a | 17049: an overtaken account of a log's voters. Fixed in 880d509 |
+| to 25,000 | 3fc5a87 | 24745: a log that was founded afresh never formed. Fixed in 6844211 |
+| to 30,000 | 0583580 | 25986: the same |
+| to 35,000 | 3d5b994 | none |
+| to 75,000 | 6844211, and later commits with the same simulated code | none |
+
+All three were failures to recover, and each passed once its fix was applied to the code that it failed on. Both bugs have named
+tests in [bugs.md](bugs.md).
+
 ## What it does not cover
 
 - Time. Computing is free here, so promises 5 and 6 are measured on real processes.
