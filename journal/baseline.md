@@ -15,7 +15,7 @@ in turn, on [one quiet machine](../docs/performance.md#the-machine) whose memory
 | passed | none | seeds 2 and 3 |
 
 The baseline splits in time, but within 2 s splits the children again, 11 to 13 splits in all, and falls seconds behind.
-The tuned code splits once. Before the sale the baseline is a little quicker: a p99 of 5 to 7 ms against 6 to 8, in seeds 2 and 3.
+The tuned code splits once. Before the sale the baseline is a little quicker: a p99 of 5 to 7 ms against 6 to 7, in seeds 2 and 3.
 
 Seed 1 came first, and the host was busy: the vCPUs waited 40 s for it in the baseline's run and 8 s in the other, and under 1 s in
 the rest. Trust seeds 2 and 3 for the size of the gain. Each commit ran with its own runner; the workload's file is the same.
