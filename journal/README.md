@@ -24,4 +24,5 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The guards](guards.md): does each test fail without its guard?
 - [The simulation](simulation.md), and its [scripted loads](scripted-loads.md)
 - [The benchmark's runner and checker](benchmark-runner.md)
+- [An hour of chaos](chaos.md)
 - [The independent audit](audit.md), and [changes to fault tests](test-changes.md)
