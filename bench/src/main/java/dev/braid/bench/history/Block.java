@@ -34,8 +34,15 @@ final class Block {
     return bytes.flip();
   }
 
+  void clear() {
+    bytes.clear();
+    order = 0;
+    serial = 0;
+    time = 0;
+  }
+
   void add(Send send) {
-    begin(OUTCOMES.indexOf(send.outcome()), send.order(), send.serial(), send.scheduled());
+    begin(send.outcome().ordinal(), send.order(), send.serial(), send.scheduled());
     put(send.key());
     put(send.producer());
     put(send.sent() - send.scheduled());

@@ -2,31 +2,26 @@ package dev.braid.bench.history;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * One process's part of a history: a file of blocks, each {@code shard:int32 length:int32 records}.
- * All that concerns a sub-key falls in one shard, so that shards can be checked apart. Any thread
- * may record, and none waits for the disk.
+ * One process's part of a history. Any thread may record. It only appends to a block that it seldom
+ * shares, and a thread of the history's own sorts the records into a {@link ShardedFile}.
  */
 public final class HistoryWriter implements AutoCloseable {
   /** Past this many unwritten blocks, recording waits. */
   private static final int QUEUED_BLOCKS = 8_192;
 
-  /** Syncing in small steps spares the brokers' disk a great flush in mid-run. */
-  private static final int UNSYNCED_BYTES = 2 << 20;
+  private static final int STRIPES = 64;
+  private static final ByteBuffer END = ByteBuffer.allocate(0);
 
-  private static final ByteBuffer[] END = {};
-
-  private final Shard[] shards =
-      IntStream.range(0, History.SHARDS).mapToObj(Shard::new).toArray(Shard[]::new);
-  private final BlockingQueue<ByteBuffer[]> queue = new ArrayBlockingQueue<>(QUEUED_BLOCKS);
+  private final Stripe[] stripes =
+      Stream.generate(Stripe::new).limit(STRIPES).toArray(Stripe[]::new);
+  private final BlockingQueue<ByteBuffer> queue = new ArrayBlockingQueue<>(QUEUED_BLOCKS);
   private final CompletableFuture<Void> written;
 
   public HistoryWriter(Path folder, String name) {
@@ -37,57 +32,44 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   public void record(Send send) {
-    shardOf(send.order()).add(send);
+    stripe().add(send);
   }
 
   public void record(Sighting sighting) {
-    shardOf(sighting.order()).add(sighting);
+    stripe().add(sighting);
   }
 
-  private Shard shardOf(long order) {
-    return shards[(int) (((order * 0x9E3779B97F4A7C15L) >>> 32) % shards.length)];
+  private Stripe stripe() {
+    return stripes[(int) (Thread.currentThread().threadId() % STRIPES)];
   }
 
   @Override
   public void close() {
-    for (Shard shard : shards) {
-      shard.flush();
+    for (Stripe stripe : stripes) {
+      stripe.flush();
     }
     enqueue(END);
     written.join();
   }
 
-  private void enqueue(ByteBuffer[] parts) {
-    while (!queue.offer(parts) && !written.isDone()) {
+  private void enqueue(ByteBuffer records) {
+    while (!queue.offer(records) && !written.isDone()) {
       Time.sleep(Time.MILLISECOND);
     }
   }
 
   private void write(Path file) {
-    try (FileChannel out =
-        FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      long unsynced = 0;
-      for (ByteBuffer[] parts = queue.take(); parts.length > 0; parts = queue.take()) {
-        while (parts[1].hasRemaining()) {
-          unsynced += out.write(parts);
-        }
-        if (unsynced > UNSYNCED_BYTES) {
-          out.force(false);
-          unsynced = 0;
-        }
+    try (ShardedFile out = new ShardedFile(file)) {
+      for (ByteBuffer records = queue.take(); records.capacity() > 0; records = queue.take()) {
+        new Block(records).read(out::add, out::add);
       }
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("cannot write " + file, e);
     }
   }
 
-  private final class Shard {
-    private final int index;
+  private final class Stripe {
     private Block block = new Block();
-
-    Shard(int index) {
-      this.index = index;
-    }
 
     synchronized void add(Send send) {
       withRoom().add(send);
@@ -105,12 +87,8 @@ public final class HistoryWriter implements AutoCloseable {
     }
 
     synchronized void flush() {
-      ByteBuffer records = block.finish();
+      enqueue(block.finish());
       block = new Block();
-      enqueue(
-          new ByteBuffer[] {
-            ByteBuffer.allocate(8).putInt(index).putInt(records.remaining()).flip(), records
-          });
     }
   }
 }
