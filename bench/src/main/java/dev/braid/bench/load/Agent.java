@@ -68,12 +68,25 @@ public final class Agent {
       Instruction instruction = Json.read(line, Instruction.class);
       List<Role> roles = connected.join();
       switch (instruction.verb()) {
-        case START -> roles.forEach(role -> role.start(new RunClock(instruction.nanos())));
+        case START -> start(roles, new RunClock(instruction.nanos()));
         case FINISH -> finish(roles, history);
         default -> roles.getFirst().obey(instruction);
       }
     }
     Runtime.getRuntime().halt(1);
+  }
+
+  /**
+   * By the middle of the warm-up the clients have made their connections. One collection then makes
+   * them old, and no later one has to copy them.
+   */
+  private static void start(List<Role> roles, RunClock clock) {
+    roles.forEach(role -> role.start(clock));
+    Thread.startVirtualThread(
+        () -> {
+          clock.sleepUntil(clock.now() / 2);
+          System.gc();
+        });
   }
 
   private static synchronized void finish(List<Role> roles, HistoryWriter history) {

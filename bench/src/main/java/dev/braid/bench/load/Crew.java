@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
 /** One process's share of every group's workers. Workers are numbered through the whole run. */
@@ -28,8 +29,7 @@ final class Crew implements Role {
   private final List<Group> groups;
   private final Set<String> hotKeys;
   private final Map<Integer, Hand> hands = new ConcurrentHashMap<>();
-  private final Recorder hotMicros = new Recorder(2);
-  private final Recorder quietMicros = new Recorder(2);
+
   private volatile RunClock clock = new RunClock(0);
 
   Crew(Plan plan, int index, Clients clients, HistoryWriter history) {
@@ -104,7 +104,13 @@ final class Crew implements Role {
   public synchronized Status status() {
     Map<Integer, Long> delivered = new HashMap<>();
     Map<Integer, Status.Busy> busiest = new HashMap<>();
+    Histogram hot = new Histogram(2);
+    Histogram quiet = new Histogram(2);
     for (Hand hand : hands.values()) {
+      hand.interval = hand.hotMicros.getIntervalHistogram(hand.interval, false);
+      hot.add(hand.interval);
+      hand.interval = hand.quietMicros.getIntervalHistogram(hand.interval, false);
+      quiet.add(hand.interval);
       long handled = hand.handled.get();
       delivered.merge(hand.group, handled, Long::sum);
       if (hand.reader != null) {
@@ -115,11 +121,11 @@ final class Crew implements Role {
       }
       hand.reported = handled;
     }
-    return new Status(0, 0, 0, 0, 0, 0, delivered, busiest, p99(hotMicros), p99(quietMicros), null);
+    return new Status(0, 0, 0, 0, 0, 0, delivered, busiest, p99(hot), p99(quiet), null);
   }
 
-  private static double p99(Recorder micros) {
-    return micros.getIntervalHistogram().getValueAtPercentile(99) / 1e3;
+  private static double p99(Histogram micros) {
+    return micros.getValueAtPercentile(99) / 1e3;
   }
 
   @Override
@@ -132,9 +138,12 @@ final class Crew implements Role {
     private final int number;
     private final int group;
     private final AtomicLong handled = new AtomicLong();
+    private final Recorder hotMicros = new Recorder(2);
+    private final Recorder quietMicros = new Recorder(2);
     private volatile Reader reader;
     private volatile long frozenUntil = -Time.NEVER;
     private long reported;
+    private Histogram interval;
     private int pauses;
 
     Hand(int number, int group) {

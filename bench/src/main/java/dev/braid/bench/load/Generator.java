@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** Sends a share of the traffic in an open loop: on schedule, whatever became of earlier sends. */
 final class Generator implements Role {
   /** Waking for each message would cost more than sending it. The delay is counted as lag. */
-  private static final long LEAST_SLEEP = 150_000;
+  private static final long LEAST_SLEEP = 300_000;
 
   private final Plan plan;
   private final HistoryWriter history;
@@ -52,6 +52,7 @@ final class Generator implements Role {
   public void start(RunClock clock) {
     Thread.ofPlatform()
         .name("generator")
+        .priority(Thread.MAX_PRIORITY)
         .daemon()
         .start(
             () -> {
@@ -69,18 +70,14 @@ final class Generator implements Role {
   }
 
   private void send(Schedule.Event event, RunClock clock) {
-    Schedule.Order order = event.order();
-    if (order.producer == null) {
-      order.producer = producers.next(event.at());
-    }
-    Member producer = order.producer;
+    Member producer = schedule.producerOf(event, producers);
     if (producer == null || producer.killed) {
       return;
     }
     long number = serial += plan.generators();
-    String key = plan.keys().get(order.key);
-    String subKey = Send.subKey(order.id);
-    byte[] payload = payloads.make(order.id, number, event.at());
+    String key = plan.keys().get(event.key());
+    String subKey = Send.subKey(event.order());
+    byte[] payload = payloads.make(event.order(), number, event.at());
     int digest = Payloads.digest(key, subKey, payload);
     int size = payload.length;
     sent.incrementAndGet();
@@ -93,9 +90,9 @@ final class Generator implements Role {
           boolean inDoubtAtKill = producer.killed && outcome != Send.Outcome.ACKED;
           history.record(
               new Send(
-                  order.id,
+                  event.order(),
                   number,
-                  order.key,
+                  event.key(),
                   producer.id,
                   event.at(),
                   sentAt,

@@ -2,12 +2,14 @@ package dev.braid.bench.load;
 
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
+import dev.braid.bench.load.ProducerPool.Member;
 import dev.braid.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -20,23 +22,17 @@ import java.util.stream.IntStream;
  * messages arrive at exactly the workload's rate.
  */
 final class Schedule {
-  private static final long STEP = Time.MILLISECOND;
+  private static final long STEP = Wheel.STEP;
 
-  /** One sub-key's messages, or for the surge's single order, one of them. */
-  static final class Order {
-    final long id;
-    final int key;
+  /**
+   * One message.
+   *
+   * @param order names its sub-key
+   * @param slot where the order is kept while it is open
+   */
+  record Event(long at, long order, int key, int slot) {}
 
-    /** Chosen at the first event. */
-    ProducerPool.Member producer;
-
-    Order(long id, int key) {
-      this.id = id;
-      this.key = key;
-    }
-  }
-
-  record Event(long at, Order order) {}
+  private record Sleeper(long at, long order, int key, Member producer) {}
 
   private final class Source {
     private final Curve curve;
@@ -56,17 +52,20 @@ final class Schedule {
       double meanEvents = singleOrder ? 1 : (traffic.fewestEvents() + traffic.mostEvents()) / 2.0;
       untilNext -= curve.messages(from, from + span) / meanEvents * STEP / span;
       for (; untilNext < 0; untilNext += random.nextExponential()) {
-        Order order = singleOrder ? new Order(key, key) : newOrder(key);
+        int slot =
+            singleOrder ? keep(key, key, null) : keep(newOrder(), key < 0 ? drawKey() : key, null);
         int count =
             singleOrder ? 1 : random.nextInt(traffic.fewestEvents(), traffic.mostEvents() + 1);
         for (int i = 0; i < count; i++) {
-          due.add(new Event(curve.draw(from, from + span, random), order));
+          due.add(curve.draw(from, from + span, random), slot);
         }
       }
     }
   }
 
-  private final PriorityQueue<Event> due = new PriorityQueue<>(Comparator.comparingLong(Event::at));
+  private final Wheel due;
+  private final Queue<Sleeper> sleepers =
+      new PriorityQueue<>(Comparator.comparingLong(Sleeper::at));
   private final List<Source> sources = new ArrayList<>();
   private final Plan plan;
   private final Workload.Traffic traffic;
@@ -76,7 +75,12 @@ final class Schedule {
   private final double[] popularity;
   private final int hotKeys;
   private long nextOrder;
-  private long opened;
+
+  // The open orders, in a ring that takes longer than an order's span to come round.
+  private final long[] orders;
+  private final int[] keys;
+  private final Member[] producers;
+  private int lastSlot;
 
   Schedule(Plan plan, int generator, SplittableRandom random) {
     Workload workload = plan.workload();
@@ -87,7 +91,13 @@ final class Schedule {
         new Span(
             -Time.ofSeconds(workload.warmupSeconds()), Time.ofSeconds(workload.durationSeconds()));
     orderSpan = Math.max(1, Math.round(traffic.orderSpanMillis())) * STEP;
-    opened = run.start() - orderSpan;
+    double peakInAStep = workload.peakRate() / plan.generators() * Time.seconds(STEP);
+    due = new Wheel(run.start() - orderSpan - STEP, orderSpan, (int) (1.5 * peakInAStep));
+    int slots =
+        (int) (2 * peakInAStep * (orderSpan / STEP + 1)) + workload.producers().sleepers() + 1024;
+    orders = new long[slots];
+    keys = new int[slots];
+    producers = new Member[slots];
     hotKeys = plan.hotKeys().size();
     // The IDs below that are those of the hot keys' single orders.
     nextOrder = (long) hotKeys + generator;
@@ -109,29 +119,55 @@ final class Schedule {
   }
 
   /** Adds the one message that a sleeper sends, in the first half of the warm-up. */
-  void addFor(ProducerPool.Member sleeper) {
-    Order order = newOrder(-1);
-    order.producer = sleeper;
-    due.add(new Event(run.start() - (long) (random.nextDouble() * run.start() / 2), order));
+  void addFor(Member sleeper) {
+    long order = newOrder();
+    int key = drawKey();
+    long at = run.start() - (long) (random.nextDouble() * run.start() / 2);
+    sleepers.add(new Sleeper(at, order, key, sleeper));
   }
 
   /** The next message, or null at the end of the run. */
   Event next() {
-    for (; opened < run.end() && (due.isEmpty() || opened <= due.peek().at()); opened += STEP) {
+    while (!due.take()) {
+      due.turn();
+      if (due.from() >= run.end()) {
+        return null;
+      }
       for (Source source : sources) {
-        source.open(opened);
+        source.open(due.from());
+      }
+      while (!sleepers.isEmpty() && sleepers.peek().at() < due.from() + STEP) {
+        Sleeper sleeper = sleepers.remove();
+        due.add(sleeper.at(), keep(sleeper.order(), sleeper.key(), sleeper.producer()));
       }
     }
-    return due.poll();
+    int slot = due.takenNumber();
+    return new Event(due.takenAt(), orders[slot], keys[slot], slot);
   }
 
-  private Order newOrder(int key) {
-    nextOrder += plan.generators();
-    if (key >= 0) {
-      return new Order(nextOrder, key);
+  /** Who sends the latest event. An order goes to whoever has the turn at its first. */
+  Member producerOf(Event event, ProducerPool pool) {
+    if (producers[event.slot()] == null) {
+      producers[event.slot()] = pool.next(event.at());
     }
+    return producers[event.slot()];
+  }
+
+  private int keep(long order, int key, Member producer) {
+    lastSlot = (lastSlot + 1) % orders.length;
+    orders[lastSlot] = order;
+    keys[lastSlot] = key;
+    producers[lastSlot] = producer;
+    return lastSlot;
+  }
+
+  private long newOrder() {
+    return nextOrder += plan.generators();
+  }
+
+  private int drawKey() {
     int found =
         Arrays.binarySearch(popularity, random.nextDouble(popularity[popularity.length - 1]));
-    return new Order(nextOrder, hotKeys + (found < 0 ? -found - 1 : found));
+    return hotKeys + (found < 0 ? -found - 1 : found);
   }
 }

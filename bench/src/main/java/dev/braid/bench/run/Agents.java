@@ -1,5 +1,6 @@
 package dev.braid.bench.run;
 
+import dev.braid.bench.driver.JvmFlags;
 import dev.braid.bench.history.Json;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.load.Agent;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -41,36 +43,19 @@ final class Agents {
     }
   }
 
-  /**
-   * A pause of an agent would count against the broker, so each has a small young generation, and a
-   * heap touched in advance.
-   */
   private Child start(String role, int index, int count) {
     double rate = plan.workload().peakRate() / count;
     int threads = Math.clamp((long) Math.ceil(rate / 15_000), 1, 6);
-    int heapMegabytes = Math.clamp((long) rate / 25, 256, 2048);
     String name = role + "-" + index;
-    List<String> arguments =
-        List.of(
-            "-XX:+UseG1GC",
-            "-Xmn" + heapMegabytes / 8 + "m",
-            "-XX:MinHeapFreeRatio=0",
-            "-XX:MaxHeapFreeRatio=100",
-            "-XX:+UseTransparentHugePages",
-            "-Xms" + heapMegabytes + "m",
-            "-Xmx8g",
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0",
-            "-XX:ParallelGCThreads=6",
-            "-XX:+AlwaysPreTouch",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
-            Agent.class.getName(),
-            planFile.toString(),
-            workspace.history().toString(),
-            role,
-            Integer.toString(index),
-            Integer.toString(threads));
+    List<String> arguments = jvmFlags(rate);
+    Collections.addAll(
+        arguments,
+        Agent.class.getName(),
+        planFile.toString(),
+        workspace.history().toString(),
+        role,
+        Integer.toString(index),
+        Integer.toString(threads));
     return workspace.java(
         name,
         arguments,
@@ -81,6 +66,26 @@ final class Agents {
           }
           return isStatus;
         });
+  }
+
+  /**
+   * A pause of an agent would count against the broker. Little survives in one, so a large young
+   * generation, touched in advance, makes collections both rare and short.
+   */
+  private static List<String> jvmFlags(double rate) {
+    int heapMegabytes = Math.clamp((long) rate / 25, 256, 2048);
+    String flags =
+        """
+        -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:-UseAdaptiveSizePolicy
+        -Xms%dm -Xmn%dm -Xmx8g -XX:InitialTenuringThreshold=1 -XX:MaxTenuringThreshold=1
+        -XX:MetaspaceSize=256m -XX:SweeperThreshold=90 -XX:+ExitOnOutOfMemoryError
+        -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders
+        -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0
+        -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=5
+        -Dio.netty.leakDetection.level=disabled -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
+        """
+            .formatted(heapMegabytes, heapMegabytes * 3 / 4);
+    return JvmFlags.of(flags, "AGENT_JAVA_OPTS");
   }
 
   void awaitConnected() {

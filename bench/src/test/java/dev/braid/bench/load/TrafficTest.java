@@ -70,15 +70,14 @@ class TrafficTest {
     assertThat(
             (double)
                 EVENTS.stream()
-                    .filter(event -> event.order().key == key && window.contains(event.at()))
+                    .filter(event -> event.key() == key && window.contains(event.at()))
                     .count())
         .isCloseTo(expected, within(expected * 0.08));
   }
 
   @Test
   void ordersHaveTheirEventsWithinTheirSpan() {
-    Map<Long, List<Event>> orders =
-        EVENTS.stream().collect(Collectors.groupingBy(event -> event.order().id));
+    Map<Long, List<Event>> orders = EVENTS.stream().collect(Collectors.groupingBy(Event::order));
     assertThat(orders.remove(1L)).as("the single order").hasSizeBetween(19_000, 21_000);
     assertThat(orders.values())
         .allMatch(

@@ -2,6 +2,7 @@ package dev.braid.bench.driver.braid;
 
 import dev.braid.bench.driver.Clients;
 import dev.braid.bench.driver.Control;
+import dev.braid.bench.driver.JvmFlags;
 import dev.braid.bench.driver.Ports;
 import dev.braid.bench.driver.Servers;
 import dev.braid.bench.driver.Target;
@@ -19,14 +20,12 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Braid, on its default settings and its usual JVM flags. */
 public final class BraidTarget implements Target {
@@ -37,7 +36,7 @@ public final class BraidTarget implements Target {
 
   @Override
   public int sendsPerThread() {
-    return 25_000;
+    return 50_000;
   }
 
   @Override
@@ -103,7 +102,7 @@ public final class BraidTarget implements Target {
 
     @Override
     public List<String> launch(int node, boolean founding) {
-      List<String> arguments = new ArrayList<>(jvmFlags());
+      List<String> arguments = jvmFlags();
       arguments.addAll(
           List.of(
               FaultyNode.class.getName(),
@@ -126,11 +125,8 @@ public final class BraidTarget implements Target {
      */
     private static List<String> jvmFlags() {
       try (InputStream file = Server.class.getResourceAsStream("node.options")) {
-        return Stream.concat(
-                new String(file.readAllBytes(), StandardCharsets.UTF_8).lines(),
-                Stream.of(System.getenv().getOrDefault("NODE_JAVA_OPTS", "").split(" ", -1)))
-            .filter(flag -> flag.startsWith("-"))
-            .toList();
+        return JvmFlags.of(
+            new String(file.readAllBytes(), StandardCharsets.UTF_8), "NODE_JAVA_OPTS");
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
