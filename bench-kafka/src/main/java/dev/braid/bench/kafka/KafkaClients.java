@@ -43,7 +43,7 @@ final class KafkaClients implements Clients {
         workload.peakRate() / workload.producers().count() < LINGER_FROM_RATE ? 0 : salts ? 20 : 5;
   }
 
-  private Map<String, Object> settings(Map<String, Object> own) {
+  private Map<String, Object> settings(String party, Map<String, Object> own) {
     Map<String, Object> all =
         new HashMap<>(
             Map.of(
@@ -58,6 +58,7 @@ final class KafkaClients implements Clients {
                 "receive.buffer.bytes",
                 -1));
     all.putAll(own);
+    all.putAll(Overrides.of(party));
     return all;
   }
 
@@ -77,6 +78,7 @@ final class KafkaClients implements Clients {
     private final KafkaProducer<String, byte[]> producer =
         new KafkaProducer<>(
             settings(
+                "producer",
                 Map.of(
                     "acks",
                     "all",
@@ -163,6 +165,7 @@ final class KafkaClients implements Clients {
       consumer =
           new KafkaConsumer<>(
               settings(
+                  "consumer",
                   Map.of(
                       "group.id",
                       group,

@@ -1,5 +1,6 @@
 package dev.braid.bench.kafka;
 
+import dev.braid.bench.driver.JvmFlags;
 import dev.braid.bench.driver.Ports;
 import dev.braid.bench.driver.Servers;
 import dev.braid.bench.workload.Workload;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +18,13 @@ import org.apache.kafka.common.Uuid;
 
 /** KRaft brokers, the first three of which are also controllers, tuned as the trials found best. */
 final class KafkaServers implements Servers {
+  private static final String JVM_FLAGS =
+      """
+      -Xms1g -Xmx1g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders
+      -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:ParallelGCThreads=4
+      -XX:InitiatingHeapOccupancyPercent=35 -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
+      """;
+
   private final String clusterId = Uuid.randomUuid().toString();
   private final Map<String, Integer> ports = new ConcurrentHashMap<>();
   private final Workload.Layout layout;
@@ -50,23 +59,20 @@ final class KafkaServers implements Servers {
   public List<String> launch(int node, boolean founding) {
     try {
       Path settings =
-          Files.writeString(folder.resolve("node-" + node + ".properties"), settings(node));
-      return List.of(
-          "-Xms1g",
-          "-Xmx1g",
-          "-XX:+AlwaysPreTouch",
-          "-XX:+UseTransparentHugePages",
-          "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=20",
-          "-XX:ParallelGCThreads=4",
-          "-XX:InitiatingHeapOccupancyPercent=35",
-          "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
-          KafkaNode.class.getName(),
-          settings.toString(),
-          clusterId);
+          Files.writeString(
+              folder.resolve("node-" + node + ".properties"), settings(node) + overrides());
+      List<String> arguments = JvmFlags.of(JVM_FLAGS, "NODE_JAVA_OPTS");
+      Collections.addAll(arguments, KafkaNode.class.getName(), settings.toString(), clusterId);
+      return arguments;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static String overrides() {
+    return Overrides.of("broker").entrySet().stream()
+        .map(setting -> setting + "\n")
+        .collect(Collectors.joining());
   }
 
   private String settings(int node) {

@@ -11,6 +11,7 @@ import dev.braid.bench.workload.WorkloadException;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -72,17 +73,22 @@ public abstract sealed class KafkaTarget implements Target {
     List<Fault> faults =
         workload.faults().stream().map(fault -> fit(fault, workload, notes)).toList();
     Workload.Producers producers = workload.producers();
-    if (producers.count() > MOST_PRODUCERS) {
+    int count =
+        Optional.ofNullable(Overrides.of("run").get("producers"))
+            .map(Integer::parseInt)
+            .orElse(producers.count() > MOST_PRODUCERS ? FEWER_PRODUCERS : producers.count());
+    Overrides.given().ifPresent(text -> notes.add("Kafka was tuned with " + text));
+    if (count != producers.count()) {
       notes.add(
           "Kafka ran with "
-              + FEWER_PRODUCERS
+              + count
               + " producers, not "
               + producers.count()
               + ", which lets each of them batch more");
       producers =
           new Workload.Producers(
-              FEWER_PRODUCERS,
-              producers.sleepers() * FEWER_PRODUCERS / producers.count(),
+              count,
+              producers.sleepers() * count / producers.count(),
               producers.wakeAtSeconds(),
               producers.restartsPerSecond());
     }
@@ -117,7 +123,7 @@ public abstract sealed class KafkaTarget implements Target {
   /** Nearly every send wakes its producer's own thread, which has cost up to 100 µs. */
   @Override
   public int sendsPerThread() {
-    return 4_000;
+    return 10_000;
   }
 
   @Override
