@@ -31,6 +31,11 @@ public final class HistoryWriter implements AutoCloseable {
             () -> write(file), task -> Thread.ofPlatform().name("history").daemon().start(task));
   }
 
+  /** One that keeps nothing, for rehearsals. */
+  public HistoryWriter() {
+    written = CompletableFuture.completedFuture(null);
+  }
+
   public void record(Send send) {
     stripe().add(send);
   }

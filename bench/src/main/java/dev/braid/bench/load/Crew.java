@@ -2,7 +2,9 @@ package dev.braid.bench.load;
 
 import dev.braid.bench.driver.Clients;
 import dev.braid.bench.driver.Clients.Reader;
+import dev.braid.bench.driver.Clients.Sink;
 import dev.braid.bench.history.HistoryWriter;
+import dev.braid.bench.history.Send;
 import dev.braid.bench.history.Sighting;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.workload.Fault;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
@@ -22,6 +25,7 @@ import org.HdrHistogram.Recorder;
 final class Crew implements Role {
   private static final String REREAD_GROUP = "final-reread";
   private static final int REREADERS = 4;
+  private static final int REHEARSED = 20_000;
 
   private final Plan plan;
   private final Clients clients;
@@ -48,12 +52,23 @@ final class Crew implements Role {
       }
     }
     hotKeys = Set.copyOf(plan.hotKeys());
+    rehearse();
     List<Hand> onTime =
         hands.values().stream()
             .filter(hand -> groups.get(hand.group).startAtSeconds() == null)
             .toList();
     onTime.forEach(Hand::join);
     onTime.forEach(Hand::awaitReady);
+  }
+
+  /** A handler's first calls would otherwise take a thousand times what the workload says. */
+  private void rehearse() {
+    Sink handler = new Hand(-1, 0).handler(new HistoryWriter(), new Pace(1));
+    Payloads payloads = new Payloads(plan.workload().traffic(), new SplittableRandom(0));
+    for (int i = 0; i < REHEARSED; i++) {
+      String key = plan.keys().get(i % plan.keys().size());
+      handler.handle(key, Send.subKey(i), payloads.make(i, i, clock.now()), i, i, i);
+    }
   }
 
   @Override
@@ -156,7 +171,6 @@ final class Crew implements Role {
         return;
       }
       Group settings = groups.get(group);
-      Pace pace = new Pace(settings.costMicros());
       boolean freezable =
           plan.workload().faults().stream()
               .anyMatch(
@@ -170,33 +184,37 @@ final class Crew implements Role {
               settings.name(),
               Plan.workerName(number),
               freezable,
-              (key, subKey, payload, lane, offset, id) -> {
-                long began = System.nanoTime();
-                long now = began - clock.origin();
-                history.record(
-                    new Sighting(
-                        Payloads.order(payload),
-                        Payloads.serial(payload),
-                        group,
-                        number,
-                        now,
-                        lane,
-                        offset,
-                        id,
-                        Payloads.digest(key, subKey, payload)));
-                handled.incrementAndGet();
-                if (group < groups.size() - 1) {
-                  (hotKeys.contains(key) ? hotMicros : quietMicros)
-                      .recordValue(Math.max(0, now - Payloads.scheduled(payload)) / 1_000);
-                }
-                if (now < frozenUntil) {
-                  clock.sleepUntil(frozenUntil);
-                }
-                pace.spend(began);
-              });
+              handler(history, new Pace(settings.costMicros())));
       if (pauses > 0) {
         reader.setPaused(true);
       }
+    }
+
+    Sink handler(HistoryWriter history, Pace pace) {
+      return (key, subKey, payload, lane, offset, id) -> {
+        long began = System.nanoTime();
+        long now = began - clock.origin();
+        history.record(
+            new Sighting(
+                Payloads.order(payload),
+                Payloads.serial(payload),
+                group,
+                number,
+                now,
+                lane,
+                offset,
+                id,
+                Payloads.digest(key, subKey, payload)));
+        handled.incrementAndGet();
+        if (group < groups.size() - 1) {
+          (hotKeys.contains(key) ? hotMicros : quietMicros)
+              .recordValue(Math.max(0, now - Payloads.scheduled(payload)) / 1_000);
+        }
+        if (now < frozenUntil) {
+          clock.sleepUntil(frozenUntil);
+        }
+        pace.spend(began);
+      };
     }
 
     void awaitReady() {
