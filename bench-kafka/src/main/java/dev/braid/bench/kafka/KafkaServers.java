@@ -95,6 +95,8 @@ final class KafkaServers implements Servers {
     socket.receive.buffer.bytes=-1
     replica.socket.receive.buffer.bytes=-1
     replica.fetch.max.bytes=8388608
+    replica.fetch.min.bytes=%d
+    replica.fetch.wait.max.ms=%d
     message.max.bytes=2097152
     socket.listen.backlog.size=1024
     queued.max.requests=1000
@@ -116,8 +118,12 @@ final class KafkaServers implements Servers {
                 .collect(Collectors.joining(",")),
             layout.zoneOf(node),
             disk(node),
-            syncs ? 32 : 8,
+            syncs ? 32 : 4,
             syncs ? 7 : 1,
-            controllers);
+            controllers,
+            // Followers that fetch every 2 ms, and not for every message, save an eighth of the
+            // CPU.
+            syncs ? 1 : 1_000_000,
+            syncs ? 500 : 2);
   }
 }
