@@ -111,6 +111,43 @@ class BenchTest {
   }
 
   @Test
+  void aSplitInAClusterThatTheRunDidNotStartTriggersItsFaultProgram() throws IOException {
+    String file = workload("faults: [{ on: 'split:hot', do: kill, target: 'leader:hot' }]");
+    try (LocalCluster cluster = LocalCluster.found(folder.resolve("cluster"), 3, Launch.DEFAULT)) {
+      Path program =
+          Files.writeString(
+              folder.resolve("faults"),
+              """
+              #!/bin/sh
+              if [ $1 = watch ]; then tail -qn0 -f %s; else echo "$@" >>%s; fi
+              """
+                  .formatted(
+                      cluster.nodes().stream()
+                          .map(node -> node.log().toString())
+                          .collect(Collectors.joining(" ")),
+                      path("calls")));
+      assertThat(program.toFile().setExecutable(true)).isTrue();
+      BenchMain.execute(
+          "run",
+          file,
+          "--data",
+          path("data"),
+          "--report",
+          path("run.json"),
+          "--cluster",
+          cluster.seeds().getFirst().toString(),
+          "--fault-program",
+          program.toString());
+      assertThat(soundReport("run.json").get("faults")).hasSize(1);
+      String call = Files.readString(folder.resolve("calls"));
+      assertThat(call).matches("begin kill \\d\n");
+      assertThat(cluster.node(Integer.parseInt(call.replaceAll("\\D", ""))).log())
+          .content()
+          .contains("sealing: kind=SPLIT");
+    }
+  }
+
+  @Test
   void anInterruptedRunLeavesNoProcessAndNoData() throws IOException {
     String file = workload("faults: [{ at_s: 0, do: pause, target: random }]");
     Process run =

@@ -60,7 +60,9 @@ public final class RunCommand implements Callable<Integer> {
     @Option(
         names = "--fault-program",
         paramLabel = "FILE",
-        description = "Called as FILE begin|end ACTION NODE... for faults on brokers.")
+        description =
+            "Called as FILE begin|end ACTION NODE... for faults on brokers, and as FILE watch"
+                + " to print their logs for triggers.")
     Path faultProgram;
 
     Setup.Outside outside() {

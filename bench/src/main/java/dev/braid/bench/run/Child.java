@@ -78,6 +78,13 @@ final class Child {
     process.onExit().join();
   }
 
+  /** For a script, whose own children would outlive it. */
+  void killFamily() {
+    List<ProcessHandle> descendants = process.descendants().toList();
+    kill();
+    descendants.forEach(ProcessHandle::destroyForcibly);
+  }
+
   void setStopped(boolean stopped) {
     try {
       new ProcessBuilder("sh", "-c", "kill -" + (stopped ? "STOP " : "CONT ") + process.pid())

@@ -75,6 +75,10 @@ final class Conductor implements AutoCloseable {
                 target.servers(workload, workspace.root()),
                 workload.cluster().brokers(),
                 this::onLogLine);
+    if (brokers instanceof OutsideBrokers outside
+        && workload.faults().stream().anyMatch(fault -> fault.trigger() != null)) {
+      outside.watch(workspace, this::onLogLine);
+    }
     control = target.control(brokers.seeds());
   }
 

@@ -48,9 +48,9 @@ public final class Run {
     target = Targets.find(setup.target());
     workload = target.fit(asked, notes);
     for (Fault fault : setup.outside() == null ? List.<Fault>of() : workload.faults()) {
-      if (fault.trigger() != null) {
+      if (fault.trigger() != null && setup.outside().faultProgram() == null) {
         throw new WorkloadException(
-            "triggers need the brokers' logs, and so a cluster that the run starts itself");
+            "to see the seals of a cluster that it did not start, the run needs --fault-program");
       } else if (!fault.aim().victim().isClient() && setup.outside().faultProgram() == null) {
         throw new WorkloadException(
             "to "

@@ -46,11 +46,8 @@ final class Workspace implements AutoCloseable {
     return history;
   }
 
-  /** Starts a JVM. Lines that {@code listener} does not claim go to the log of that name. */
-  synchronized Child java(String name, List<String> arguments, Predicate<String> listener) {
-    if (stopped) {
-      throw new IllegalStateException("the run is over");
-    }
+  /** Starts a JVM like this one. */
+  Child java(String name, List<String> arguments, Predicate<String> listener) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -61,6 +58,14 @@ final class Workspace implements AutoCloseable {
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:-UsePerfData"));
     command.addAll(arguments);
+    return start(name, command, listener);
+  }
+
+  /** Starts a process. Lines that {@code listener} does not claim go to the log of that name. */
+  synchronized Child start(String name, List<String> command, Predicate<String> listener) {
+    if (stopped) {
+      throw new IllegalStateException("the run is over");
+    }
     children.add(new Child(name, command, history.resolve(name + ".log"), listener));
     return children.getLast();
   }
@@ -68,7 +73,7 @@ final class Workspace implements AutoCloseable {
   /** Kills every process, and lets no more start. */
   synchronized void stopProcesses() {
     stopped = true;
-    children.forEach(Child::kill);
+    children.forEach(Child::killFamily);
   }
 
   private synchronized void destroy() {
