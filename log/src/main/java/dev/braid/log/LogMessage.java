@@ -19,12 +19,9 @@ public sealed interface LogMessage {
       int term, Point previous, long commitIndex, long flow, boolean gap, List<byte[]> frames)
       implements OfRaft {}
 
-  /**
-   * The entries up to {@code lastIndex} are synced. The replica is {@code fit} if it would accept
-   * the lead.
-   */
+  /** The entries up to {@code lastIndex} are synced. */
   @Tag(2)
-  record Appended(int term, long lastIndex, long flow, boolean fit) implements OfRaft {}
+  record Appended(int term, long lastIndex, long flow, Standing standing) implements OfRaft {}
 
   /**
    * The entries did not follow on. It says where the sender's log ends, so that the leader need not

@@ -9,7 +9,13 @@ import dev.braid.protocol.port.Loop;
 
 /** What the parts of one node share. */
 public record NodeContext(
-    Host host, BrokerSettings settings, Disk disk, Marks marks, Directory directory, Peers peers) {
+    Host host,
+    BrokerSettings settings,
+    Disk disk,
+    Marks marks,
+    Directory directory,
+    Peers peers,
+    Stalls stalls) {
   public int id() {
     return settings.self().id();
   }

@@ -35,6 +35,14 @@ public sealed interface PeerMessage {
   record OfLog(int log, long fromGeneration, long toGeneration, LogMessage message)
       implements PeerMessage {}
 
+  /** Asks for an echo, on the same connection. */
+  @Tag(3)
+  record Ping() implements PeerMessage {}
+
+  /** Says whether the sender's loop has been late lately. */
+  @Tag(4)
+  record Echo(boolean stalled) implements PeerMessage {}
+
   /**
    * To the controller, with news of the logs that the sender leads. Any node answers it with {@link
    * Update}.

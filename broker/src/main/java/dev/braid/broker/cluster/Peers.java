@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,14 +38,21 @@ public final class Peers {
   private final NodeInfo self;
   private final Directory directory;
   private final Consumer<PeerMessage> toSelf;
+  private final IntConsumer onRefused;
   private final Map<Integer, Line> byNode = new TreeMap<>();
   private final Map<Address, Line> bySeed = new LinkedHashMap<>();
 
-  public Peers(Host host, NodeInfo self, Directory directory, Consumer<PeerMessage> toSelf) {
+  public Peers(
+      Host host,
+      NodeInfo self,
+      Directory directory,
+      Consumer<PeerMessage> toSelf,
+      IntConsumer onRefused) {
     this.host = host;
     this.self = self;
     this.directory = directory;
     this.toSelf = toSelf;
+    this.onRefused = onRefused;
   }
 
   public void send(int node, PeerMessage message) {
@@ -144,6 +152,7 @@ public final class Peers {
     private long redialAt;
     private long sentAt;
     private long unansweredSince;
+    private boolean welcomed;
     private boolean warned;
 
     Line(Address address, int node) {
@@ -167,17 +176,22 @@ public final class Peers {
         hangUp();
       }
       if (connection == null && now >= redialAt) {
-        unansweredSince = now;
-        dialledAt = now;
-        connection = host.network().connect(address, this);
-        connection.send(
-            Request.CODEC.encode(
-                new Request.Hello(Limits.PROTOCOL_VERSION, self.id(), directory.clusterId(), "")));
-        connection.send(PeerMessage.CODEC.encode(new PeerMessage.Introduce(self)));
+        dial();
       }
       if (connection != null && connection.isWritable()) {
         connection.send(frame);
       }
+    }
+
+    private void dial() {
+      dialledAt = host.loop().nanos();
+      unansweredSince = dialledAt;
+      welcomed = false;
+      connection = host.network().connect(address, this);
+      connection.send(
+          Request.CODEC.encode(
+              new Request.Hello(Limits.PROTOCOL_VERSION, self.id(), directory.clusterId(), "")));
+      connection.send(PeerMessage.CODEC.encode(new PeerMessage.Introduce(self)));
     }
 
     @Override
@@ -185,6 +199,7 @@ public final class Peers {
       try {
         switch (Reply.CODEC.decode(frame)) {
           case Reply.Welcome welcome when node == Ids.NO_NODE || welcome.node() == node -> {
+            welcomed = true;
             answeredAs = welcome.node();
             learn(new NodeInfo(answeredAs, address, "", ""));
           }
@@ -206,9 +221,14 @@ public final class Peers {
 
     @Override
     public void onClosed(Connection closed) {
-      if (closed == connection) {
+      if (closed == connection && welcomed && host.loop().nanos() - dialledAt > REDIAL_NANOS) {
+        dial(); // At once, to tell a broken connection from a process that has ended.
+      } else if (closed == connection) {
         connection = null;
         redialAt = host.loop().nanos() + REDIAL_NANOS;
+        if (!welcomed) {
+          onRefused.accept(node);
+        }
         // It may have moved, and the directory may know where to.
         directory
             .node(node)

@@ -4,11 +4,14 @@ import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.access.Guard;
 import dev.braid.broker.access.Rules;
 import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.Echoes;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Peers;
+import dev.braid.broker.cluster.Stalls;
 import dev.braid.broker.group.Roster;
 import dev.braid.log.Marks;
+import dev.braid.log.Standing;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.Limits;
@@ -16,6 +19,7 @@ import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
@@ -39,6 +43,7 @@ public final class Broker implements Connection.Listener {
 
   private final NodeContext node;
   private final Guard guard;
+  private final Echoes echoes;
   private final Roster roster;
   private final Follower follower;
   private final Replicas replicas;
@@ -51,8 +56,11 @@ public final class Broker implements Connection.Listener {
 
   public Broker(Host host, Disk disk, BrokerSettings settings) {
     Directory directory = new Directory();
-    Peers peers = new Peers(host, settings.self(), directory, this::onOwnMessage);
-    node = new NodeContext(host, settings, disk, new Marks(), directory, peers);
+    Peers peers = new Peers(host, settings.self(), directory, this::onOwnMessage, this::onRefused);
+    node =
+        new NodeContext(
+            host, settings, disk, new Marks(), directory, peers, new Stalls(host.loop()));
+    echoes = new Echoes(node);
     guard = new Guard(node);
     roster = new Roster(node);
     follower = new Follower(node);
@@ -119,10 +127,20 @@ public final class Broker implements Connection.Listener {
 
   private void tick() {
     boolean willing = !stopping && !node.isDiskFull();
-    replicas.all().forEach(replica -> replica.setWilling(willing));
+    echoes.tick(
+        replicas.all().mapToLong(Replica::appliedIndex).sum(),
+        replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
+    Standing standing = new Standing(willing, echoes.reach());
+    replicas.all().forEach(replica -> replica.setStanding(standing));
     follower.tick();
     roster.prune();
-    node.loop().schedule(node.loop().untilNext(TICK_NANOS), this::tick);
+    long untilNext = node.loop().untilNext(TICK_NANOS);
+    node.stalls().onTick(untilNext);
+    node.loop().schedule(untilNext, this::tick);
+  }
+
+  private void onRefused(int peer) {
+    replicas.all().forEach(replica -> replica.onRefused(peer));
   }
 
   private void onOwnMessage(PeerMessage message) {

@@ -145,6 +145,7 @@ public final class Dispatcher {
         }
       }
       case PeerMessage.Introduce introduce -> node.peers().onIntroduced(introduce.node());
+      case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
       case PeerMessage.Heartbeat heartbeat -> follower.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> follower.onUpdate(from, update);
       case PeerMessage.ReadFor read ->

@@ -60,7 +60,7 @@ public final class Session implements Client {
       if (!open) {
         return;
       } else if (peer != Ids.NO_NODE) {
-        dispatcher.onPeerMessage(peer, PeerMessage.CODEC.decode(frame));
+        onPeerMessage(PeerMessage.CODEC.decode(frame));
       } else if (greeted) {
         onRequest(Request.CODEC.decode(frame));
       } else {
@@ -68,6 +68,15 @@ public final class Session implements Client {
       }
     } catch (MalformedException e) {
       end(Problem.Code.MALFORMED, "a malformed frame: " + e.getMessage());
+    }
+  }
+
+  /** A ping has its own connection, so it must not pass for a sign of life on the peer's line. */
+  private void onPeerMessage(PeerMessage message) {
+    if (message instanceof PeerMessage.Ping) {
+      sendFrame(PeerMessage.CODEC.encode(new PeerMessage.Echo(node.stalls().hasStalled())));
+    } else {
+      dispatcher.onPeerMessage(peer, message);
     }
   }
 

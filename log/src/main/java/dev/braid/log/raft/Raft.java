@@ -5,6 +5,7 @@ import static dev.braid.protocol.Invariant.check;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.Standing;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.MemberChange;
@@ -57,8 +58,7 @@ public final class Raft {
     /** Whether a candidate whose log ends there may have this replica's vote, or stand. */
     boolean mayElect(ReplicaId candidate, Point last);
 
-    /** Whether this replica would accept the lead. */
-    boolean isFit();
+    Standing standing();
 
     /** Applied entries are committed, though after a restart MicroRaft does not yet know it. */
     long appliedIndex();
@@ -76,15 +76,15 @@ public final class Raft {
   public static final class Follower {
     private long sentAt;
     private long heardAt;
-    private boolean fit;
+    private Standing standing = Standing.UNFIT;
     private boolean loading;
 
     public long heardAt() {
       return heardAt;
     }
 
-    public boolean isFit() {
-      return fit;
+    public Standing standing() {
+      return standing;
     }
   }
 
@@ -97,6 +97,7 @@ public final class Raft {
   private final RaftNodeImpl node;
   private final RaftState state;
   private final RingGuard ringGuard;
+  private final Succession succession;
   private final Map<ReplicaId, Follower> followers = new HashMap<>();
   private long syncAskedUpTo;
   private boolean probedByGap;
@@ -131,6 +132,7 @@ public final class Raft {
     this.state = node.state();
     timekeeper.observe(state.term(), true);
     this.ringGuard = new RingGuard(state.log());
+    this.succession = new Succession(context, timekeeper, node);
   }
 
   private void onReport(RaftNodeReport report) {
@@ -230,9 +232,15 @@ public final class Raft {
     state.completeLeadershipTransfer(new TimeoutException());
   }
 
+  public void onRefused(int peer) {
+    succession.onRefused(peer);
+  }
+
   public void receive(ReplicaId from, LogMessage.OfRaft message) {
     if (hasEnded()) {
       return;
+    } else if (message instanceof LogMessage.Canvass canvass && canvass.term() > state.term()) {
+      succession.onCanvass(from);
     }
     switch (message) {
       case LogMessage.Append append -> onAppend(from, append);
@@ -246,7 +254,8 @@ public final class Raft {
       // Guard: a replica whose disk was rolled back may stand twice in a term, on two logs.
       case LogMessage.Ballot ballot when ballot.granted() && !ballot.last().equals(tail.last()) ->
           context.marks().hit("log.stale_ballot");
-      case LogMessage.TakeOver _ when !owner.isFit() -> context.marks().hit("log.lead_declined");
+      case LogMessage.TakeOver _ when !owner.standing().fit() ->
+          context.marks().hit("log.lead_declined");
       default -> hand(from, message, List.of());
     }
   }
@@ -289,7 +298,7 @@ public final class Raft {
   private void onAppended(ReplicaId from, LogMessage.Appended appended) {
     if (isLeader() && appended.term() == state.term()) {
       follower(from).heardAt = context.nanos();
-      follower(from).fit = appended.fit();
+      follower(from).standing = appended.standing();
     }
     hand(from, appended, List.of());
     if (isLeader() && matchIndex(from) > 0 && matchIndex(from) < tail.last().index()) {
@@ -373,7 +382,7 @@ public final class Raft {
                     term,
                     success.getLastLogIndex(),
                     success.getFlowControlSequenceNumber(),
-                    owner.isFit()));
+                    owner.standing()));
         case AppendEntriesFailureResponse _ when probedByGap -> owner.onGap(to);
         case AppendEntriesFailureResponse failure ->
             sendOnceDurable(

@@ -25,6 +25,7 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   private static final int SPEED = 10;
   private static final long JITTER_SHARE = 4;
   private static final long ELECTION_MILLIS = 200;
+  private static final int LEADER_TIMEOUT_SECONDS = 7;
   private static final int MAX_DOUBLINGS = 3;
 
   /** The most entries that may be uncommitted. One is usual. */
@@ -37,6 +38,7 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   private int term;
   private int failedTerms;
   private long termBegan;
+  private long skippedMillis;
   private boolean running;
   private boolean stopped;
 
@@ -54,7 +56,7 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   static RaftConfig config(LogSettings settings) {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
-        .setLeaderHeartbeatTimeoutSecs(7)
+        .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_SECONDS)
         .setLeaderElectionTimeoutMillis(ELECTION_MILLIS * SPEED)
         .setRaftNodeReportPublishPeriodSecs(86_400)
         .setCommitCountToTakeSnapshot(settings.tailEntries())
@@ -87,6 +89,11 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   boolean isElecting() {
     return failedTerms > 1
         && context.nanos() - termBegan < patience() * ELECTION_MILLIS * Clock.MILLISECOND;
+  }
+
+  /** Makes it seem that the leader has been silent for too long, until it is next heard. */
+  void skipLeaderTimeout() {
+    skippedMillis += TimeUnit.SECONDS.toMillis(LEADER_TIMEOUT_SECONDS);
   }
 
   void stop() {
@@ -141,7 +148,7 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
 
   @Override
   public long millis() {
-    return (1L << 40) + context.nanos() / (Clock.MILLISECOND / SPEED);
+    return (1L << 40) + skippedMillis + context.nanos() / (Clock.MILLISECOND / SPEED);
   }
 
   @Override

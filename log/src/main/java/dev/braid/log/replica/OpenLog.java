@@ -5,6 +5,7 @@ import static dev.braid.protocol.Invariant.check;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.Standing;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.raft.Raft;
 import dev.braid.log.store.Archive;
@@ -32,18 +33,18 @@ final class OpenLog implements Raft.Owner {
   private static final long HEAD_START_NANOS = Clock.SECOND;
 
   /**
-   * A disk is slow once a sync has been this late at each tick for as long as {@link
-   * #SLOW_FOR_NANOS}.
+   * A disk is slow once a sync has been this late at {@link #SLOW_TICKS} ticks in a row. Ticks, and
+   * not time, since to a loop that has stalled every sync looks late.
    */
   private static final long LATE_SYNC_NANOS = 100 * Clock.MILLISECOND;
 
-  private static final long SLOW_FOR_NANOS = 500 * Clock.MILLISECOND;
+  private static final int SLOW_TICKS = 10;
 
   /** What an open log asks of its replica. */
   interface Owner {
     List<ReplicaId> wanted();
 
-    boolean isWilling();
+    Standing standing();
 
     void onGap(ReplicaId leader);
 
@@ -62,7 +63,7 @@ final class OpenLog implements Raft.Owner {
   private final Owner owner;
   private Raft raft;
   private long joinedAt;
-  private long syncTimelyAt;
+  private int lateTicks;
 
   /** Not null just while this replica serves as leader. */
   private Steward steward;
@@ -87,7 +88,6 @@ final class OpenLog implements Raft.Owner {
     this.inquiry = inquiry;
     this.machine = machine;
     this.owner = owner;
-    this.syncTimelyAt = context.nanos();
   }
 
   /** Applies the entries that the log itself shows to have been committed. */
@@ -126,13 +126,17 @@ final class OpenLog implements Raft.Owner {
     }
   }
 
-  void tick() {
-    if (tail.syncDelayNanos() < LATE_SYNC_NANOS) {
-      syncTimelyAt = context.nanos();
+  void onRefused(int peer) {
+    if (raft != null) {
+      raft.onRefused(peer);
     }
+  }
+
+  void tick() {
+    lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
     mender.tick(applier.members().all());
     if (steward != null) {
-      steward.tick(applier.members(), owner.wanted(), isFit());
+      steward.tick(applier.members(), owner.wanted(), standing());
       onChange();
     }
   }
@@ -260,8 +264,10 @@ final class OpenLog implements Raft.Owner {
   }
 
   @Override
-  public boolean isFit() {
-    return owner.isWilling() && context.nanos() - syncTimelyAt < SLOW_FOR_NANOS;
+  public Standing standing() {
+    return lateTicks < SLOW_TICKS
+        ? owner.standing()
+        : new Standing(false, owner.standing().reach());
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.Standing;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Files;
 import dev.braid.log.disk.Folder;
@@ -44,7 +45,7 @@ public final class Replica {
   private Inquiry inquiry;
   private LogInfo info;
   private long infoVersion;
-  private boolean willing = true;
+  private Standing standing = Standing.GOOD;
   private boolean vouched;
   private boolean damaged;
   private boolean recovering;
@@ -97,9 +98,9 @@ public final class Replica {
     infoVersion = version;
   }
 
-  /** A replica that is not willing hands over the lead, and declines it. */
-  public void setWilling(boolean value) {
-    willing = value;
+  /** Passes on what the node knows of itself. */
+  public void setStanding(Standing value) {
+    standing = value;
   }
 
   /** An operator swears that the disk is not an old copy. */
@@ -129,6 +130,13 @@ public final class Replica {
         }
       }
       default -> {}
+    }
+  }
+
+  /** Another node has refused a connection. */
+  public void onRefused(int peer) {
+    if (open != null) {
+      open.onRefused(peer);
     }
   }
 
@@ -350,6 +358,10 @@ public final class Replica {
     return open != null;
   }
 
+  public long appliedIndex() {
+    return open == null ? 0 : open.appliedIndex();
+  }
+
   public int term() {
     return open == null ? 0 : open.tail.term();
   }
@@ -417,8 +429,8 @@ public final class Replica {
     }
 
     @Override
-    public boolean isWilling() {
-      return willing;
+    public Standing standing() {
+      return standing;
     }
 
     @Override

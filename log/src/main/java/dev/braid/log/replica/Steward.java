@@ -2,11 +2,13 @@ package dev.braid.log.replica;
 
 import dev.braid.log.Members;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.Standing;
 import dev.braid.log.raft.Raft;
 import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.Tail;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +28,8 @@ final class Steward {
   private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
   private static final long SILENT_NANOS = 400 * Clock.MILLISECOND;
   private static final long HAND_OVER_NANOS = 100 * Clock.MILLISECOND;
-  private static final long HAND_OVER_RETRY_NANOS = 300 * Clock.MILLISECOND;
+  private static final long SLOW_HAND_OVER_NANOS = Clock.SECOND;
+  private static final long HAND_OVER_RETRY_NANOS = 200 * Clock.MILLISECOND;
 
   /**
    * How long the preferred replica must keep up before it gets the lead back: clients need time to
@@ -56,6 +59,7 @@ final class Steward {
   private long busyAt;
   private ReplicaId successor;
   private long handOverAt;
+  private long patienceNanos;
 
   /** Waits for rest, or an earlier entry could commit on a replica that thinks itself a learner. */
   private ReplicaId promoting;
@@ -92,7 +96,7 @@ final class Steward {
     }
   }
 
-  void tick(Members members, List<ReplicaId> wanted, boolean fit) {
+  void tick(Members members, List<ReplicaId> wanted, Standing own) {
     long now = context.nanos();
     keepingUpSince.keySet().retainAll(members.all());
     keptUpAt.keySet().retainAll(members.all());
@@ -111,11 +115,11 @@ final class Steward {
     busyAt = tail.openBytes() - openBytesAtTick > BUSY_BYTES_PER_TICK ? now : busyAt;
     openBytesAtTick = tail.openBytes();
     promoting = null;
-    if (successor != null && now - handOverAt > HAND_OVER_NANOS) {
+    if (successor != null && now - handOverAt > patienceNanos) {
       context.marks().hit("log.hand_over_abandoned");
       successor = null;
       raft.abandonTransfer();
-    } else if (successor == null && !considerHandOver(members, wanted, fit) && !wanted.isEmpty()) {
+    } else if (successor == null && !considerHandOver(members, wanted, own) && !wanted.isEmpty()) {
       reconcile(members, wanted);
     }
   }
@@ -126,30 +130,48 @@ final class Steward {
         : STEADY_NANOS;
   }
 
-  private boolean considerHandOver(Members members, List<ReplicaId> wanted, boolean fit) {
-    boolean mustGo = !fit || (!wanted.isEmpty() && !wanted.contains(context.self()));
-    Stream<ReplicaId> candidates =
-        mustGo
-            ? Stream.concat(wanted.stream(), fit ? Stream.empty() : members.voters().stream())
-            : wanted.stream().limit(1).filter(peer -> hasKeptUp(peer, steadyNanos()));
-    if (context.nanos() - handOverAt > HAND_OVER_RETRY_NANOS) {
-      successor =
-          candidates
-              .filter(
-                  peer ->
-                      members.voters().contains(peer)
-                          && hasKeptUp(peer, 0)
-                          && raft.follower(peer).isFit())
-              .findFirst()
-              .orElse(null);
+  private boolean considerHandOver(Members members, List<ReplicaId> wanted, Standing own) {
+    if (context.nanos() - handOverAt <= patienceNanos + HAND_OVER_RETRY_NANOS) {
+      return false;
     }
+    boolean slow = own.reach() != Standing.Reach.CLEAR;
+    successor =
+        candidates(members, wanted, own)
+            .filter(peer -> members.voters().contains(peer) && raft.follower(peer).standing().fit())
+            .filter(peer -> hasKeptUp(peer, 0) || (slow && isOneBehindAtMost(peer)))
+            .findFirst()
+            .orElse(null);
     if (successor == null) {
       return false;
     }
     handOverAt = context.nanos();
+    patienceNanos = slow ? SLOW_HAND_OVER_NANOS : HAND_OVER_NANOS;
     context.marks().hit("log.hand_over");
+    if (own.reach() == Standing.Reach.POOR) {
+      context.marks().hit("log.gave_way");
+      LOG.warn("log {}: this node's network is slow or lossy; giving way", context.log());
+    }
     raft.tryTransfer(successor);
     return true;
+  }
+
+  /** The replicas that should lead rather than this one, the best first. */
+  private Stream<ReplicaId> candidates(Members members, List<ReplicaId> wanted, Standing own) {
+    Stream<ReplicaId> anyone = Stream.concat(wanted.stream(), members.voters().stream());
+    if (!own.fit() || (!wanted.isEmpty() && !wanted.contains(context.self()))) {
+      return (own.fit() ? wanted.stream() : anyone)
+          .sorted(Comparator.comparing(peer -> raft.follower(peer).standing().reach()));
+    }
+    return (own.reach() == Standing.Reach.POOR
+            ? anyone
+            : wanted.stream().limit(1).filter(peer -> hasKeptUp(peer, steadyNanos())))
+        .filter(peer -> raft.follower(peer).standing().equals(Standing.GOOD));
+  }
+
+  /** Over a slow network nobody keeps up, since an entry is always on its way. */
+  private boolean isOneBehindAtMost(ReplicaId peer) {
+    return raft.matchIndex(peer) + 1 >= tail.last().index()
+        && context.nanos() - raft.follower(peer).heardAt() < SLOW_HAND_OVER_NANOS;
   }
 
   private void reconcile(Members members, List<ReplicaId> wanted) {

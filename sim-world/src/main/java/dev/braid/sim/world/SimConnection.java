@@ -82,7 +82,7 @@ final class SimConnection implements Connection {
       reset();
     } else if (!closed) {
       unreadBytes += frame.length;
-      launch(holdNanos, frame);
+      launch(holdNanos + network.lagNanos(owner.machine()), frame);
     }
   }
 

@@ -25,10 +25,16 @@ public final class SimNetwork {
     long onSend(Frame frame);
   }
 
+  private record Impairment(long delayNanos, double lossChance) {}
+
+  /** The least time in which TCP makes up for a packet that nothing follows. */
+  private static final long RETRANSMISSION_NANOS = 200 * Clock.MILLISECOND;
+
   private final World world;
   private final Dice dice;
   private final Map<Address, Machine> machines = new LinkedHashMap<>();
   private final List<BitSet> cuts = new ArrayList<>();
+  private final Map<Machine, Impairment> impairments = new LinkedHashMap<>();
   private List<Tap> taps = List.of();
   private long latencyNanos = 200_000;
   private double stallChance;
@@ -55,6 +61,17 @@ public final class SimNetwork {
   /** How much may be unread before a connection stops being writable. */
   public void writableBytes(int bytes) {
     writableBytes = bytes;
+  }
+
+  /** Delays all that a machine sends, and loses a share of its packets, until it is mended. */
+  public void impair(Machine machine, long delayNanos, double lossChance) {
+    world.say("impair " + machine + ": " + delayNanos + " ns late, and " + lossChance + " lost");
+    impairments.put(machine, new Impairment(delayNanos, lossChance));
+  }
+
+  public void mend(Machine machine) {
+    world.say("mend " + machine);
+    impairments.remove(machine);
   }
 
   public void tap(Tap tap) {
@@ -147,6 +164,19 @@ public final class SimNetwork {
 
   long retransmitNanos() {
     return dice.between(10 * Clock.MILLISECOND, 250 * Clock.MILLISECOND);
+  }
+
+  /** What the sender's impairment adds. Each further loss of a packet doubles the wait. */
+  long lagNanos(Machine from) {
+    Impairment impairment = impairments.get(from);
+    if (impairment == null) {
+      return 0;
+    }
+    long resent = 0;
+    while (dice.chance(impairment.lossChance)) {
+      resent = 2 * resent + RETRANSMISSION_NANOS;
+    }
+    return impairment.delayNanos + resent;
   }
 
   long showTaps(Frame frame) {

@@ -16,6 +16,8 @@ public enum Fault {
   PARTITION,
   RESET,
   BLACK_HOLE,
+  /** What a node sends is delayed, or now and then lost and sent again. */
+  SLOW_NETWORK,
   SLOW_DISK,
   FULL_DISK,
   FAILED_SYNC,

@@ -150,6 +150,7 @@ public final class Nemesis {
       case PARTITION -> during(() -> partition(node), network::heal);
       case RESET -> network.reset(node, dice.pick(target.nodes()));
       case BLACK_HOLE -> network.blackHole(node, dice.pick(target.nodes()));
+      case SLOW_NETWORK -> during(() -> impair(node), () -> network.mend(node));
       case SLOW_DISK -> during(() -> slowDown(node), () -> node.disk().syncTime(syncNanos));
       case FULL_DISK ->
           during(
@@ -195,6 +196,11 @@ public final class Nemesis {
     }
     target.clients().forEach(client -> sides.get(dice.pick(List.of(0, 1, 2, 2))).add(client));
     network.partition(sides.get(0), sides.get(1));
+  }
+
+  private void impair(Machine node) {
+    network.impair(
+        node, dice.scale(10 * MILLISECOND, 400 * MILLISECOND), dice.pick(List.of(0.0, 0.1)));
   }
 
   private void slowDown(Machine node) {

@@ -4,6 +4,7 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Marks;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.Standing;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.LogInfo;
@@ -61,7 +62,7 @@ final class LogNode implements Connection.Listener {
   }
 
   void stop() {
-    execute(() -> tally().ifPresent(it -> it.replica().setWilling(false)));
+    execute(() -> tally().ifPresent(it -> it.replica().setStanding(Standing.UNFIT)));
     host.loop().schedule(4 * TICK_NANOS, machine::kill);
   }
 

@@ -19,6 +19,14 @@ record Delays(List<Delay> all) {
     return new Delays(all.stream().filter(delay -> delay.sentAt >= nanos).toList());
   }
 
+  /** With only the part of each wait that came after a time. */
+  Delays beyond(long time) {
+    return new Delays(
+        all.stream()
+            .map(it -> new Delay(it.sentAt, it.nanos - Math.clamp(time - it.sentAt, 0, it.nanos)))
+            .toList());
+  }
+
   Delays lastSecond() {
     return since(all.getLast().sentAt - SECOND);
   }

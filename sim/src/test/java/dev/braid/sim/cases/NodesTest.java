@@ -84,6 +84,47 @@ class NodesTest {
         fault, controller ? governor : shop.cluster.nodes().get(governor.id() % NODES));
   }
 
+  /** Its connections close, so nobody need wait out its silence. */
+  @Test
+  void aLeaderWhoseProcessEndsIsReplacedAtOnce() {
+    assertFailoverWithin(Fault.KILL, 250);
+  }
+
+  /** It steps down after one timeout, and its followers must not then wait out a second. */
+  @Test
+  void aDeafLeaderIsReplacedSoonAfterItStepsDown() {
+    assertFailoverWithin(Fault.HEARS_NO_PEER, 1_200);
+  }
+
+  private void assertFailoverWithin(Fault fault, double millis) {
+    startTraffic(shop.producers);
+    fault.strike.accept(shop, shop.cluster.nodes().getLast().machine());
+    shop.run(3);
+    traffic.values().forEach(Traffic::stop);
+    ledger.awaitCaughtUp();
+    traffic
+        .values()
+        .forEach(it -> assertThat(it.deliveriesTo(ledger).longest()).isLessThan(millis));
+  }
+
+  /** Its code is cold, and a busy log would stall on it. */
+  @ParameterizedTest(name = "busy: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRestartedNodeGetsABusyLogBackOnlyAfterAMinute(boolean busy) {
+    SimNode node = shop.cluster.nodes().getLast();
+    LaneInfo lane =
+        shop.startingLanes.stream().filter(it -> node.leads(it.log())).findFirst().orElseThrow();
+    shop.merchants(Shop.keysIn(lane.range(), 10)).ofBytes(busy ? 40_000 : 16).at(100);
+    node.machine().kill();
+    shop.run(2);
+    node.start();
+    shop.run(busy ? 55 : 2);
+    assertThat(node.leads(lane.log())).isFalse();
+
+    shop.run(busy ? 10 : 6);
+    assertThat(node.leads(lane.log())).isTrue();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"KILL", "POWER_LOSS", "PAUSE"})
   void theLossOfARelayStallsNobody(Fault fault) {

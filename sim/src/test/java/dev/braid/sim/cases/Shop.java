@@ -49,7 +49,11 @@ final class Shop {
   }
 
   Shop(int nodes, int lanes, TopicSettings settings, LogSettings log, Tuning tuning) {
-    world = new World(Long.getLong("braid.seed", 1));
+    this(Long.getLong("braid.seed", 1), nodes, lanes, settings, log, tuning);
+  }
+
+  Shop(long seed, int nodes, int lanes, TopicSettings settings, LogSettings log, Tuning tuning) {
+    world = new World(seed);
     if (Boolean.getBoolean("braid.narrate")) {
       world.narrateTo(System.out::println);
     }

@@ -1,0 +1,118 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayDeque;
+
+/**
+ * Pings to one peer, one at a time, on a connection of their own. They queue behind no data; and no
+ * later packet hides a lost one, so they feel a loss just as a quiet client does.
+ */
+final class Sounding implements Connection.Listener {
+  private static final long LATE_NANOS = 75 * Clock.MILLISECOND;
+  private static final long MEMORY_NANOS = 5 * Clock.SECOND;
+  private static final long LONE_MEMORY_NANOS = 1_500 * Clock.MILLISECOND;
+  private static final long JUST_NANOS = 500 * Clock.MILLISECOND;
+
+  /** Silence for this long is a cut, which elections deal with, and is soon forgiven. */
+  private static final long REDIAL_NANOS = Clock.SECOND;
+
+  private final NodeContext node;
+  private final int peer;
+
+  /** Bounded, since each took {@link #LATE_NANOS} of the time that is remembered. */
+  private final ArrayDeque<Long> lateAt = new ArrayDeque<>();
+
+  private Connection connection;
+  private boolean welcomed;
+  private boolean waiting;
+  private long askedAt;
+  private long promptUntil = Long.MIN_VALUE;
+
+  Sounding(NodeContext node, int peer) {
+    this.node = node;
+    this.peer = peer;
+  }
+
+  void ping() {
+    if (waiting && node.nanos() - askedAt < REDIAL_NANOS) {
+      return;
+    } else if (waiting) {
+      hangUp();
+    }
+    waiting = true;
+    askedAt = node.nanos();
+    if (connection == null) {
+      dial();
+    } else {
+      connection.send(PeerMessage.CODEC.encode(new PeerMessage.Ping()));
+    }
+  }
+
+  private void dial() {
+    var address = node.directory().node(peer).orElseThrow().info().address();
+    welcomed = false;
+    connection = node.host().network().connect(address, this);
+    connection.send(
+        Request.CODEC.encode(
+            new Request.Hello(
+                Limits.PROTOCOL_VERSION, node.id(), node.directory().clusterId(), "")));
+  }
+
+  void hangUp() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+
+  @Override
+  public void onFrame(Connection from, byte[] frame) {
+    try {
+      if (from == connection && !welcomed) {
+        welcomed = Reply.CODEC.decode(frame) instanceof Reply.Welcome;
+        waiting = !welcomed;
+      } else if (from == connection
+          && PeerMessage.CODEC.decode(frame) instanceof PeerMessage.Echo echo) {
+        onEcho(echo);
+      }
+    } catch (MalformedException e) {
+      hangUp();
+    }
+  }
+
+  private void onEcho(PeerMessage.Echo echo) {
+    long now = node.nanos();
+    if (now - askedAt < LATE_NANOS) {
+      promptUntil = now + JUST_NANOS;
+    } else if (!echo.stalled() && !node.stalls().hasStalled()) {
+      lateAt.add(now);
+    }
+    waiting = false;
+  }
+
+  @Override
+  public void onClosed(Connection closed) {
+    connection = closed == connection ? null : connection;
+  }
+
+  int lateEchoes() {
+    long memory = lateAt.size() > 1 ? MEMORY_NANOS : LONE_MEMORY_NANOS;
+    while (!lateAt.isEmpty() && node.nanos() - lateAt.peek() > memory) {
+      lateAt.remove();
+    }
+    return lateAt.size();
+  }
+
+  boolean wasJustLate() {
+    return !lateAt.isEmpty() && node.nanos() - lateAt.peekLast() < JUST_NANOS;
+  }
+
+  boolean isPrompt() {
+    return node.nanos() < promptUntil && lateEchoes() == 0;
+  }
+}

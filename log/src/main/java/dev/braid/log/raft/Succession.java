@@ -1,0 +1,82 @@
+package dev.braid.log.raft;
+
+import dev.braid.log.ReplicaContext;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import java.util.List;
+
+/**
+ * Cuts short a follower's wait for a leader that is known to have gone. Every millisecond without
+ * one becomes a burst of resends, which the next leader's other logs would feel.
+ *
+ * <p>A wrong guess costs nothing: the other follower refuses the trial vote unless it agrees.
+ */
+final class Succession {
+  /** For the last of a dead leader's messages to arrive, which would look like life. */
+  private static final long SETTLE_NANOS = 5 * Clock.MILLISECOND;
+
+  /** A leader that has stepped down stands again, and should win if it can hear. */
+  private static final long SECOND_CHANCE_NANOS = 150 * Clock.MILLISECOND;
+
+  /** Followers stand in turn, so as not to split the vote. */
+  private static final long TURN_NANOS = 30 * Clock.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final Timekeeper timekeeper;
+  private final RaftNodeImpl node;
+  private final RaftState state;
+
+  Succession(ReplicaContext context, Timekeeper timekeeper, RaftNodeImpl node) {
+    this.context = context;
+    this.timekeeper = timekeeper;
+    this.node = node;
+    this.state = node.state();
+  }
+
+  /** Nothing listens where a process has ended. */
+  void onRefused(int peer) {
+    if (state.leader() != null && Member.idOf(state.leader()).node() == peer) {
+      giveUpOn(Member.idOf(state.leader()), SETTLE_NANOS);
+    }
+  }
+
+  void onCanvass(ReplicaId candidate) {
+    if (new Member(candidate).equals(state.leader())) {
+      giveUpOn(candidate, SECOND_CHANCE_NANOS);
+    }
+  }
+
+  private void giveUpOn(ReplicaId leader, long afterNanos) {
+    List<ReplicaId> heirs =
+        Member.idsOf(state.effectiveGroupMembers().getVotingMembers()).stream()
+            .filter(voter -> !voter.equals(leader))
+            .toList();
+    if (heirs.contains(context.self())) {
+      inThisTerm(afterNanos, timekeeper::skipLeaderTimeout);
+      inThisTerm(
+          afterNanos + SETTLE_NANOS + heirs.indexOf(context.self()) * TURN_NANOS, this::stand);
+    }
+  }
+
+  private void stand() {
+    if (node.isLeaderHeartbeatTimeoutElapsed() && state.preCandidateState() == null) {
+      context.marks().hit("log.stood_early");
+      node.leader(null);
+      node.runPreVote();
+    }
+  }
+
+  private void inThisTerm(long afterNanos, Runnable step) {
+    int term = state.term();
+    Runnable due =
+        () -> {
+          if (state.term() == term && state.role() == RaftRole.FOLLOWER) {
+            step.run();
+          }
+        };
+    context.loop().schedule(afterNanos, () -> timekeeper.execute(due));
+  }
+}
