@@ -128,7 +128,7 @@ final class Rehearsal {
         .forEach(id -> new Reader(id).core.start(PATIENCE_NANOS, () -> {}));
     ProducerCore producer = new ProducerCore(clients, contact, TOPIC, NODES);
     producer.start(PATIENCE_NANOS, problem -> {});
-    for (int i = 0; i < 40; i++) {
+    for (int i = 0; i < 100; i++) {
       send(producer, "quiet-" + i, 40 * Clock.MILLISECOND);
     }
     for (int i = 0; i < 400; i++) {

@@ -218,9 +218,9 @@ public final class Feeds {
     Readers slowest = Readers.NONE;
     for (Feed feed : feedsOf(lane.id())) {
       Team team = feed.team();
-      if (team.costNanos() > slowest.costNanos()
+      if (team.lastingCostNanos() > slowest.costNanos()
           && (!ifHelped || team.couldRead(extraLanes(lane)))) {
-        slowest = new Readers(team.costNanos(), team.spareWorkers());
+        slowest = new Readers(team.lastingCostNanos(), team.spareWorkers());
       }
     }
     return slowest;

@@ -20,6 +20,7 @@ public final class Team {
 
   private final Clock clock;
   private final Map<Long, Member> members = new TreeMap<>();
+  private final Lasting lastingCost = new Lasting();
   private List<Member> live = List.of();
   private long costNanos;
   private int spareWorkers;
@@ -36,6 +37,7 @@ public final class Team {
     member = members.computeIfAbsent(status.worker(), id -> new Member());
     member.hear(client, status, now);
     refreshAt = wasLive == member.isLive(now) ? refreshAt : 0;
+    refresh(); // Even where no log is led, so that a new leader knows what has lasted.
     return member;
   }
 
@@ -62,6 +64,12 @@ public final class Team {
   long costNanos() {
     refresh();
     return costNanos;
+  }
+
+  /** The cost to split lanes by. Workers that are cold, or whose machine stalls, soon recover. */
+  long lastingCostNanos() {
+    refresh();
+    return lastingCost.value();
   }
 
   int spareWorkers() {
@@ -123,6 +131,7 @@ public final class Team {
               .sorted()
               .toArray();
       costNanos = costs.length == 0 ? 0 : costs[(costs.length - 1) / 2];
+      lastingCost.observe(costNanos, now);
     }
   }
 }

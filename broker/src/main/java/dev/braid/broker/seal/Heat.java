@@ -25,12 +25,13 @@ record Heat(Meter meter, double perMessage, double perByte) {
           new Span(250, 0.6));
   private static final int LONG_STEPS = 25;
   private static final double SUDDEN_FACTOR = 5;
+  private static final double BEHIND_FACTOR = 2;
   private static final int SLOPE_STEPS = 5;
   private static final double SLOPE_FROM = 0.3;
   private static final double SOON_SECONDS = 0.3;
   private static final double SOON_LIMIT = 0.7;
-  private static final double BACKLOG_SECONDS = 0.015;
-  private static final int BACKLOG_MESSAGES = 15;
+  private static final double BACKLOG_SECONDS = 0.012;
+  private static final int BACKLOG_MESSAGES = 12;
 
   /**
    * Children are sized for this far ahead, but for no more than this many times the present load.
@@ -55,17 +56,19 @@ record Heat(Meter meter, double perMessage, double perByte) {
    */
   Optional<Alarm> alarm(boolean settling) {
     double now = over(0, SLOPE_STEPS);
-    boolean sudden = !settling && isSudden();
+    double growth = settling ? 0 : growth();
+    boolean sudden = growth > SUDDEN_FACTOR;
     double slope = sudden && isRising() ? slope(SLOPE_STEPS) : 0;
     for (Span span : SPANS) {
       if (Math.min(surely(0, span.steps), surely(span.steps, span.steps)) > span.limit
           && (span.steps >= LONG_STEPS || sudden)) {
         double heat = Math.max(over(0, span.steps), over(span.steps, span.steps));
+        double rise = span.steps == LONG_STEPS ? Math.max(slope, slope(LONG_STEPS)) : slope;
         return Optional.of(
-            new Alarm(ahead(heat, slope), 2 * span.steps, describe(heat, span.steps)));
+            new Alarm(ahead(heat, rise), 2 * span.steps, describe(heat, span.steps)));
       }
     }
-    for (int third = 1; sudden && third <= SLOPE_STEPS; third++) {
+    for (int third = 1; growth > BEHIND_FACTOR && third <= SLOPE_STEPS; third++) {
       if (hasFallenBehind(third)) {
         double heat = over(0, 3 * third);
         return Optional.of(new Alarm(ahead(heat, slope), 3 * third, describe(heat, 3 * third)));
@@ -116,11 +119,11 @@ record Heat(Meter meter, double perMessage, double perByte) {
   }
 
   /**
-   * Whether the lane is at several times its usual load. A lane that is already warm swings widely
-   * from moment to moment on a busy machine, so only longer spans can say that it has grown.
+   * How many times its usual load the lane has now. A lane that is already warm swings widely from
+   * moment to moment on a busy machine, so only longer spans can say that it has grown.
    */
-  private boolean isSudden() {
-    return meter.age() >= 3 * LONG_STEPS && over(0, 2) > SUDDEN_FACTOR * usual();
+  private double growth() {
+    return meter.age() < 3 * LONG_STEPS ? 0 : over(0, 2) / Math.max(usual(), Double.MIN_NORMAL);
   }
 
   /** The busiest half second of the last few, leaving out the present moment. */

@@ -1,7 +1,10 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.port.Clock;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * How long a handler takes for a message, and how much of its time it is busy. Guarded by its
@@ -11,10 +14,11 @@ final class Stopwatch {
   private static final long BATCH_NANOS = 10 * Clock.MILLISECOND;
   private static final int BATCH_MESSAGES = 2_000;
   private static final int BATCHES = 9;
-  private static final int BATCHES_TO_TRUST = 3;
+  private static final int MESSAGES_TO_TRUST = 64;
 
-  private final long[] costs = new long[BATCHES];
-  private long batches;
+  private record Batch(long costNanos, int messages) {}
+
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private long batchNanos;
   private int batchMessages;
   private long busyNanos;
@@ -27,23 +31,36 @@ final class Stopwatch {
     batchNanos += nanos;
     batchMessages += messages;
     if (batchNanos >= BATCH_NANOS || batchMessages >= BATCH_MESSAGES) {
-      costs[(int) (batches++ % BATCHES)] = Math.max(1, batchNanos / batchMessages);
+      if (batches.size() == BATCHES) {
+        batches.poll();
+      }
+      batches.add(latest());
       batchNanos = 0;
       batchMessages = 0;
     }
   }
 
+  private Batch latest() {
+    return new Batch(Math.max(1, batchNanos / Math.max(1, batchMessages)), batchMessages);
+  }
+
   /**
-   * The median of recent batches, so that one hiccup does not look like a slow worker. 0 if not yet
-   * known.
+   * That of the median recent message, by its batch, so that a few slow calls do not look like a
+   * slow worker. 0 if not yet known.
    */
   long costNanos() {
-    if (batches < BATCHES_TO_TRUST) {
+    List<Batch> recent = new ArrayList<>(batches);
+    recent.add(latest());
+    recent.sort(Comparator.comparingLong(Batch::costNanos));
+    int messages = recent.stream().mapToInt(Batch::messages).sum();
+    if (messages < MESSAGES_TO_TRUST && batches.size() < BATCHES) {
       return 0;
     }
-    long[] sorted = Arrays.copyOf(costs, (int) Math.min(batches, BATCHES));
-    Arrays.sort(sorted);
-    return sorted[(sorted.length - 1) / 2];
+    int median = 0;
+    for (int seen = recent.get(0).messages; 2 * seen < messages; ) {
+      seen += recent.get(++median).messages;
+    }
+    return recent.get(median).costNanos;
   }
 
   long busyNanos() {

@@ -119,6 +119,33 @@ class SplittingTest {
     assertThat(sale.deliveriesTo(ledger).lastSecond().p99()).isLessThan(QUIET_MILLIS);
   }
 
+  @Test
+  void aWarmLaneThatJumpsPastItsWorkerSparesTheLaneMates() {
+    Shop shop = new Shop(3, 3);
+    Crew ledger = shop.ledger(8, MILLISECOND);
+    Traffic mates = shop.matesOf(HOT).at(350);
+    shop.run(4);
+    shop.merchant(HOT).at(1_000);
+    shop.run(2);
+    shop.close();
+
+    assertQuiet(ledger, mates);
+  }
+
+  @Test
+  void workersThatAreSlowOnlyWhileColdCauseNoSeal() {
+    Shop shop = new Shop(3, 9);
+    Crew ledger = shop.ledger(18, 15 * MILLISECOND);
+    shop.run(2);
+    shop.everyone().at(1_500);
+    shop.run(0.6);
+    ledger.workers.forEach(worker -> worker.costing(20_000));
+    shop.run(4);
+    shop.close();
+
+    assertThat(shop.seals()).isEmpty();
+  }
+
   /** A lane may take a tenth of the usual bytes here, since every copy is kept on the heap. */
   @Test
   void largeMessagesAtALowRateSplitALaneOverLogs() {
