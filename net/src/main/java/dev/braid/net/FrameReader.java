@@ -80,7 +80,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     if (length > Limits.FRAME_BYTES) {
       return false;
     }
-    frame = new byte[(int) Math.min(length, Math.max(FIRST_BYTES, bytes.readableBytes()))];
+    frame = new byte[(int) Math.min(length, Math.max(FIRST_BYTES, GROWTH * bytes.readableBytes()))];
     return true;
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /**
  * Makes the system calls for a share of a node's clients, so that its loop need not. Frames and
@@ -35,6 +36,7 @@ final class IoThread {
   // Owned by this thread.
   private final Hoards hoards;
   private final Pace pace = new Pace();
+  private final Shortcut shortcut = new Shortcut();
   private final List<Client> paused = new ArrayList<>();
   private final Runnable endTurn = this::endTurn;
   private List<Runnable> events = new ArrayList<>();
@@ -42,7 +44,7 @@ final class IoThread {
   private boolean inTurn;
 
   // Owned by the loop.
-  private List<Runnable> posted = new ArrayList<>();
+  private List<Consumer<Shortcut>> posted = new ArrayList<>();
 
   IoThread(String name, NettyLoop loop, Inbox inbox, Hoards hoards) {
     this.hoards = hoards;
@@ -60,7 +62,7 @@ final class IoThread {
   }
 
   /** From the loop. Runs a task on this thread, in order, with the rest of the loop's turn. */
-  void post(Runnable task) {
+  void post(Consumer<Shortcut> task) {
     if (posted.isEmpty()) {
       loop.atEndOfTurn(this::sendPosted);
     }
@@ -69,17 +71,17 @@ final class IoThread {
 
   /** From the loop. Passes the socket to the loop's thread, behind the frames already read. */
   void release(Channel socket) {
-    post(() -> socket.attr(CLIENT).getAndSet(null).leave());
+    post(unused -> socket.attr(CLIENT).getAndSet(null).leave());
   }
 
   private void sendPosted() {
-    List<Runnable> tasks = posted;
+    List<Consumer<Shortcut>> tasks = posted;
     posted = new ArrayList<>();
     thread.execute(
         () -> {
           beginTurn();
           pace.count(1);
-          tasks.forEach(Runnable::run);
+          tasks.forEach(task -> task.accept(shortcut));
         });
   }
 
@@ -127,7 +129,7 @@ final class IoThread {
   private void onHandled(long bytes, boolean anyPaused) {
     outstandingBytes.addAndGet(-bytes);
     if (anyPaused) {
-      post(this::resume);
+      post(unused -> resume());
     }
   }
 
@@ -139,6 +141,13 @@ final class IoThread {
       }
     }
     paused.clear();
+  }
+
+  private record Read(Link link, byte[] frame) implements Runnable {
+    @Override
+    public void run() {
+      link.onFrame(frame);
+    }
   }
 
   /** An accepted socket, as this thread sees it. */
@@ -172,7 +181,7 @@ final class IoThread {
         halt();
         return;
       }
-      hand(() -> link.onFrame(frame), frame.length);
+      hand(new Read(link, frame), frame.length);
       if (!isPaused && outstandingBytes.get() + eventBytes > OUTSTANDING_BYTES) {
         isPaused = true;
         paused.add(this);

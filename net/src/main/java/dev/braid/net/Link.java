@@ -5,11 +5,13 @@ import dev.braid.protocol.port.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.function.Consumer;
 
 /**
  * A connection as its owner's loop sees it. Its socket is in one of three places:
@@ -28,17 +30,22 @@ final class Link implements Connection, FrameReader.Sink {
   /** How long a close waits for the other end to take what is queued. */
   private static final long LINGER_SECONDS = 2;
 
+  private static final AtomicLongFieldUpdater<Link> WRITTEN_BYTES =
+      AtomicLongFieldUpdater.newUpdater(Link.class, "writtenBytes");
+
   private final NettyLoop loop;
   private final Listener listener;
-  private final Runnable flush = this::flush;
-  private final AtomicLong writtenBytes = new AtomicLong();
 
   private Optional<String> certifiedName = Optional.empty();
   private Channel socket;
+  private Socket plainSocket;
   private IoThread ioThread;
-  private List<byte[]> unsent = new ArrayList<>();
+
+  /** Null if there is nothing to send. */
+  private Parcel unsent;
+
   private long sentBytes;
-  private boolean flushDue;
+  private volatile long writtenBytes;
   private boolean expedited;
   private boolean known;
   private volatile boolean deaf;
@@ -61,6 +68,7 @@ final class Link implements Connection, FrameReader.Sink {
     Link link = new Link(loop, listener);
     link.certifiedName = Tls.peerName(socket);
     link.socket = socket;
+    link.plainSocket = Shortcut.to(socket);
     link.ioThread = ioThread;
     return link;
   }
@@ -74,9 +82,8 @@ final class Link implements Connection, FrameReader.Sink {
       close();
       return;
     }
-    unsent.add(frame);
+    unsent().add(frame);
     sentBytes += Integer.BYTES + frame.length;
-    flushSoon();
   }
 
   @Override
@@ -104,23 +111,26 @@ final class Link implements Connection, FrameReader.Sink {
     if (!closing) {
       closing = true;
       deaf = true;
-      flushSoon();
+      unsent().last = true;
     }
   }
 
   /** The socket is now connected, and on the loop's own thread. */
   void attach(Channel socket) {
     this.socket = socket;
+    plainSocket = Shortcut.to(socket);
     socket.closeFuture().addListener(ended -> loop.execute(this::onClosed));
     socket.flush();
-    flushSoon();
+    if (unsent != null) {
+      loop.atEndOfTurn(unsent);
+    }
   }
 
   @Override
   public void onFrame(byte[] frame) {
     if (!deaf) {
       known = true;
-      loop.run(() -> listener.onFrame(this, frame));
+      loop.run(new Heard(listener, this, frame));
     }
   }
 
@@ -140,7 +150,7 @@ final class Link implements Connection, FrameReader.Sink {
     closed = true;
     closing = true;
     deaf = true;
-    unsent = List.of();
+    unsent = null;
     if (known) {
       listener.onClosed(this);
     }
@@ -152,54 +162,86 @@ final class Link implements Connection, FrameReader.Sink {
   }
 
   private long queuedBytes() {
-    return sentBytes - writtenBytes.get();
+    return sentBytes - writtenBytes;
   }
 
-  private void flushSoon() {
-    if (!flushDue) {
-      flushDue = true;
-      loop.atEndOfTurn(flush);
+  private Parcel unsent() {
+    if (unsent == null) {
+      unsent = new Parcel(sentBytes);
+      loop.atEndOfTurn(unsent);
+    }
+    return unsent;
+  }
+
+  private record Heard(Listener listener, Link link, byte[] frame) implements Runnable {
+    @Override
+    public void run() {
+      listener.onFrame(link, frame);
     }
   }
 
-  private void flush() {
-    flushDue = false;
-    if (socket == null || closed) {
-      return;
-    }
-    Channel to = socket;
-    List<byte[]> frames = unsent;
-    boolean last = closing;
-    unsent = new ArrayList<>();
-    if (ioThread == null) {
-      write(to, frames, last);
-    } else {
-      ioThread.post(() -> write(to, frames, last));
-    }
-  }
+  /** The frames of one turn. However many there are, they take one system call. */
+  private final class Parcel implements Runnable, Consumer<Shortcut> {
+    private final long bytesBefore;
+    private final List<byte[]> frames = new ArrayList<>(2);
+    private int size;
+    private boolean last;
+    private Channel to;
+    private Socket plain;
 
-  /** On the socket's thread. However many frames there are, they take one system call. */
-  private void write(Channel to, List<byte[]> frames, boolean last) {
-    int size = 0;
-    for (byte[] frame : frames) {
+    Parcel(long bytesBefore) {
+      this.bytesBefore = bytesBefore;
+    }
+
+    void add(byte[] frame) {
+      frames.add(frame);
       size += Integer.BYTES + frame.length;
     }
-    try {
-      if (size > 0) {
-        ByteBuf bytes = to.alloc().directBuffer(size);
-        for (byte[] frame : frames) {
-          bytes.writeInt(frame.length).writeBytes(frame);
-        }
-        long written = size;
-        to.writeAndFlush(bytes).addListener(done -> writtenBytes.addAndGet(written));
+
+    /** At the end of the loop's turn. With no socket, it waits for {@link #attach}. */
+    @Override
+    public void run() {
+      if (unsent != this || socket == null) {
+        return;
       }
-    } catch (OutOfMemoryError noBuffer) {
-      to.pipeline().fireExceptionCaught(noBuffer); // Closes, so no later frame can follow the gap.
-      return;
+      unsent = null;
+      to = socket;
+      plain = plainSocket;
+      if (ioThread == null) {
+        accept(loop.shortcut);
+      } else {
+        ioThread.post(this);
+      }
     }
-    if (last) {
-      to.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(done -> to.close());
-      to.eventLoop().schedule(() -> to.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+
+    /** Writes it, on the socket's thread. */
+    @Override
+    public void accept(Shortcut shortcut) {
+      boolean mayCut = plain != null && size > 0 && writtenBytes == bytesBefore;
+      int taken = mayCut ? shortcut.write(plain, frames, size) : 0;
+      WRITTEN_BYTES.addAndGet(Link.this, taken);
+      try {
+        if (taken < size) {
+          writeThroughPipeline(taken);
+        }
+      } catch (OutOfMemoryError noBuffer) {
+        to.pipeline().fireExceptionCaught(noBuffer); // Closes, so no later frame follows the gap.
+        return;
+      }
+      if (last) {
+        to.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(done -> to.close());
+        to.eventLoop().schedule(() -> to.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+      }
+    }
+
+    private void writeThroughPipeline(int from) {
+      ByteBuf bytes = to.alloc().directBuffer(size);
+      for (byte[] frame : frames) {
+        bytes.writeInt(frame.length).writeBytes(frame);
+      }
+      frames.clear();
+      to.writeAndFlush(bytes.skipBytes(from))
+          .addListener(done -> WRITTEN_BYTES.addAndGet(Link.this, size - from));
     }
   }
 

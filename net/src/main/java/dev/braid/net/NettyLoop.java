@@ -18,6 +18,7 @@ final class NettyLoop implements Loop {
   private static final long ORIGIN_MILLIS = System.currentTimeMillis() - FIRST_NANOS / MILLISECOND;
 
   final SingleThreadIoEventLoop thread;
+  final Shortcut shortcut = new Shortcut();
 
   private final Consumer<Throwable> onFailure;
   private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
@@ -28,6 +29,13 @@ final class NettyLoop implements Loop {
   private Pace pace;
 
   private boolean inTurn;
+
+  private record Task(NettyLoop loop, Runnable task) implements Runnable {
+    @Override
+    public void run() {
+      loop.run(task);
+    }
+  }
 
   NettyLoop(String name, Consumer<Throwable> onFailure) {
     this.thread = Transport.newThread(name);
@@ -56,7 +64,7 @@ final class NettyLoop implements Loop {
 
   @Override
   public void execute(Runnable task) {
-    thread.execute(() -> run(task));
+    thread.execute(new Task(this, task));
   }
 
   @Override
