@@ -32,8 +32,20 @@ final class LaneMap {
   }
 
   long laneOf(long position) {
+    return lanes[indexOf(position)];
+  }
+
+  /** Whether the position's lane has only a part of its key. */
+  boolean isSplit(long position) {
+    int index = indexOf(position);
+    Range key = Position.keyRange(position);
+    return starts[index] > key.start()
+        || (index + 1 < starts.length && starts[index + 1] < key.end());
+  }
+
+  private int indexOf(long position) {
     int found = Arrays.binarySearch(starts, position);
-    return lanes[found >= 0 ? found : -found - 2];
+    return found >= 0 ? found : -found - 2;
   }
 
   /**

@@ -23,6 +23,7 @@ final class Link implements Connection.Listener {
   private final Clock clock;
   private final Listener listener;
   private final Connection connection;
+  private final Linger linger;
   private long heardAt;
   private boolean welcomed;
   private boolean closed;
@@ -33,6 +34,7 @@ final class Link implements Connection.Listener {
     this.listener = listener;
     this.heardAt = clock.nanos();
     this.connection = host.network().connect(address, this);
+    this.linger = new Linger(host.loop(), connection);
     send(new Request.Hello(Limits.PROTOCOL_VERSION, Ids.NO_NODE, 0, contact.token()));
     if (node != Ids.NO_NODE && !contact.secret().isEmpty()) {
       send(new Request.Prove(contact.secret()));
@@ -52,7 +54,13 @@ final class Link implements Connection.Listener {
   }
 
   void send(Request request) {
+    linger.flush();
     connection.send(Request.CODEC.encode(request));
+  }
+
+  /** In order with the rest, but perhaps a moment later. */
+  void sendSoon(Request request) {
+    linger.send(Request.CODEC.encode(request));
   }
 
   void close() {

@@ -158,9 +158,7 @@ public final class ProducerCore implements Link.Listener {
         send.stampMillis =
             loop.wallMillis() + clockOffsetMillis + leaders.clockOffsetMillis(outbox.log());
       }
-      Courier.send(
-          outbox.link,
-          outbox.node,
+      Request append =
           new Request.Append(
               topicId,
               outbox.lane,
@@ -169,7 +167,12 @@ public final class ProducerCore implements Link.Listener {
               send.stampMillis,
               outbox.round,
               send.resent,
-              send.record));
+              send.record);
+      if (!send.resent && !courier.relays() && map.isSplit(send.position)) {
+        outbox.link.sendSoon(append);
+      } else {
+        Courier.send(outbox.link, outbox.node, append);
+      }
       resends += send.resent ? 1 : 0;
       send.resent = true;
     }
