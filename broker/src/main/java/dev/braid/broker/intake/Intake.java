@@ -96,7 +96,7 @@ public final class Intake {
       refuseEnded(arrival);
     } else if (lane == null) {
       hold(arrival);
-    } else if (append.sequence() < lane.sequences().next(arrival.producer)) {
+    } else if (append.resent() && append.sequence() < lane.sequences().next(arrival.producer)) {
       arrival.onVerdict(Verdict.ALREADY_SAVED);
     } else {
       admit(arrival, lane);
@@ -112,7 +112,8 @@ public final class Intake {
     }
     if (weaver.sealer().isClosing(lane)
         || queue.heldProducers.contains(arrival.producer)
-        || (weaver.isHoldingBack(lane, queue.messages) && meter.isHeaviest(arrival.position))) {
+        || (weaver.isHoldingBack(lane, meter, queue.messages)
+            && meter.isHeaviest(arrival.position))) {
       hold(arrival);
     } else if (term.node().isDiskFull()) {
       arrival.pushBack("the disk of node " + term.node().id() + " is full");
@@ -161,7 +162,8 @@ public final class Intake {
       drain(queue).forEach(arrival -> arrival.refuseUnopened());
     } else if (lane != null
         && (lane.isSealed()
-            || !(weaver.sealer().isClosing(lane) || weaver.isHoldingBack(lane, queue.messages)))) {
+            || !(weaver.sealer().isClosing(lane)
+                || weaver.isHoldingBack(lane, meters.of(lane), queue.messages)))) {
       term.mark("intake.released");
       drain(queue).forEach(this::admit);
     }

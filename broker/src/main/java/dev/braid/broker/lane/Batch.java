@@ -26,8 +26,8 @@ public final class Batch {
   private final ByteWriter out;
   private final long baseMillis;
 
-  public Batch(long baseMillis, int expectedBytes) {
-    this.out = new ByteWriter(expectedBytes).varint(baseMillis);
+  public Batch(long baseMillis) {
+    this.out = new ByteWriter().varint(baseMillis);
     this.baseMillis = baseMillis;
   }
 

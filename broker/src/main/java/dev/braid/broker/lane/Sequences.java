@@ -2,9 +2,8 @@ package dev.braid.broker.lane;
 
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
-import java.util.ArrayList;
-import java.util.List;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.BitUtil;
+import org.agrona.collections.Hashing;
 
 /**
  * The next sequence number of each producer that has written to a lane lately.
@@ -14,18 +13,27 @@ import org.agrona.collections.Long2LongHashMap;
  * clocks say.
  */
 public final class Sequences {
-  private static final long NONE = -1;
+  private static final int PRODUCER = 0;
+  private static final int NEXT = 1;
+  private static final int LAST_MILLIS = 2;
+  private static final int ROW = 3;
+  private static final int LEAST_ROWS = 8;
 
-  private final Long2LongHashMap next = new Long2LongHashMap(NONE);
-  private final Long2LongHashMap lastMillis = new Long2LongHashMap(NONE);
+  /**
+   * A hash table with the three fields side by side. Every replica looks here for every message,
+   * and it is never in the cache, so two maps would cost twice as much. A free row's next is 0.
+   */
+  private long[] table = new long[LEAST_ROWS * ROW];
+
+  private int size;
 
   /** 0 if the producer is unknown. */
   public long next(long producer) {
-    return Math.max(0, next.get(producer));
+    return table[find(producer) + NEXT];
   }
 
   public boolean isEmpty() {
-    return next.isEmpty();
+    return size == 0;
   }
 
   Verdict admit(
@@ -35,7 +43,8 @@ public final class Sequences {
       long stampMillis,
       long nowMillis,
       long forgottenBeforeMillis) {
-    long expected = next.get(producer);
+    int row = find(producer);
+    long expected = table[row + NEXT];
     if (sequence < expected) {
       return Verdict.ALREADY_SAVED;
     } else if (stampMillis < forgottenBeforeMillis) {
@@ -43,42 +52,71 @@ public final class Sequences {
     } else if (sequence != Math.max(expected, floor)) {
       return Verdict.OUT_OF_ORDER;
     }
-    next.put(producer, sequence + 1);
-    lastMillis.put(producer, Math.max(lastMillis.get(producer), Math.max(stampMillis, nowMillis)));
+    put(
+        producer,
+        sequence + 1,
+        Math.max(table[row + LAST_MILLIS], Math.max(stampMillis, nowMillis)));
     return Verdict.SAVED;
   }
 
   void forgetBefore(long millis) {
-    List<Long> silent = new ArrayList<>();
-    lastMillis.forEachLong(
-        (producer, last) -> {
-          if (last < millis) {
-            silent.add(producer);
-          }
-        });
-    for (long producer : silent) {
-      next.remove(producer);
-      lastMillis.remove(producer);
+    int kept = 0;
+    for (int row = 0; row < table.length; row += ROW) {
+      kept += isUsedSince(table, row, millis) ? 1 : 0;
     }
-    if (next.size() < silent.size()) {
-      next.compact();
-      lastMillis.compact();
+    if (kept < size) {
+      rebuild(kept, millis);
     }
   }
 
   byte[] encode() {
-    ByteWriter out = new ByteWriter(18 * next.size());
-    next.forEachLong(
-        (producer, sequence) ->
-            out.int64(producer).varint(sequence).varint(lastMillis.get(producer)));
+    ByteWriter out = new ByteWriter(18 * size);
+    for (int row = 0; row < table.length; row += ROW) {
+      if (table[row + NEXT] != 0) {
+        out.int64(table[row + PRODUCER]).varint(table[row + NEXT]).varint(table[row + LAST_MILLIS]);
+      }
+    }
     return out.finish();
   }
 
   void restore(byte[] bytes) {
     for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
-      long producer = in.int64();
-      next.put(producer, in.varint());
-      lastMillis.put(producer, in.varint());
+      put(in.int64(), in.varint(), in.varint());
+    }
+  }
+
+  /** The producer's row, or the free one where it belongs. */
+  private int find(long producer) {
+    int row = Hashing.hash(producer, table.length / ROW - 1) * ROW;
+    while (table[row + NEXT] != 0 && table[row + PRODUCER] != producer) {
+      row = row + ROW == table.length ? 0 : row + ROW;
+    }
+    return row;
+  }
+
+  private void put(long producer, long next, long lastMillis) {
+    int row = find(producer);
+    size += table[row + NEXT] == 0 ? 1 : 0;
+    table[row + PRODUCER] = producer;
+    table[row + NEXT] = next;
+    table[row + LAST_MILLIS] = lastMillis;
+    if (3 * size > 2 * (table.length / ROW)) {
+      rebuild(size, Long.MIN_VALUE);
+    }
+  }
+
+  private static boolean isUsedSince(long[] table, int row, long millis) {
+    return table[row + NEXT] != 0 && table[row + LAST_MILLIS] >= millis;
+  }
+
+  private void rebuild(int producers, long sinceMillis) {
+    long[] old = table;
+    table = new long[ROW * Math.max(LEAST_ROWS, BitUtil.findNextPositivePowerOfTwo(2 * producers))];
+    size = 0;
+    for (int row = 0; row < old.length; row += ROW) {
+      if (isUsedSince(old, row, sinceMillis)) {
+        put(old[row + PRODUCER], old[row + NEXT], old[row + LAST_MILLIS]);
+      }
     }
   }
 }

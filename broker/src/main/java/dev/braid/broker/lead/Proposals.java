@@ -108,8 +108,7 @@ public final class Proposals implements Lanes.Outcomes {
       return;
     }
     check(proposed.isEmpty(), "one entry is in flight at a time");
-    Batch batch =
-        new Batch(node.loop().wallMillis(), (int) Math.min(queuedBytes, ENTRY_BYTES) + 64);
+    Batch batch = new Batch(node.loop().wallMillis());
     while (!queued.isEmpty() && batch.size() < ENTRY_BYTES) {
       proposed.add(queued.poll());
       if (proposed.getLast() instanceof Pending pending) {

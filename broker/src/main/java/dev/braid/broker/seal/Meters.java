@@ -3,22 +3,26 @@ package dev.braid.broker.seal;
 import dev.braid.broker.lane.Lane;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** The meters of a log's open lanes. */
 public final class Meters {
   private final Clock clock;
-  private final Map<Long, Meter> meters = new TreeMap<>();
+  private final Long2ObjectHashMap<Meter> meters = new Long2ObjectHashMap<>();
 
   public Meters(Clock clock) {
     this.clock = clock;
   }
 
   public Meter of(Lane lane) {
-    Meter meter = meters.computeIfAbsent(lane.id(), id -> new Meter(clock.nanos()));
-    meter.advance(clock.nanos());
+    long now = clock.nanos();
+    Meter meter = meters.get(lane.id());
+    if (meter == null) {
+      meter = new Meter(now);
+      meters.put(lane.id(), meter);
+    }
+    meter.advance(now);
     return meter;
   }
 

@@ -96,8 +96,8 @@ public final class Weaver {
    * Whether the lane's heaviest key should wait for the split that is coming, so that no backlog
    * forms.
    */
-  public boolean isHoldingBack(Lane lane, long queuedMessages) {
-    boolean coming = sealer.isSealing(lane) || meters.of(lane).isFlooded();
+  public boolean isHoldingBack(Lane lane, Meter meter, long queuedMessages) {
+    boolean coming = sealer.isSealing(lane) || meter.isFlooded();
     return coming && feeds.unreadNanos(lane, queuedMessages) > ADMITTED_NANOS;
   }
 

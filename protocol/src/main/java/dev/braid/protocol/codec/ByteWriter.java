@@ -1,12 +1,22 @@
 package dev.braid.protocol.codec;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Appends big-endian and variable-length values to a growing array. */
 public final class ByteWriter {
+  /** An array this long is copied only once, straight into the result. */
+  private static final int LOAN_BYTES = 96;
+
+  /** An array that belongs at an index of {@code bytes}. */
+  private record Loan(int at, byte[] value) {}
+
   private byte[] bytes;
   private int size;
+  private List<Loan> loans;
+  private int lentBytes;
 
   public ByteWriter() {
     this(64);
@@ -17,7 +27,7 @@ public final class ByteWriter {
   }
 
   public int size() {
-    return size;
+    return size + lentBytes;
   }
 
   public ByteWriter int8(int value) {
@@ -47,9 +57,16 @@ public final class ByteWriter {
     return int8((int) rest);
   }
 
-  /** The length, then the bytes. */
+  /** The length, then the bytes, which must not change until {@link #finish}. */
   public ByteWriter bytes(byte[] value) {
-    return varint(value.length).raw(value, 0, value.length);
+    varint(value.length);
+    if (value.length < LOAN_BYTES) {
+      return raw(value, 0, value.length);
+    }
+    loans = loans == null ? new ArrayList<>(1) : loans;
+    loans.add(new Loan(size, value));
+    lentBytes += value.length;
+    return this;
   }
 
   public ByteWriter string(String value) {
@@ -62,8 +79,8 @@ public final class ByteWriter {
     return this;
   }
 
-  /** Makes room for the caller to fill in {@link #array}, and returns where it starts. */
-  public int claim(int length) {
+  /** Makes room, and returns where it starts. */
+  private int claim(int length) {
     if (length > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(size + length, 2 * bytes.length));
     }
@@ -71,13 +88,22 @@ public final class ByteWriter {
     return size - length;
   }
 
-  /** The backing array, valid until the next write. */
-  public byte[] array() {
-    return bytes;
-  }
-
   /** What was written. The writer must not be used again. */
   public byte[] finish() {
-    return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+    if (loans == null) {
+      return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+    }
+    byte[] whole = new byte[size()];
+    int from = 0;
+    int to = 0;
+    for (Loan loan : loans) {
+      System.arraycopy(bytes, from, whole, to, loan.at - from);
+      to += loan.at - from;
+      System.arraycopy(loan.value, 0, whole, to, loan.value.length);
+      to += loan.value.length;
+      from = loan.at;
+    }
+    System.arraycopy(bytes, from, whole, to, size - from);
+    return whole;
   }
 }

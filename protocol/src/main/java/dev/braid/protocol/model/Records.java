@@ -27,7 +27,7 @@ public final class Records {
     require(Math.max(key.length, subKey.length), Limits.KEY_BYTES, "bytes in a key or sub-key");
     require(message.headers().size(), Limits.HEADERS, "headers");
     long size = (long) key.length + subKey.length + message.value().length;
-    ByteWriter out = new ByteWriter((int) Math.min(size, Limits.MESSAGE_BYTES) + 32);
+    ByteWriter out = new ByteWriter();
     out.int32(0).int64(id.producer()).varint(id.counter()).bytes(key).bytes(subKey);
     out.varint(message.headers().size());
     for (Map.Entry<String, byte[]> header : message.headers().entrySet()) {
