@@ -10,6 +10,7 @@ import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.server.disk.FileDisk;
+import dev.braid.server.memory.Heap;
 import dev.braid.server.security.Security;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ public final class Server implements AutoCloseable {
   private static final int FAILED_STATUS = 70;
   private static final long READY_POLL_NANOS = 10 * Clock.MILLISECOND;
   private static final long HAND_OVER_SECONDS = 10;
+  private static final long WORKING_BYTES = 8 << 20;
 
   private final NodeInfo self;
   private final Security security;
@@ -106,6 +108,7 @@ public final class Server implements AutoCloseable {
     http = new HttpPort(settings, security, broker, loop);
     http.openSoon();
     awaitReady();
+    awaitWork();
     return decorators.listener(broker, loop);
   }
 
@@ -119,6 +122,14 @@ public final class Server implements AutoCloseable {
       ready.complete(null);
     } else {
       loop.schedule(READY_POLL_NANOS, this::awaitReady);
+    }
+  }
+
+  private void awaitWork() {
+    if (disk.writtenBytes() > WORKING_BYTES) {
+      Heap.touchInBackground();
+    } else {
+      loop.schedule(Clock.SECOND, this::awaitWork);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.group.Member;
 import dev.braid.broker.group.Roster;
+import dev.braid.broker.lane.Evictions;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lane.PageReader;
@@ -27,6 +28,7 @@ final class LaneLog implements StateMachine {
   private final Replica replica;
   private final Roster roster;
   private final Follower follower;
+  private final Evictions evictions = new Evictions();
   private Lanes lanes;
   private Leader leader;
 
@@ -101,6 +103,7 @@ final class LaneLog implements StateMachine {
     } else {
       leader.apply(entry, frame);
     }
+    evictions.onApplied(entry, lanes, replica);
   }
 
   @Override

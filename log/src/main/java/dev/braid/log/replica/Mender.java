@@ -109,6 +109,9 @@ final class Mender {
         files -> part.digest(files, part.name(), from, sum),
         next -> {
           scrubbedBytes = next;
+          if (archive.isEvicted(part.segment())) {
+            folder.evict(part.name(), Long.MAX_VALUE);
+          }
           if (next < 0 || next == part.bytes()) {
             if (next < 0 || (int) sum.getValue() != part.checksum()) {
               suspect(part);

@@ -385,6 +385,13 @@ public final class Replica {
     return open == null ? null : open.tail.cached(segment, at);
   }
 
+  /** Advises that the log before this byte of a segment need not be kept in memory. */
+  public void evict(int segment, long end) {
+    if (open != null) {
+      open.archive.evict(segment, end);
+    }
+  }
+
   /** Reads segments and their indexes, off the loop. */
   public <T> void read(Function<Files, T> task, Consumer<T> done) {
     bulk.read(task, done);

@@ -29,6 +29,7 @@ public final class Archive {
   private final CRC32C openChecksum = new CRC32C();
   private Checkpoint latest;
   private Checkpoint durable;
+  private int evictedBelow;
 
   /** The folder is a queue of its own, so that a checkpoint holds up no entry's sync. */
   public Archive(Folder folder, Tail tail, Checkpoint checkpoint) {
@@ -56,6 +57,20 @@ public final class Archive {
   public long bytes() {
     return latest.segments().stream().mapToLong(it -> it.logBytes() + it.indexBytes()).sum()
         + tail.openBytes();
+  }
+
+  /** Nobody is expected to read the log before this byte again. */
+  public void evict(int segment, long end) {
+    if (segment > evictedBelow) {
+      folder.evict(Segment.logFile(evictedBelow), Long.MAX_VALUE);
+      folder.evict(Segment.indexFile(evictedBelow), Long.MAX_VALUE);
+      evictedBelow = segment;
+    }
+    folder.evict(Segment.logFile(segment), end);
+  }
+
+  public boolean isEvicted(int segment) {
+    return segment < evictedBelow;
   }
 
   public void onApplied(byte[] frame) {

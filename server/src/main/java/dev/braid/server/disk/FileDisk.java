@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** A data folder on a real file system: a thread for each queue of changes, and a few for reads. */
@@ -37,6 +38,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   final OpenFiles openFiles = new OpenFiles();
 
+  final LongAdder writtenBytes = new LongAdder();
   private final Path root;
   private final FileChannel lock;
   private final Executor loop;
@@ -127,6 +129,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public long freeBytes() {
     return freeBytes;
+  }
+
+  /** Since it was opened. */
+  public long writtenBytes() {
+    return writtenBytes.sum();
   }
 
   /** Finishes what is queued, calls nobody back, and unlocks the folder. */

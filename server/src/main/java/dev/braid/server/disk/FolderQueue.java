@@ -2,6 +2,7 @@ package dev.braid.server.disk;
 
 import dev.braid.log.disk.Files;
 import dev.braid.log.disk.Folder;
+import dev.braid.server.memory.Kernel;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -28,6 +29,8 @@ final class FolderQueue implements Folder {
   private record Rename(String from, String to) implements Change {}
 
   private record Delete(String file) implements Change {}
+
+  private record Evict(String file, long bytes) implements Change {}
 
   private record Sync(Runnable done) implements Change {}
 
@@ -78,6 +81,11 @@ final class FolderQueue implements Folder {
   @Override
   public void delete(String file) {
     changes.add(new Delete(file));
+  }
+
+  @Override
+  public void evict(String file, long bytes) {
+    changes.add(new Evict(file, bytes));
   }
 
   @Override
@@ -137,14 +145,18 @@ final class FolderQueue implements Folder {
       if (directory.isGone()) {
         return new End(false);
       }
-      if (!(change instanceof Write || change instanceof Sync)) {
+      if (!(change instanceof Write || change instanceof Sync || change instanceof Evict)) {
         commit(writer, waiting);
       }
       switch (change) {
-        case Write(String file, long at, byte[] bytes) -> writer.write(file, at, bytes);
+        case Write(String file, long at, byte[] bytes) -> {
+          writer.write(file, at, bytes);
+          disk.writtenBytes.add(bytes.length);
+        }
         case Truncate(String file, long size) -> writer.truncate(file, size);
         case Rename(String from, String to) -> writer.rename(from, to);
         case Delete(String file) -> writer.delete(file);
+        case Evict(String file, long bytes) -> Kernel.evict(directory.path.resolve(file), bytes);
         case Sync(Runnable done) -> {
           waiting.add(done);
           if (--syncs == 0) {

@@ -74,6 +74,11 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
+    public void evict(String file, long bytes) {
+      folder.evict(file, bytes);
+    }
+
+    @Override
     public void sync(Runnable done) {
       submitSyncing(() -> folder.sync(done));
     }

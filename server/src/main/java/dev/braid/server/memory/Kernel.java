@@ -1,0 +1,64 @@
+package dev.braid.server.memory;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** Advice to Linux for which Java has no call. Elsewhere, or if it is refused, nothing happens. */
+public final class Kernel {
+  private static final int READ_ONLY = 0;
+  private static final int FADVISE_DONT_NEED = 4;
+  private static final int MADVISE_POPULATE_WRITE = 23;
+
+  private static final MethodHandle OPEN = bind("open", ADDRESS, JAVA_INT);
+  private static final MethodHandle CLOSE = bind("close", JAVA_INT);
+  private static final MethodHandle FADVISE =
+      bind("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle MADVISE = bind("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
+
+  private Kernel() {}
+
+  /** Drops the start of a file from the page cache, so that the next writes reuse its pages. */
+  public static void evict(Path file, long bytes) {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = call(OPEN, arena.allocateFrom(file.toString()), READ_ONLY);
+      if (descriptor >= 0) {
+        call(FADVISE, descriptor, 0L, bytes, FADVISE_DONT_NEED);
+        call(CLOSE, descriptor);
+      }
+    }
+  }
+
+  /** Gives pages to addresses of this process that have none yet. It changes no byte. */
+  static void populate(long address, long bytes) {
+    call(MADVISE, address, bytes, MADVISE_POPULATE_WRITE);
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle bind(String name, MemoryLayout... parameters) {
+    if (!System.getProperty("os.name").equals("Linux")) {
+      return null;
+    }
+    Linker linker = Linker.nativeLinker();
+    return linker
+        .defaultLookup()
+        .find(name)
+        .map(it -> linker.downcallHandle(it, FunctionDescriptor.of(JAVA_INT, parameters)))
+        .orElse(null);
+  }
+
+  private static int call(MethodHandle function, Object... arguments) {
+    try {
+      return function == null ? -1 : (int) function.invokeWithArguments(arguments);
+    } catch (Throwable impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}
