@@ -2,7 +2,6 @@ package dev.braid.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +18,8 @@ import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium. The page redraws every second, so it is read and clicked by script. */
 final class Browser implements AutoCloseable {
-  private static final String DRIVER = System.getProperty("chromedriver", "/usr/bin/chromedriver");
+  static final String DRIVER = "chromedriver";
+
   private static final Path PICTURES = Path.of("target", "screenshots");
 
   private final ChromeDriver driver;
@@ -31,7 +31,9 @@ final class Browser implements AutoCloseable {
     options.setCapability("goog:loggingPrefs", Map.of(LogType.BROWSER, "ALL"));
     driver =
         new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(new File(DRIVER)).build(),
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(Needs.OnPath.find(DRIVER).orElseThrow())
+                .build(),
             options);
     driver.executeCdpCommand(
         "Emulation.setDeviceMetricsOverride",

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
  * The page in a real browser, on a real cluster. Pictures are left in {@code target/screenshots};
  * {@code -Dlinger=6} stretches each scene to that many seconds, for the README's.
  */
+@Needs(Browser.DRIVER)
 class PageTest {
   private static final String TOPIC = "payments";
   private static final String ORDER = "order-48213";

@@ -43,6 +43,7 @@ class PortTest {
   }
 
   @Test
+  @Needs("promtool")
   void metricsCountWhatHappenedAndCoverTheAlertsAndTheDashboard() throws Exception {
     cluster = LocalCluster.found(folder, 1, Launch.DEFAULT);
     try (Braid braid = Braid.builder().seeds(cluster.seeds()).build()) {
