@@ -15,10 +15,14 @@ import org.junit.jupiter.api.Test;
 /** Runs as many seeds as the machine has time for, and proves that they reach the rare branches. */
 class SeedsTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int SEEDS = Math.clamp(100L * CORES, 300, 3_000);
+
+  /**
+   * About one seed in a hundred reaches the rarest branches, so even a small machine runs 1,000.
+   */
+  private static final int SEEDS = Math.clamp(100L * CORES, 1_000, 3_000);
 
   /** These cost a tenth as much. */
-  private static final int LOG_SEEDS = 2_000;
+  private static final int LOG_SEEDS = Math.max(2_000, SEEDS);
 
   @Test
   void theLogKeepsRaftsInvariants() {
@@ -54,12 +58,9 @@ class SeedsTest {
         .contains("intake.duplicate", "intake.out_of_order", "intake.pushed_back", "intake.too_old")
         .contains("intake.redirected", "intake.redirected_from_retired", "intake.released")
         .contains("lane.retired", "lane.trimmed", "node destroyed")
+        .contains("log.lead_declined", "log.term_learned_on_trial", "log.witness_gone")
         .contains("node.replica_dropped", "seal.merge", "seal.move", "seal.split")
         .contains("seal.reservation_late", "seal.reservation_resolved_late");
-    if (SEEDS >= 2_000) { // About one seed in a hundred reaches these.
-      assertThat(campaign.seedsByMark())
-          .containsKeys("log.lead_declined", "log.term_learned_on_trial", "log.witness_gone");
-    }
   }
 
   /** This seed told that story when the bug was fixed. It has no script yet, so it may drift. */

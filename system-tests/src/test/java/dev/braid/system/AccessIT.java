@@ -189,12 +189,8 @@ class AccessIT {
     try (Braid braid = cluster.connect(mallory);
         Admin admin = braid.admin()) {
       admin.createTopic("scratch-1", 1, TopicSettings.DEFAULT);
-      Operation ownAndOther = new Operation.MergeLanes(lane("scratch-1").id(), List.of(vault));
       for (Address node : cluster.processes.seeds()) {
-        Wait.until(
-            () ->
-                assertThat(denial(node, ownAndOther).orElse(""))
-                    .contains("may not administer topic vault"));
+        assertDenied(merge(node, lane("scratch-1").id(), vault), "may not administer topic vault");
       }
       ClusterView view = admin.cluster();
       assertThat(view.topics()).extracting(TopicInfo::name).contains("pay").doesNotContain("vault");
@@ -311,20 +307,29 @@ class AccessIT {
     return wire;
   }
 
-  private boolean isDenied(Address node, Operation operation) {
-    return denial(node, operation).isPresent();
+  /** Asks again only while the node has yet to hear of the new lane. Success fails at once. */
+  private Problem merge(Address node, long newLane, long other) {
+    Problem early = new Problem(Problem.Code.UNAVAILABLE, "this node knows of no lane " + newLane);
+    return Wait.untilNot(
+        early,
+        () ->
+            problem(node, new Operation.MergeLanes(newLane, List.of(other)))
+                .orElseThrow(() -> new AssertionError(node + " allowed the merge")));
   }
 
-  private Optional<String> denial(Address node, Operation operation) {
+  private boolean isDenied(Address node, Operation operation) {
+    return problem(node, operation).filter(it -> it.code() == Problem.Code.DENIED).isPresent();
+  }
+
+  private Optional<Problem> problem(Address node, Operation operation) {
     try (Wire wire = Tricks.dial(node, Tricks.context(mallory))) {
       wire.send(hello(0, ""));
       if (wire.next() instanceof Reply.Goodbye(Problem problem)) {
-        return Optional.of(problem.message());
+        return Optional.of(problem);
       }
       wire.send(new Request.Call(1, operation));
       return ((Reply.Answer) wire.next()).result() instanceof Result.Failed(Problem problem)
-              && problem.code() == Problem.Code.DENIED
-          ? Optional.of(problem.message())
+          ? Optional.of(problem)
           : Optional.empty();
     } catch (IOException e) {
       throw new AssertionError(e);
@@ -344,12 +349,15 @@ class AccessIT {
     for (Request request : List.of(append, new Request.Relay(leader, encode(append)))) {
       wire.send(request);
       Problem problem = ((Refusal.Rejected) ((Reply.Refused) wire.next()).refusal()).problem();
-      assertDenied(new Reply.Goodbye(problem), why);
+      assertDenied(problem, why);
     }
   }
 
   private static void assertDenied(Reply reply, String why) {
-    Problem problem = ((Reply.Goodbye) reply).problem();
+    assertDenied(((Reply.Goodbye) reply).problem(), why);
+  }
+
+  private static void assertDenied(Problem problem, String why) {
     assertThat(problem.code()).isEqualTo(Problem.Code.DENIED);
     assertThat(problem.message()).contains(why);
   }

@@ -164,8 +164,17 @@ class FaultsIT {
     assertThat(health().logs())
         .allSatisfy(log -> assertThat(log.inSync()).containsExactly(2, 3, 4));
     node(2).kill();
-    Wait.until(() -> assertThat(health().problems()).anyMatch(it -> it.contains("node 2")));
+    Wait.until(() -> assertThat(health().problems()).containsExactlyElementsOf(withoutNode2()));
     load.check();
+  }
+
+  /** All that is wrong when nodes 2, 3 and 4 hold every log, and node 2 dies. */
+  private List<String> withoutNode2() {
+    return Stream.concat(
+            Stream.of("node 2 does not answer at " + node(2).address()),
+            cluster.admin.cluster().logs().stream()
+                .map(log -> "log " + log.id() + " is in sync only on nodes [3, 4] of [2, 3, 4]"))
+        .toList();
   }
 
   private void toEachNode(Consumer<LocalNode> harm, Consumer<LocalNode> heal) throws Exception {

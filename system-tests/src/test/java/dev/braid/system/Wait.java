@@ -2,6 +2,7 @@ package dev.braid.system;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /** These tests assert safety and progress, never speed, so they are all equally patient. */
 final class Wait {
@@ -23,6 +24,17 @@ final class Wait {
         millis(100);
       }
     }
+  }
+
+  /** The first answer that is not this one. Unlike {@link #until}, it excuses no failure. */
+  static <T> T untilNot(T early, Supplier<T> ask) {
+    long deadline = System.nanoTime() + LIMIT.toNanos();
+    T answer = ask.get();
+    while (answer.equals(early) && System.nanoTime() - deadline < 0) {
+      millis(100);
+      answer = ask.get();
+    }
+    return answer;
   }
 
   static void millis(long millis) {
