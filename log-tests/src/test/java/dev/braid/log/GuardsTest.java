@@ -226,6 +226,22 @@ class GuardsTest {
     assertThat(cluster.node(3).count("log.refilled")).isZero();
   }
 
+  /** Entries reach MicroRaft three ways: proposed, sent by a leader, and read at a restart. */
+  @Test
+  void microRaftsEntriesHoldNoBytes() {
+    Cluster cluster = new Cluster(new LogSettings(1 << 20, 32_768, 1000, 1 << 20, 1 << 20, false));
+    cluster.write(3000);
+    cluster.awaitAgreement();
+    cluster.node(3).machine.kill();
+    cluster.node(3).start();
+    cluster.awaitAgreement();
+    assertThat(cluster.node(3).replayed).as("all are in the tail").isGreaterThan(3000);
+    assertThat(cluster.nodes)
+        .allSatisfy(
+            node ->
+                assertThat(Heap.bytesHeldBy(node.replica)).isLessThan(3000 * Node.BODY_BYTES / 10));
+  }
+
   @Test
   void aFollowerHoldsTheSegmentsBeforeItTakesTheirCheckpoint() {
     Cluster cluster = new Cluster(CRAMPED);
