@@ -6,6 +6,8 @@
   <description>What a node serves over HTTP: probes, metrics and the web console.</description>
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-view</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-net</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency>

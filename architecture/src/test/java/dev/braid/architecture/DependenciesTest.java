@@ -22,7 +22,7 @@ class DependenciesTest {
           log,       protocol
           broker,    protocol log
           view,      protocol client
-          console,   protocol client view
+          console,   protocol net client view
           server,    protocol net log broker client console sim.world
           cli,       protocol client view server
           sim.world, protocol log.disk
@@ -46,7 +46,7 @@ class DependenciesTest {
   }
 
   @ParameterizedTest(name = "{0} is used only in {1}")
-  @CsvSource({"io.microraft.., log sim", "io.netty.., net"})
+  @CsvSource({"io.microraft.., log sim", "io.netty.., net console.http"})
   void aLibraryStaysBehindItsAdapter(String library, String modules) {
     noClasses()
         .that()

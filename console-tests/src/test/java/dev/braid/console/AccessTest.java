@@ -6,16 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.Braid;
-import dev.braid.net.Tls;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.ServerSettings;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
 import dev.braid.server.security.Authority;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -70,7 +66,7 @@ class AccessTest {
       String token = Files.readString(watcher.resolve("token")).strip();
       URI url = URI.create(cluster.consoleUrl(1).orElseThrow());
       assertThat(url.getScheme()).isEqualTo("https");
-      Visitor stranger = new Visitor(url.getPort(), sockets(watcher), "");
+      Visitor stranger = new Visitor(url.getPort(), Sockets.of(watcher), "");
       Visitor bearer = stranger.showing("Bearer " + token);
 
       until(() -> stranger.gets(200, List.of("/health", "/ready")));
@@ -84,7 +80,7 @@ class AccessTest {
       String basic = Base64.getEncoder().encodeToString(("me:" + token).getBytes(UTF_8));
       stranger.showing("Basic " + basic).gets(200, List.of("/"));
 
-      assertThat(new Visitor(url.getPort(), sockets(admin), "").get(TRACE)).contains("secret");
+      assertThat(new Visitor(url.getPort(), Sockets.of(admin), "").get(TRACE)).contains("secret");
       assertThat(new Visitor(url.getPort(), SocketFactory.getDefault(), "").get("/health"))
           .doesNotContain("alive");
       assertThat(cluster.node(1).log()).content().doesNotContain(token);
@@ -95,17 +91,5 @@ class AccessTest {
   void thePortDoesNotFaceTheNetworkByAccident() {
     assertThatThrownBy(() -> ServerSettings.read(List.of("--http=0.0.0.0:8400"), Map.of()))
         .hasMessageContaining("0.0.0.0:8400");
-  }
-
-  private static SocketFactory sockets(Path credentials) throws IOException {
-    SslContextBuilder tls =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(credentials.resolve(Tls.AUTHORITY).toFile());
-    if (Files.exists(credentials.resolve(Tls.KEY))) {
-      tls.keyManager(
-          credentials.resolve(Tls.CERTIFICATE).toFile(), credentials.resolve(Tls.KEY).toFile());
-    }
-    return ((JdkSslContext) tls.build()).context().getSocketFactory();
   }
 }

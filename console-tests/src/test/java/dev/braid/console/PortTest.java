@@ -112,7 +112,7 @@ class PortTest {
   void whatIsNotMeantToBeServedIsRefused() throws IOException {
     cluster = LocalCluster.found(folder, 1, Launch.DEFAULT);
     until(() -> assertThat(get("/")).contains("<title>Braid"));
-    assertThat(get("/../Routes.class")).startsWith("HTTP/1.1 404");
+    assertThat(get("/../Console.class")).startsWith("HTTP/1.1 404");
     assertThat(get("/%2e%2e/page/app.js")).startsWith("HTTP/1.1 404");
     assertThat(get("/api/topic")).startsWith("HTTP/1.1 400");
     assertThat(get("/api/topic?topic=none")).contains("there is no topic 'none'");

@@ -1,5 +1,6 @@
 package dev.braid.console;
 
+import dev.braid.console.http.Response;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

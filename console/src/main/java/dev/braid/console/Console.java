@@ -1,73 +1,122 @@
 package dev.braid.console;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
-import dev.braid.protocol.model.Address;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.Executors;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** The HTTP server. It has threads of its own, so no request can hold up a message. */
-public final class Console implements AutoCloseable {
-  private static final int BACKLOG = 128;
+import dev.braid.client.BraidException;
+import dev.braid.console.api.Api;
+import dev.braid.console.http.Request;
+import dev.braid.console.http.Response;
+import dev.braid.console.http.Site;
+import dev.braid.console.metrics.Metrics;
+import dev.braid.console.metrics.Vitals;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-  /** The JDK's server takes its limits from properties. Times are in seconds. */
-  private static final Map<String, String> LIMITS =
-      Map.of(
-          "jdk.httpserver.maxConnections", "256",
-          "sun.net.httpserver.maxReqTime", "5",
-          "sun.net.httpserver.maxRspTime", "30",
-          "sun.net.httpserver.maxReqHeaderSize", "32768",
-          "sun.net.httpserver.nodelay", "true");
+/** Every path that a node answers. All of them only read. */
+public final class Console implements Site {
+  private static final Logger LOG = LoggerFactory.getLogger(Console.class);
+  private static final Response STUCK = Response.text(503, "the broker's loop does not answer");
 
-  private final HttpServer server;
+  private final Node node;
+  private final Errand<Boolean> readiness;
+  private final Errand<Vitals> vitals;
+  private final Api api;
 
-  private Console(HttpServer server) {
-    this.server = server;
-  }
+  // Each kind of work has its own limit, so that a crowd at the page cannot blind Prometheus.
+  private final Semaphore scrapes = new Semaphore(4);
+  private final Semaphore views = new Semaphore(8);
+  private final Semaphore traces = new Semaphore(1);
 
-  public static Console start(Address address, Optional<SSLContext> tls, Node node)
-      throws IOException {
-    LIMITS.forEach(System.getProperties()::putIfAbsent);
-    HttpServer server = tls.isPresent() ? secure(tls.get()) : HttpServer.create();
-    server.bind(new InetSocketAddress(address.host(), address.port()), BACKLOG);
-    Routes routes = new Routes(node);
-    server.createContext("/", exchange -> serve(routes, exchange));
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.start();
-    return new Console(server);
-  }
-
-  private static HttpServer secure(SSLContext context) throws IOException {
-    HttpsServer server = HttpsServer.create();
-    server.setHttpsConfigurator(
-        new HttpsConfigurator(context) {
-          @Override
-          public void configure(HttpsParameters connection) {
-            SSLParameters parameters = context.getDefaultSSLParameters();
-            parameters.setProtocols(new String[] {"TLSv1.3"});
-            parameters.setWantClientAuth(true);
-            connection.setSSLParameters(parameters);
-          }
-        });
-    return server;
-  }
-
-  private static void serve(Routes routes, HttpExchange exchange) throws IOException {
-    try (exchange) {
-      routes.answer(new Request(exchange)).send(exchange);
-    }
+  public Console(Node node) {
+    this.node = node;
+    readiness = new Errand<>(node::isReady);
+    vitals = new Errand<>(node::vitals);
+    api = new Api(node::admin);
   }
 
   @Override
-  public void close() {
-    server.stop(0);
+  public boolean welcomes(Request request) {
+    return node.mayObserve(callerOf(request)) == Node.Admission.ALLOWED;
+  }
+
+  private static Node.Caller callerOf(Request request) {
+    return new Node.Caller(request.session(), request.authorization());
+  }
+
+  @Override
+  public Response answer(Request request) {
+    if (!request.isGet()) {
+      return Response.text(405, "only GET is served");
+    } else if (request.isRebound()) {
+      return Response.text(403, "this port is on loopback: call it localhost or 127.0.0.1");
+    }
+    try {
+      return route(request);
+    } catch (IllegalArgumentException e) {
+      return Response.text(400, e.getMessage());
+    } catch (BraidException e) {
+      return Response.text(503, e.getMessage());
+    } catch (RuntimeException e) {
+      LOG.warn("the console could not answer", e);
+      return Response.text(500, "something went wrong: see this node's log");
+    }
+  }
+
+  private Response route(Request request) {
+    return switch (request.path()) {
+      case "/health" -> readiness.run().map(_ -> Response.text(200, "alive")).orElse(STUCK);
+      case "/ready" -> readiness.run().map(Console::ready).orElse(STUCK);
+      default -> ifAllowed(node.mayObserve(callerOf(request)), () -> observe(request));
+    };
+  }
+
+  private Response observe(Request request) {
+    return switch (request.path()) {
+      case "/metrics" -> within(scrapes, () -> vitals.run().map(Console::metrics).orElse(STUCK));
+      case "/api/cluster" -> within(views, () -> Response.json(api.cluster()));
+      case "/api/topic" ->
+          within(views, () -> Response.json(api.topic(request.parameter("topic"))));
+      case "/api/trace" -> trace(request);
+      default -> Assets.at(request.path());
+    };
+  }
+
+  private static Response ready(boolean isReady) {
+    return isReady ? Response.text(200, "ready") : Response.text(503, "not ready");
+  }
+
+  private static Response metrics(Vitals now) {
+    return new Response(
+        200, "text/plain; version=0.0.4; charset=utf-8", Metrics.scrape(now).getBytes(UTF_8));
+  }
+
+  private Response trace(Request request) {
+    String topic = request.parameter("topic");
+    String key = request.parameter("key");
+    String subKey = request.parameter("sub_key");
+    return ifAllowed(
+        node.mayRead(callerOf(request), topic),
+        () -> within(traces, () -> Response.json(api.trace(topic, key, subKey))));
+  }
+
+  private static Response ifAllowed(Node.Admission admission, Supplier<Response> work) {
+    return switch (admission) {
+      case ALLOWED -> work.get();
+      case UNKNOWN -> Response.text(401, "give a certificate, or a token as bearer or password");
+      case FORBIDDEN -> Response.text(403, "no rule allows you this");
+    };
+  }
+
+  private static Response within(Semaphore limit, Supplier<Response> work) {
+    if (!limit.tryAcquire()) {
+      return Response.text(429, "too many are asking at once: try again");
+    }
+    try {
+      return work.get();
+    } finally {
+      limit.release();
+    }
   }
 }

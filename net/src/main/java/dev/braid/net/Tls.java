@@ -4,11 +4,9 @@ import dev.braid.protocol.model.Address;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +20,6 @@ import java.util.Optional;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -69,11 +66,6 @@ public final class Tls {
     }
   }
 
-  /** The same credentials, for a server that is not built on Netty. */
-  public SSLContext jdkContext() {
-    return ((JdkSslContext) accepting(SslProvider.JDK)).context();
-  }
-
   /** The name that the other end has proved by a certificate, if it has. */
   public static Optional<String> peerName(SSLSession session) {
     try {
@@ -106,14 +98,10 @@ public final class Tls {
     return dialling.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port());
   }
 
-  SslContext accepting() {
-    return accepting(SslContext.defaultServerProvider());
-  }
-
-  private SslContext accepting(SslProvider provider) {
+  /** For a server. A client may show a certificate, but need not. */
+  public SslContext accepting() {
     try {
       return SslContextBuilder.forServer(file(CERTIFICATE), file(KEY))
-          .sslProvider(provider)
           .trustManager(file(AUTHORITY))
           .clientAuth(ClientAuth.OPTIONAL)
           .protocols(PROTOCOL)

@@ -7,6 +7,7 @@ import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.console.Console;
 import dev.braid.console.Node;
+import dev.braid.console.http.WebServer;
 import dev.braid.console.metrics.Vitals;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Loop;
@@ -27,7 +28,7 @@ final class HttpPort implements Node, AutoCloseable {
   private final Security security;
   private final Broker broker;
   private final Loop loop;
-  private Console console;
+  private WebServer console;
   private Braid client;
   private boolean closed;
 
@@ -41,13 +42,14 @@ final class HttpPort implements Node, AutoCloseable {
   void openSoon() {
     settings
         .http()
-        .ifPresent(address -> Thread.ofPlatform().name("braid-http").start(() -> open(address)));
+        .ifPresent(
+            address -> Thread.ofPlatform().name("braid-http-start").start(() -> open(address)));
   }
 
   private synchronized void open(Address address) {
     try {
       if (!closed) {
-        console = Console.start(address, security.https(), this);
+        console = WebServer.start(address, security.tls(), new Console(this));
         LOG.info("the console and metrics are at {}", settings.consoleUrl().orElseThrow());
       }
     } catch (IOException e) {

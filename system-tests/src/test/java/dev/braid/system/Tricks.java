@@ -4,15 +4,13 @@ import dev.braid.net.Tls;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.wire.Request;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** An attacker's TLS, which is the JDK's and not the client library's. */
 final class Tricks {
@@ -20,20 +18,16 @@ final class Tricks {
 
   /** Trusts the folder's authority, and shows its certificate if it has one. */
   static SSLContext context(Path folder) {
+    SslContextBuilder tls =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(folder.resolve(Tls.AUTHORITY).toFile());
     if (Files.exists(folder.resolve(Tls.CERTIFICATE))) {
-      return Tls.read(folder).jdkContext();
+      tls.keyManager(folder.resolve(Tls.CERTIFICATE).toFile(), folder.resolve(Tls.KEY).toFile());
     }
-    try (InputStream in = Files.newInputStream(folder.resolve(Tls.AUTHORITY))) {
-      KeyStore trusted = KeyStore.getInstance("PKCS12");
-      trusted.load(null, null);
-      trusted.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
-    } catch (IOException | GeneralSecurityException e) {
+    try {
+      return ((JdkSslContext) tls.build()).context();
+    } catch (IOException e) {
       throw new AssertionError(e);
     }
   }

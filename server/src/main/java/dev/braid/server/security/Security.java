@@ -21,7 +21,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +38,7 @@ public final class Security implements AutoCloseable {
   private static final Duration REREAD = Duration.ofSeconds(1);
 
   /** For the disk, peers and the HTTP port. */
-  private static final int RESERVED_FILES = 2_048;
+  private static final int RESERVED_FILES = 2_560;
 
   private static final int MOST_CONNECTIONS = 32_768;
   private static final int FEWEST_CONNECTIONS = 256;
@@ -76,10 +75,6 @@ public final class Security implements AutoCloseable {
 
   public Optional<Tls> tls() {
     return tls;
-  }
-
-  public Optional<SSLContext> https() {
-    return tls.map(Tls::jdkContext);
   }
 
   /** Empty if the node has no credentials. */
@@ -167,7 +162,8 @@ public final class Security implements AutoCloseable {
         .orElse(Verdict.UNKNOWN);
   }
 
-  private static String tokenIn(String authorization) {
+  /** Empty if the header holds none. */
+  static String tokenIn(String authorization) {
     String[] words = authorization.strip().split(" +", 2);
     try {
       return switch (words.length == 2 ? words[0].toLowerCase(Locale.ROOT) : "") {

@@ -1,0 +1,107 @@
+package dev.braid.net;
+
+import io.netty.channel.Channel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A fixed number of places for sockets, each held for a limited time. Any thread may use it.
+ *
+ * <p>When it is full, the address that has the most places gives up its oldest. If that is the
+ * newcomer's own address, the newcomer is turned away unless the oldest has had its chance: in a
+ * crowd of honest clients, some then get through, instead of all being cut off half way.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
+public final class Places {
+  private static final long SWEEP_MILLIS = 500;
+
+  private final int places;
+  private final long chanceNanos;
+  private final long stayNanos;
+
+  /** For each address, when each of its sockets came, oldest first. */
+  private final Map<InetAddress, Map<Channel, Long>> seated = new HashMap<>();
+
+  private int count;
+
+  /** An evicted socket still takes a file, until its thread gets round to closing it. */
+  private int closing;
+
+  public Places(int places, Duration chance, Duration stay, ScheduledExecutorService sweeper) {
+    this.places = places;
+    this.chanceNanos = chance.toNanos();
+    this.stayNanos = stay.toNanos();
+    sweeper.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** False if it is turned away. Otherwise it must {@link #leave}, at the latest when it closes. */
+  public synchronized boolean seat(Channel socket) {
+    InetAddress from = addressOf(socket);
+    long now = System.nanoTime();
+    if (count >= places) {
+      Map<Channel, Long> crowd =
+          Collections.max(seated.values(), Comparator.comparingInt(Map::size));
+      Map.Entry<Channel, Long> oldest = crowd.entrySet().iterator().next();
+      boolean isOwn = seated.getOrDefault(from, Map.of()).size() >= crowd.size();
+      int mostClosing = isOwn ? places / 4 : places / 2; // A crowd cannot use them all up.
+      if (closing >= mostClosing || (isOwn && now - oldest.getValue() < chanceNanos)) {
+        return false;
+      }
+      evict(oldest.getKey());
+    }
+    seated.computeIfAbsent(from, address -> new LinkedHashMap<>()).put(socket, now);
+    count++;
+    return true;
+  }
+
+  /** False if it has no place. */
+  public synchronized boolean leave(Channel socket) {
+    InetAddress from = addressOf(socket);
+    Map<Channel, Long> sockets = seated.get(from);
+    if (sockets == null || sockets.remove(socket) == null) {
+      return false;
+    }
+    count--;
+    if (sockets.isEmpty()) {
+      seated.remove(from);
+    }
+    return true;
+  }
+
+  private synchronized void sweep() {
+    long now = System.nanoTime();
+    List<Channel> overdue = new ArrayList<>();
+    for (Map<Channel, Long> sockets : seated.values()) {
+      sockets.entrySet().stream()
+          .takeWhile(each -> now - each.getValue() > stayNanos)
+          .forEach(each -> overdue.add(each.getKey()));
+    }
+    overdue.forEach(this::evict);
+  }
+
+  private void evict(Channel socket) {
+    leave(socket);
+    closing++;
+    socket.closeFuture().addListener(closed -> onEvicted());
+    socket.close();
+  }
+
+  private synchronized void onEvicted() {
+    closing--;
+  }
+
+  /** A channel remembers its address from the first time that it is asked, even once closed. */
+  private static InetAddress addressOf(Channel socket) {
+    return ((InetSocketAddress) socket.remoteAddress()).getAddress();
+  }
+}
