@@ -6,8 +6,7 @@
   <description>Jazzer targets for every decoder. A module of their own, because Jazzer instruments its whole JVM.</description>
   <properties><jar.skipIfEmpty>true</jar.skipIfEmpty></properties>
   <dependencies>
-    <dependency><groupId>dev.braid</groupId><artifactId>braid-broker</artifactId><version>${project.version}</version><scope>test</scope></dependency>
-    <dependency><groupId>dev.braid</groupId><artifactId>braid-net</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-server</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-sim-world</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>com.code-intelligence</groupId><artifactId>jazzer-junit</artifactId><version>0.30.0</version><scope>test</scope></dependency>
   </dependencies>
