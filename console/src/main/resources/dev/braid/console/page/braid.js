@@ -189,11 +189,13 @@ function drawSeals({ x }, seals) {
   layers.callouts.selectAll("g").remove();
   const taken = d3.range(CALLOUT.rows).map(() => []);
   for (const [seal, ...others] of bursts(seals)) {
-    const end = seal.x + 20 + CALLOUT.letterPixels * Math.max(seal.reason.length, 34);
-    const row = taken.findIndex((spans) => spans.every(([from, to]) => end < from || to < seal.x));
+    const width = 20 + CALLOUT.letterPixels * Math.max(seal.reason.length, 34);
+    const leftward = seal.x + width > x.range()[1] + MARGIN.right;
+    const [start, end] = leftward ? [seal.x - width, seal.x] : [seal.x, seal.x + width];
+    const row = taken.findIndex((spans) => spans.every(([from, to]) => end < from || to < start));
     if (row >= 0 && seal.x <= x.range()[1]) {
-      taken[row].push([seal.x, end]);
-      drawCallout(seal, others.length, 12 + row * CALLOUT.rowPixels);
+      taken[row].push([start, end]);
+      drawCallout(seal, others.length, 12 + row * CALLOUT.rowPixels, leftward);
     }
   }
 }
@@ -209,9 +211,10 @@ function bursts(seals) {
   return d3.sort(runs.map((run) => d3.sort(run, (seal) => -size(seal))), ([first]) => -size(first));
 }
 
-function drawCallout(seal, more, y) {
+function drawCallout(seal, more, y, leftward) {
   const callout = layers.callouts.append("g").attr("class", `callout ${seal.kind}`);
-  const words = (dy) => callout.append("text").attr("x", seal.x + 7).attr("y", y + dy);
+  callout.attr("text-anchor", leftward ? "end" : "start");
+  const words = (dy) => callout.append("text").attr("x", seal.x + (leftward ? -7 : 7)).attr("y", y + dy);
   line(callout, seal.x, y - 10, seal.y);
   const title = words(0);
   title.append("tspan").attr("class", "what").text(text.deed(seal));
