@@ -20,6 +20,9 @@ import java.util.function.Function;
 final class Given {
   private static final String PREFIX = "BRAID_";
 
+  /** The other commands read this, so an operator's shell may well have it. */
+  private static final String CLIENT_TOKEN = "BRAID_TOKEN";
+
   private record Value(String text, String source) {}
 
   private final Map<String, Value> values = new HashMap<>();
@@ -29,7 +32,7 @@ final class Given {
     addFlags(flags);
     environment.forEach(
         (variable, text) -> {
-          if (variable.startsWith(PREFIX)) {
+          if (variable.startsWith(PREFIX) && !variable.equals(CLIENT_TOKEN)) {
             String name = variable.substring(PREFIX.length()).replace('_', '-');
             addLasting(name.toLowerCase(Locale.ROOT), text, variable);
           }

@@ -24,7 +24,8 @@ class ServerSettingsTest {
     BrokerSettings broker =
         ServerSettings.read(
                 List.of("--id", "3", "--config=" + file, "--merge-quiet-millis=5_000"),
-                Map.of("BRAID_ID", "2", "BRAID_ZONE", "environment", "HOME", "/"))
+                Map.of(
+                    "BRAID_ID", "2", "BRAID_ZONE", "environment", "HOME", "/", "BRAID_TOKEN", "x"))
             .broker();
 
     assertThat(broker.self().id()).isEqualTo(3);

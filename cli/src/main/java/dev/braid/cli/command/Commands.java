@@ -153,6 +153,9 @@ public final class Commands {
         };
     boolean json = command.getParseResult().hasMatchedOption("--json");
     System.err.println(json ? Json.line(Map.of("error", message)) : "braid: " + message);
+    if (!json && String.valueOf(message).startsWith("timed out: no answer")) {
+      System.err.println("Start a cluster with 'braid cluster up', or name one with --seeds.");
+    }
     return 1;
   }
 }
