@@ -4,7 +4,10 @@
 idle cheaply, 300 may share a few machines, and looking must not slow a message.
 
 ## Decisions
-- **The JDK's HTTP server**, on a thread of its own. Netty's would have tied the port to the threads that carry messages.
+- **Netty's HTTP codec**, on two threads of its own. We began with the JDK's server, which has one limit for all comers and no
+  hook at accept: 256 idle strangers kept Prometheus and the probes out. Now the port shares the lobby's rule (`Places`: the address
+  with the most gives way), and a caller who is allowed in moves to places that strangers cannot reach. A higher limit would only
+  have raised the price; Jetty's is first come, first served too.
   Micrometer, Jackson and the client load at the first request that needs them. A taken port logs an error, and the node serves.
 - **The port is `listen` + 1000.** A fixed port allows one node a machine, + 1 collides with the next node, and a random one cannot be scraped.
 - **Nothing is sampled in the background.** A scrape is one turn of the loop, and fills a fresh registry, so no series outlives
@@ -20,7 +23,7 @@ idle cheaply, 300 may share a few machines, and looking must not slow a message.
 - **The commands' views became a module**, so the page and `braid` cannot disagree about health or lag.
 
 ## Measured
-Single runs, on a machine with a load of 80 to 140 on 32 cores: read them as comparisons.
+Single runs, with the JDK's server, on a machine with a load of 80 to 140 on 32 cores: read them as comparisons.
 
 | | `http = off` | on |
 | --- | --- | --- |

@@ -20,6 +20,7 @@ add switches to the product. Do this again at any upgrade of MicroRaft.
 | a lone voter serves once synced | `aTornTailIsCutOffAndAllThatWasAcknowledgedIsKept` |
 | a slow disk makes a leader unfit; its request to take over skips the sync (each alone) | `aLeadersSlowDiskDelaysNothingAndItHandsOver` |
 | entries leave memory | `aLongTailIsKeptOnDiskAndNotInMemory` |
+| MicroRaft's entries hold no bytes, when proposed or when received (each alone) | `microRaftsEntriesHoldNoBytes` |
 | segments before their checkpoint | `aFollowerHoldsTheSegmentsBeforeItTakesTheirCheckpoint` |
 | put the ring's head back | `aRestoredLeaderDoesNotOfferEntriesThatItNeverLoaded` |
 | the faster clock | `aLostLeaderIsReplacedWithinASecondAndAHalf` |
@@ -36,4 +37,5 @@ add switches to the product. Do this again at any upgrade of MicroRaft.
 one append, which hides a match index that is too high; it takes more than a batch. And a hand-over that does not hold proposals
 still succeeds by luck after some tries, with no long stall; the test now counts the tries.
 
-**Not shown.** That MicroRaft's own entries hold no bytes: there is no way to take that out short of rewriting the adapter.
+We also thought that the bytes could not be put back into MicroRaft's entries without rewriting the adapter. It takes two lines,
+and the test weighs what a replica keeps alive: 186 to 300 KB without the guard, against a limit of 18.6 KB.

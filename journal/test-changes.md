@@ -11,9 +11,16 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | Commit | Change | What was lost | Mended by |
 | --- | --- | --- | --- |
 | bc54ab4 | MicroRaft's `TransferLeadershipTask` logger was turned off, after its error failed a fault test | The test no longer saw that error, and its cause stayed | `Timekeeper` drops the stale retry, and the logger is on again. Any error from MicroRaft now also fails a simulated run |
-| bc54ab4 | `aNodeThatIsGoneForGoodIsReplaced` expects a healthy cluster, not one complaint about node 1 | The old line was wrong, since a replaced node is forgotten, and the new one is stricter about replicas. But nothing checked any longer that health names a dead node | It must now name node 2, which is killed next |
-| 5786e5c | `AccessIT` asks each node to merge in another's lane, and waits for any denial | The reason for the denial | Each node must now give that reason |
-| 38acc90 | `SeedsTest` requires `log.lead_declined` and `log.witness_gone` only with 20 cores or more | Those branches went unchecked on small machines | The log's 2,000 seeds must reach them on any machine |
+
+## Weaker, mended too little, and mended again
+
+This page once called these three mended. A later reader found each still weaker than its first version.
+
+| Commit | Change | The first repair, and what it still let through | Now |
+| --- | --- | --- | --- |
+| bc54ab4 | `aNodeThatIsGoneForGoodIsReplaced` expects a healthy cluster, not exactly one complaint, about node 1. (That line was wrong: a replaced node is forgotten.) | Some complaint had to name node 2, which is killed next. Any others passed | The complaints must be exactly these: node 2 does not answer, and each log is in sync on nodes 3 and 4 |
+| 5786e5c | `AccessIT` asks each node to merge in another's lane, and waits for any denial | It waited for the right reason, but past any other answer, even success | It asks again only after "knows of no lane", for the new lane. The first other answer must be the denial |
+| 38acc90, 56f28d4 | `SeedsTest` requires `log.lead_declined` and `log.witness_gone` only with 20 cores or more; the log runs 2,000 seeds, not 100 a core | Only the log's scenario had to reach them on a small machine, and a large one ran 2,000 of its seeds, not 3,000 | The system must reach them on any machine, in at least 1,000 seeds (it was 300). The log runs as many, and at least 2,000 |
 
 ## Weaker, and left
 
@@ -24,6 +31,8 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | c3b3ea9 | The log's own scenario replaces its connections every 2 s, silent or not | A black hole now lasts 2 s at most there. That redialling is the test's; the node's is tested by the whole system's seeds |
 | 59c02fc | When a run has destroyed a node, the operator vouches for the others' disks | Such a run does not show recovery with no operator. That is a [stated limit](../docs/guarantees.md); other runs are unchanged |
 | 0f266c1 | The key that must split three levels deep grows 200-fold, not 80-fold, on slower workers | A changed workload, with the same assertions, before the test was first shared. The old ramp needed only two levels |
+| after 160b3a9 | `PageTest`, `MonitoringTest` and one of `PortTest` are skipped where Chromium or Prometheus is missing | So that `mvn verify` passes on a fresh machine. `.ci/run` installs them, and fails if any test is skipped |
+| after 160b3a9 | `console.http` may use Netty, and the console `net` | Not a fault test. The product changed on purpose: see [the console](console.md) |
 | after 1d4e608 | The server may depend on `sim-world`, and the archive may hold that one jar | Not fault tests. The product changed on purpose, for the node's rehearsal. The rest of the simulator is still barred |
 
 ## As strict, or stricter
@@ -37,12 +46,11 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | e3d6515 | A ballot is expected to name its log | One more field is compared |
 | c3b3ea9 | A returned grant is never leased again, and handling with no lease fails; a late group may miss nothing after its first message | Three new ways to fail |
 | 5786e5c | A flooder that is turned away at its greeting tries again | It is not counted among the 32 that must be cut off |
-| 56f28d4 | The log runs 2,000 seeds, not 100 a core | More below 20 cores, fewer above; the same on every machine |
 | 2e24770 | The audit's clock never repeats; its load lasts until the last fault | Ties became orders, so no inversion is excused. The load can only be longer |
 | 0f266c1 | `GateTest` has larger backlogs; it requires the children's messages to be saved before the parent is finished, not to wait 50 ms; and a relaxed lane-mate gets 50 ms, not a tenth of 2 s or more | The first two show more directly that the gate was shut. The last is tighter |
 | 9735e66 | The audit reports parents that are out of order | It crashed before. A new test shows the report |
 
-The four repairs only add assertions, or remove a silencing. They, and the change to the archive's test, are by the first author of this page.
+The logger's repair, and the change to the archive's test, are by the first author of this page.
 
 ## A second reading
 
