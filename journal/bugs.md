@@ -49,3 +49,5 @@
 | A founder of a log that had been founded afresh restarted with an older directory, and copied the first attempt from a node that had come back. The log never formed, and no node was ready again. Such a directory now directs nothing. | The whole system, 2 of 30,000 seeds. | `RefoundingTest` |
 | Relaying producers resent everything that took over 20 ms, which overloaded a busy cluster. | `tallyway-tenth`, relayed, on separate machines. | Nothing yet; see [scale.md](scale.md) |
 | A split doubled its children up on the few logs that answered within 10 ms, which a first connection cannot. | `tallyway-tenth` on separate machines. | Nothing yet; see [scale.md](scale.md) |
+| 256 idle strangers filled the HTTP port, and kept probes and Prometheus out. | Reading the code. | `CrowdTest` |
+| After `cluster up --dir D`, `cluster down` said that it had stopped another cluster and left this one running; and `braid credentials` quietly made a second authority. | Following the issue as a new user. | `CredentialsIT.laterCommandsFollowAClusterThatIsKeptElsewhere` |

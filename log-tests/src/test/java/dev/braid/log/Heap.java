@@ -31,7 +31,7 @@ final class Heap {
     return switch (whole) {
       case Cluster _, Node _ -> Stream.of();
       case Object it when it.getClass().getName().startsWith("dev.braid.sim.") -> Stream.of();
-      case ByteBuffer buffer when buffer.hasArray() -> Stream.of(buffer.array());
+      case ByteBuffer buffer -> Stream.of(new byte[buffer.capacity()]);
       case Object[] array -> Stream.of(array);
       case Collection<?> items -> items.stream();
       case Map<?, ?> map -> map.values().stream();

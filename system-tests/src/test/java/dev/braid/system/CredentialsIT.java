@@ -29,6 +29,17 @@ class CredentialsIT {
   }
 
   @Test
+  void laterCommandsFollowAClusterThatIsKeptElsewhere() {
+    braid.text("cluster up --nodes 1 --secure --dir elsewhere");
+    try {
+      assertThat(braid.text("credentials --token shop")).contains("elsewhere/credentials/shop");
+      assertThat(braid.text("cluster down")).contains("Stopped the cluster in elsewhere");
+    } finally {
+      braid.run("cluster down --dir elsewhere", "");
+    }
+  }
+
+  @Test
   void oneCommandMakesCredentialsThatAClusterHonours() throws IOException {
     String shown = braid.text("credentials --token shop");
     Path tokenFile = braid.folder.resolve(MADE + "shop/token");

@@ -8,7 +8,6 @@ import dev.braid.server.security.Authority;
 import dev.braid.view.Health;
 import dev.braid.view.Snapshot;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,15 +25,6 @@ final class ClusterCommand {
 
   record Started(String dir, int nodes, String seeds, String console) {}
 
-  static final class Place extends Output {
-    @Option(
-        names = "--dir",
-        paramLabel = "FOLDER",
-        defaultValue = ".braid/cluster",
-        description = "Where its data and logs are. Default: ${DEFAULT-VALUE}")
-    Path folder;
-  }
-
   @Command(
       description = {
         "Starts nodes on this machine, and returns when they serve.",
@@ -49,7 +39,13 @@ final class ClusterCommand {
           Integer port,
       @Option(names = "--secure", description = "Gives a new cluster TLS and rules.")
           boolean secure,
-      @Mixin Place place)
+      @Option(
+              names = "--dir",
+              paramLabel = "FOLDER",
+              defaultValue = Latest.USUAL_FOLDER,
+              description = "Where its data and logs are. Default: ${DEFAULT-VALUE}")
+          Path folder,
+      @Mixin Output output)
       throws IOException {
     if (nodes != null && (nodes < 1 || nodes > MOST_NODES)) {
       throw new IllegalArgumentException("a local cluster has 1 to " + MOST_NODES + " nodes");
@@ -59,15 +55,14 @@ final class ClusterCommand {
     Launch launch =
         LAUNCH.withFirstPort(first.port()).withSettings(settings == null ? Map.of() : settings);
     LocalCluster cluster =
-        LocalCluster.exists(place.folder)
-            ? grow(LocalCluster.find(place.folder, launch), nodes, secure)
-            : LocalCluster.found(
-                place.folder, nodes == null ? DEFAULT_NODES : nodes, launch, secure);
+        LocalCluster.exists(folder)
+            ? grow(LocalCluster.find(folder, launch), nodes, secure)
+            : LocalCluster.found(folder, nodes == null ? DEFAULT_NODES : nodes, launch, secure);
     String seeds = seedsOf(cluster);
-    Files.createDirectories(Session.LOCAL_SEEDS.getParent());
-    Files.writeString(Session.LOCAL_SEEDS, seeds + "\n");
     Optional<Path> admin = cluster.authority().map(it -> it.client(Authority.ADMIN));
-    Files.writeString(Session.LOCAL_CREDENTIALS, admin.map(Path::toString).orElse(""));
+    Latest.SEEDS.write(seeds);
+    Latest.CREDENTIALS.write(admin.map(Path::toString).orElse(""));
+    Latest.FOLDER.write(folder.toString());
     int count = cluster.nodes().size();
     String text =
         count == 1
@@ -76,10 +71,10 @@ final class ClusterCommand {
     text +=
         admin.map(it -> "\nCommands run from here use the credentials in " + it + ".").orElse("");
     Optional<String> console = cluster.consoleUrl(1);
-    place.print(
-        new Started(place.folder.toString(), count, seeds, console.orElse(null)),
+    output.print(
+        new Started(folder.toString(), count, seeds, console.orElse(null)),
         text
-            + ("\nData and logs are in " + place.folder + ".")
+            + ("\nData and logs are in " + folder + ".")
             + console.map(url -> "\nThe console is at " + url).orElse(""));
   }
 
@@ -87,19 +82,23 @@ final class ClusterCommand {
   void down(
       @Option(names = "--delete", description = "Also deletes their data and credentials.")
           boolean delete,
-      @Mixin Place place)
+      @Option(
+              names = "--dir",
+              paramLabel = "FOLDER",
+              description = "Default: that of the cluster last started from this folder")
+          Path given,
+      @Mixin Output output)
       throws IOException {
-    LocalCluster cluster = LocalCluster.find(place.folder, LAUNCH);
+    Path folder = given != null ? given : Latest.folder();
+    LocalCluster cluster = LocalCluster.find(folder, LAUNCH);
     cluster.stop();
     if (delete) {
       cluster.delete();
     }
-    if (Files.exists(Session.LOCAL_SEEDS)
-        && Files.readString(Session.LOCAL_SEEDS).strip().equals(seedsOf(cluster))) {
-      Files.delete(Session.LOCAL_SEEDS);
-      Files.deleteIfExists(Session.LOCAL_CREDENTIALS);
+    if (Latest.SEEDS.read().equals(Optional.of(seedsOf(cluster)))) {
+      Latest.forget();
     }
-    place.done((delete ? "Deleted" : "Stopped") + " the cluster in " + place.folder + ".");
+    output.done((delete ? "Deleted" : "Stopped") + " the cluster in " + folder + ".");
   }
 
   @Command(description = "Shows nodes, logs and whatever is wrong. Ends with 1 unless healthy.")

@@ -28,9 +28,8 @@ final class CredentialsCommand implements Runnable {
   @Option(
       names = "--dir",
       paramLabel = "FOLDER",
-      defaultValue = ".braid/cluster/credentials",
-      description = "Where they are kept. Default: ${DEFAULT-VALUE}")
-  Path folder;
+      description = "Where they are kept. Default: with the local cluster, in credentials/")
+  Path folder = Latest.folder().resolve("credentials");
 
   @Option(
       names = "--node",

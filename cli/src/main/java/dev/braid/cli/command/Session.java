@@ -5,8 +5,6 @@ import dev.braid.client.Braid;
 import dev.braid.protocol.model.Address;
 import dev.braid.server.Setting;
 import dev.braid.view.Snapshot;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,11 +15,6 @@ import picocli.CommandLine.Option;
 
 /** The options of a command that talks to a cluster. */
 final class Session extends Output {
-  /** Left by {@code cluster up}, for the commands that follow it. */
-  static final Path LOCAL_SEEDS = Path.of(".braid", "seeds");
-
-  static final Path LOCAL_CREDENTIALS = Path.of(".braid", "credentials-folder");
-
   @Option(
       names = "--seeds",
       paramLabel = "HOST:PORT,...",
@@ -49,11 +42,8 @@ final class Session extends Output {
   private Path credentials;
 
   List<Address> seeds() {
-    try {
-      return Address.parseAll(seeds != null ? seeds : Files.readString(LOCAL_SEEDS));
-    } catch (IOException noLocalCluster) {
-      return Address.parseAll(Setting.DEFAULT_ADDRESS);
-    }
+    return Address.parseAll(
+        seeds != null ? seeds : Latest.SEEDS.read().orElse(Setting.DEFAULT_ADDRESS));
   }
 
   Braid connect() {
@@ -63,12 +53,7 @@ final class Session extends Output {
   }
 
   private Optional<Path> localCredentials() {
-    try {
-      String folder = seeds == null ? Files.readString(LOCAL_CREDENTIALS) : "";
-      return folder.isEmpty() ? Optional.empty() : Optional.of(Path.of(folder));
-    } catch (IOException noLocalCluster) {
-      return Optional.empty();
-    }
+    return seeds == null ? Latest.CREDENTIALS.read().map(Path::of) : Optional.empty();
   }
 
   <T> T ask(Function<Admin, T> question) {

@@ -1,0 +1,49 @@
+package dev.braid.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** What {@code cluster up} leaves in the working folder, for the commands that follow it. */
+enum Latest {
+  SEEDS("seeds"),
+  CREDENTIALS("credentials-folder"),
+  FOLDER("cluster-folder");
+
+  static final String USUAL_FOLDER = ".braid/cluster";
+
+  private final String name;
+
+  Latest(String name) {
+    this.name = name;
+  }
+
+  /** Where the cluster that was last started from here is, or else where one would be. */
+  static Path folder() {
+    return Path.of(FOLDER.read().orElse(USUAL_FOLDER));
+  }
+
+  static void forget() throws IOException {
+    for (Latest each : values()) {
+      Files.deleteIfExists(each.file());
+    }
+  }
+
+  Optional<String> read() {
+    try {
+      return Optional.of(Files.readString(file()).strip()).filter(text -> !text.isEmpty());
+    } catch (IOException noLocalCluster) {
+      return Optional.empty();
+    }
+  }
+
+  void write(String text) throws IOException {
+    Files.createDirectories(file().getParent());
+    Files.writeString(file(), text + "\n");
+  }
+
+  private Path file() {
+    return Path.of(".braid", name);
+  }
+}
