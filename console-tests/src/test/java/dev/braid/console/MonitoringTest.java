@@ -38,7 +38,7 @@ class MonitoringTest {
           new Prometheus(folder.resolve("prometheus"), nodes, authority.token("prometheus"))) {
         watchASale(cluster, authority.client(Authority.ADMIN), prometheus);
         assertThat(prometheus.ask("rules").findValuesAsText("health")).containsOnly("ok");
-        assertThat(prometheus.alerts()).doesNotContain("BraidNodeDown", "BraidLogWithoutLeader");
+        awaitCalm(prometheus);
 
         cluster.node(3).kill();
         until(
@@ -71,6 +71,17 @@ class MonitoringTest {
         until(() -> assertThat(prometheus.alerts()).contains("BraidGroupHeldByParent"));
       }
     }
+  }
+
+  /** A cold node may miss its first scrape. No alert may have fired for that. */
+  private static void awaitCalm(Prometheus prometheus) {
+    until(() -> assertThat(prometheus.values("up")).containsExactly(1.0, 1.0, 1.0));
+    until(
+        () ->
+            assertThat(prometheus.alerts())
+                .doesNotContain("BraidNodeDown", "BraidLogWithoutLeader"));
+    String fired = "ALERTS{alertstate='firing', alertname=~'BraidNodeDown|BraidLogWithoutLeader'}";
+    assertThat(prometheus.values("max_over_time(" + fired + "[1h])")).isEmpty();
   }
 
   /** With the dashboard's variables filled in as Grafana would. */

@@ -16,6 +16,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.provider.ArgumentsSource;
 
@@ -44,24 +46,14 @@ class HttpFuzzTest {
         };
     Seating seating = new Seating(socket.eventLoop());
     seating.seatStranger(socket);
-    new Visit(CONSOLE, seating, HttpFuzzTest::mustNotThrow, true).attachTo(socket);
+    List<Runnable> work = new ArrayList<>();
+    new Visit(CONSOLE, seating, work::add, true).attachTo(socket);
     socket.writeInbound(Unpooled.wrappedBuffer(bytes));
+    work.forEach(Runnable::run); // Outside Netty, which would swallow a failure.
     StringBuilder answer = new StringBuilder();
     socket.outboundMessages().forEach(it -> answer.append(((ByteBuf) it).toString(ISO_8859_1)));
     socket.finishAndReleaseAll();
-    assertThat(escaped).isNull();
     return answer.toString();
-  }
-
-  /** Netty would swallow it. */
-  private static RuntimeException escaped;
-
-  private static void mustNotThrow(Runnable work) {
-    try {
-      work.run();
-    } catch (RuntimeException e) {
-      escaped = e;
-    }
   }
 
   /** A node that knows one token, and has no cluster behind it. */
