@@ -34,6 +34,13 @@ public final class Intake {
   private static final long LANE_HEAVY_BYTES = 3 << 20;
 
   private static final long LANE_BYTES = 6 << 20;
+
+  /** A lane with more than this in the log's queue lets the other lanes go first. */
+  private static final long LANE_FAIR_BYTES = 64 << 10;
+
+  /** Past the first of these, the log refuses the lanes that it is deferring; then all. */
+  private static final long LOG_HEAVY_BYTES = 8 << 20;
+
   private static final long LOG_BYTES = 12 << 20;
   private static final long HELD_BYTES = 16 << 20;
 
@@ -53,6 +60,9 @@ public final class Intake {
     long heldAt;
     long messages;
     long bytes;
+
+    /** While any is deferred, so is all that follows, to stay in sequence. */
+    long deferred;
   }
 
   private final Term term;
@@ -117,7 +127,7 @@ public final class Intake {
       hold(arrival);
     } else if (term.node().isDiskFull()) {
       arrival.pushBack("the disk of node " + term.node().id() + " is full");
-    } else if (term.proposals().queuedBytes() > LOG_BYTES
+    } else if ((term.proposals().queuedBytes() > (queue.deferred > 0 ? LOG_HEAVY_BYTES : LOG_BYTES))
         || queue.bytes > LANE_BYTES
         || (queue.bytes > LANE_HEAVY_BYTES && meter.isHeaviest(arrival.position))) {
       arrival.pushBack("log " + term.log() + " is overloaded");
@@ -226,6 +236,7 @@ public final class Intake {
     final long position;
     final long arrivedAt = term.nanos();
     boolean metered;
+    boolean deferred;
     Queue queue;
     Meter meter;
 
@@ -248,14 +259,17 @@ public final class Intake {
     void enqueue(Queue into, Meter laneMeter) {
       queue = into;
       meter = laneMeter;
+      deferred = queue.deferred > 0 || queue.bytes > LANE_FAIR_BYTES;
+      queue.deferred += deferred ? 1 : 0;
       queue.messages++;
       queue.bytes += append.record().length;
-      term.proposals().add(this);
+      term.proposals().add(this, deferred);
     }
 
     @Override
     public void onVerdict(Verdict verdict) {
       if (queue != null) {
+        queue.deferred -= deferred ? 1 : 0;
         queue.messages--;
         queue.bytes -= append.record().length;
       }

@@ -39,6 +39,9 @@ public final class Proposals implements Lanes.Outcomes {
   /** Each is a {@link Pending} or an {@link Order}. */
   private final ArrayDeque<Object> queued = new ArrayDeque<>();
 
+  /** Appends that get only the room that the rest leave in an entry. */
+  private final ArrayDeque<Object> deferred = new ArrayDeque<>();
+
   private final ArrayDeque<Object> proposed = new ArrayDeque<>();
   private long queuedBytes;
   private boolean wanted;
@@ -53,8 +56,9 @@ public final class Proposals implements Lanes.Outcomes {
     this.replica = replica;
   }
 
-  public void add(Pending pending) {
-    queued.add(pending);
+  /** One that is deferred may be overtaken by anything that is not. */
+  public void add(Pending pending, boolean defer) {
+    (defer ? deferred : queued).add(pending);
     queuedBytes += pending.append().record().length + OVERHEAD_BYTES;
     want();
   }
@@ -109,8 +113,8 @@ public final class Proposals implements Lanes.Outcomes {
     }
     check(proposed.isEmpty(), "one entry is in flight at a time");
     Batch batch = new Batch(node.loop().wallMillis());
-    while (!queued.isEmpty() && batch.size() < ENTRY_BYTES) {
-      proposed.add(queued.poll());
+    while (isAnyQueued() && batch.size() < ENTRY_BYTES) {
+      proposed.add(queued.isEmpty() ? deferred.poll() : queued.poll());
       if (proposed.getLast() instanceof Pending pending) {
         batch.add(pending.append());
         queuedBytes -= pending.append().record().length + OVERHEAD_BYTES;
@@ -118,10 +122,14 @@ public final class Proposals implements Lanes.Outcomes {
         batch.add(((Order) proposed.getLast()).command());
       }
     }
-    wanted = !queued.isEmpty();
+    wanted = isAnyQueued();
     hurried = wanted;
     proposedAt = node.nanos();
     replica.propose(batch.finish());
+  }
+
+  private boolean isAnyQueued() {
+    return !queued.isEmpty() || !deferred.isEmpty();
   }
 
   /** The entry in flight is about to be applied. */
@@ -154,7 +162,7 @@ public final class Proposals implements Lanes.Outcomes {
 
   public void close() {
     closed = true;
-    for (ArrayDeque<Object> items : List.of(proposed, queued)) {
+    for (ArrayDeque<Object> items : List.of(proposed, queued, deferred)) {
       for (Object item : items) {
         if (item instanceof Pending pending) {
           pending.onLost(items == proposed);

@@ -23,6 +23,7 @@ record Heat(Meter meter, double perMessage, double perByte) {
           new Span(5, 0.85),
           new Span(25, 0.7),
           new Span(250, 0.6));
+  private static final double URGENT = 0.8;
   private static final int LONG_STEPS = 25;
   private static final double SUDDEN_FACTOR = 5;
   private static final double BEHIND_FACTOR = 2;
@@ -40,8 +41,10 @@ record Heat(Meter meter, double perMessage, double perByte) {
 
   private static final double PLAN_GROWTH = 8;
 
-  /** The heat to plan for, over how many steps it was seen, and why. */
-  record Alarm(double heat, int steps, String reason) {}
+  /**
+   * The heat to plan for, over how many steps it was seen, whether it is too much already, and why.
+   */
+  record Alarm(double heat, int steps, boolean urgent, String reason) {}
 
   static Heat of(Meter meter, long costNanos, Tuning tuning) {
     return new Heat(
@@ -51,12 +54,12 @@ record Heat(Meter meter, double perMessage, double perByte) {
   }
 
   /**
-   * A lane that is still {@code settling} from a split meets the burst that the split held up, so
-   * only long spans count.
+   * Haste is for the sake of lane-mates. A lane that is not {@code shared} among keys has none, and
+   * meets the bursts that follow splits and stalls, so only long spans count.
    */
-  Optional<Alarm> alarm(boolean settling) {
+  Optional<Alarm> alarm(boolean shared) {
     double now = over(0, SLOPE_STEPS);
-    double growth = settling ? 0 : growth();
+    double growth = shared ? growth() : 0;
     boolean sudden = growth > SUDDEN_FACTOR;
     double slope = sudden && isRising() ? slope(SLOPE_STEPS) : 0;
     for (Span span : SPANS) {
@@ -65,18 +68,27 @@ record Heat(Meter meter, double perMessage, double perByte) {
         double heat = Math.max(over(0, span.steps), over(span.steps, span.steps));
         double rise = span.steps == LONG_STEPS ? Math.max(slope, slope(LONG_STEPS)) : slope;
         return Optional.of(
-            new Alarm(ahead(heat, rise), 2 * span.steps, describe(heat, span.steps)));
+            new Alarm(
+                ahead(heat, rise),
+                2 * span.steps,
+                shared && heat > URGENT,
+                describe(heat, span.steps)));
       }
     }
     for (int third = 1; growth > BEHIND_FACTOR && third <= SLOPE_STEPS; third++) {
       if (hasFallenBehind(third)) {
         double heat = over(0, 3 * third);
-        return Optional.of(new Alarm(ahead(heat, slope), 3 * third, describe(heat, 3 * third)));
+        return Optional.of(
+            new Alarm(ahead(heat, slope), 3 * third, true, describe(heat, 3 * third)));
       }
     }
     if (sudden && now > SLOPE_FROM && now + slope * SOON_SECONDS > SOON_LIMIT && slope > 0) {
       return Optional.of(
-          new Alarm(ahead(now, slope), SLOPE_STEPS, describe(now, SLOPE_STEPS) + ", and rising"));
+          new Alarm(
+              ahead(now, slope),
+              SLOPE_STEPS,
+              now > URGENT,
+              describe(now, SLOPE_STEPS) + ", and rising"));
     }
     return Optional.empty();
   }

@@ -173,6 +173,7 @@ final class Merges {
         List.of(piece),
         new LaneInfo.Origin(origin.root(), home, origin.depth(), origin.quietMillis()),
         List.of(log),
+        true,
         reason);
   }
 
@@ -196,6 +197,7 @@ final class Merges {
         List.of(new Plan.Piece(rangeOf(run), 0, true)),
         origin,
         List.of(),
+        true,
         reason);
   }
 }

@@ -6,13 +6,18 @@ import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
 import java.util.List;
 
-/** A seal that has been decided on, before its children have logs or IDs. */
+/**
+ * A seal that has been decided on, before its children have logs or IDs.
+ *
+ * @param urgent whether it should rather go ahead with half its candidates than wait for the rest
+ */
 record Plan(
     Seal.Kind kind,
     List<Lane> parents,
     List<Plan.Piece> pieces,
     LaneInfo.Origin origin,
     List<Integer> candidates,
+    boolean urgent,
     String reason) {
   /**
    * A child to be.

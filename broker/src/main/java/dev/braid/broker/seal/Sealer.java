@@ -116,7 +116,8 @@ public final class Sealer {
         plan.parentIds(),
         plan.range(),
         plan.reason());
-    int half = (plan.candidates().size() + 1) / 2;
+    // A split that is early can wait: a sale that lands on half the brokers stays there.
+    int half = plan.urgent() ? (plan.candidates().size() + 1) / 2 : attempt.enough;
     int oneEach = plan.candidates().size() > plan.leaving() ? plan.leaving() : half;
     term.schedule(PROMPT_NANOS, () -> settleFor(attempt, oneEach));
     term.schedule(DIALLED_NANOS, () -> settleFor(attempt, half));

@@ -6,7 +6,6 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Cuts;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.LaneInfo;
-import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
 import java.util.ArrayList;
@@ -67,12 +66,13 @@ final class Splits {
       return Optional.empty();
     }
     Heat heat = Heat.of(meter, feeds.readersOf(lane, true).costNanos(), term.tuning());
-    boolean settling = isSettling(lane);
-    meter.floodAt(settling ? Long.MAX_VALUE : heat.floodMessages());
+    boolean shared = !lane.info().range().isWithinOneKey();
+    boolean settling = !shared && term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
+    meter.floodAt(shared ? heat.floodMessages() : Long.MAX_VALUE);
     if (meter.latestMessages() == 0) {
       return Optional.empty();
     }
-    return heat.alarm(settling)
+    return heat.alarm(shared)
         .flatMap(
             alarm -> {
               double rate = alarm.heat() / heat.perMessage();
@@ -93,15 +93,9 @@ final class Splits {
                       Cuts.of(lane.info().range(), meter.sample(alarm.steps()), ways, List.of())),
                   rate,
                   1.0 / ways,
+                  alarm.urgent(),
                   alarm.reason());
             });
-  }
-
-  /** Whether it is a part of one hot key, and was split off a moment ago. */
-  private boolean isSettling(Lane lane) {
-    Range range = lane.info().range();
-    return Position.keyStart(range.start()) == Position.keyStart(range.end() - 1)
-        && term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
   }
 
   /** With more children than logs, a few more give every log the same number. */
@@ -119,6 +113,7 @@ final class Splits {
         pieces.size() == ways ? pieces : Cuts.evenly(lane.info().range(), ways),
         meters.messagesPerSecond(lane),
         -1,
+        true,
         reason);
   }
 
@@ -127,7 +122,12 @@ final class Splits {
    * they are. A part of a hot key may yet grow, so it must be lighter still.
    */
   private Optional<Plan> plan(
-      Lane lane, List<Cuts.Piece> pieces, double rate, double stayingShare, String reason) {
+      Lane lane,
+      List<Cuts.Piece> pieces,
+      double rate,
+      double stayingShare,
+      boolean urgent,
+      String reason) {
     if (pieces.size() < 2) {
       return Optional.empty();
     }
@@ -158,6 +158,7 @@ final class Splits {
             children,
             inherited,
             candidates(pieces.size() - staying.size()),
+            urgent,
             reason));
   }
 

@@ -1,0 +1,89 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.LaneInfo;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** What a flooding key is made to wait for, so that the others need not. */
+@Execution(ExecutionMode.CONCURRENT)
+class CrowdingTest {
+  private static final String HOT = "hot";
+
+  @Test
+  void aQuietLaneOvertakesAFloodInItsLog() {
+    Shop shop = Shop.byHand(3, 9);
+    shop.ledger(3, 2_000);
+    LaneInfo flooded = shop.lanesOf(HOT).getFirst();
+    LaneInfo other =
+        shop.startingLanes.stream()
+            .filter(lane -> lane.log() == flooded.log() && lane.id() != flooded.id())
+            .findFirst()
+            .orElseThrow();
+    shop.cluster.nodes().forEach(node -> node.machine().disk().syncTime(12 * MILLISECOND));
+    Traffic quiet = shop.merchants(Shop.keysIn(other.range(), 10)).at(2_000);
+    shop.run(1);
+    Traffic flood = shop.merchant(HOT).ofBytes(10_000).burst(600);
+    shop.run(0.2);
+    quiet.stop();
+    shop.close();
+
+    assertThat(flood.acknowledgements().longest()).isGreaterThan(QUIET_MILLIS);
+    assertThat(quiet.acknowledgements().longest()).isLessThan(QUIET_MILLIS);
+  }
+
+  @Test
+  void aSplitKeyLingersForCompanyAndNoOtherKeyDoes() {
+    Shop shop = shopWithASplitKey();
+    Traffic sale = shop.merchant(HOT).at(300);
+    Traffic others = shop.merchants(List.of("a", "b", "c")).at(30);
+    shop.run(4);
+    shop.close();
+
+    assertThat(sale.acknowledgements().p99()).isBetween(20.0, QUIET_MILLIS);
+    assertThat(others.acknowledgements().p99()).isLessThan(15);
+  }
+
+  @Test
+  void aSplitKeyWhoseSendsAreFarApartDoesNotLinger() {
+    Shop shop = shopWithASplitKey();
+    Traffic sale = shop.merchant(HOT).at(5);
+    shop.run(20);
+    shop.close();
+
+    assertThat(sale.acknowledgements().longest()).isLessThan(15);
+  }
+
+  @Test
+  void aCallerThatAwaitsEachAnswerSoonStopsLingering() {
+    Shop shop = shopWithASplitKey();
+    var producer = shop.producers.getFirst();
+    long start = shop.world.now();
+    for (int i = 0; i < 300; i++) {
+      var sent = producer.send(HOT, "order", 16);
+      shop.world.runUntil(sent::isSaved, 100 * MILLISECOND);
+    }
+    long each = (shop.world.now() - start) / 300;
+    shop.close();
+
+    assertThat(each).isLessThan(10 * MILLISECOND);
+  }
+
+  private static Shop shopWithASplitKey() {
+    Shop shop = new Shop(3, 1);
+    shop.ledger(12, MILLISECOND);
+    Traffic sale = shop.merchant(HOT).at(100);
+    shop.run(4);
+    sale.at(2_000);
+    shop.run(1);
+    sale.stop();
+    shop.run(6);
+    assertThat(shop.lanesOf(HOT)).hasSizeGreaterThan(2);
+    return shop;
+  }
+}
