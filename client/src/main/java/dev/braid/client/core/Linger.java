@@ -62,8 +62,10 @@ final class Linger {
 
   void send(byte[] frame) {
     long now = loop.nanos();
-    usualGapNanos += (Math.min(now - lastAt, LONGEST_GAP_NANOS) - usualGapNanos) / 4;
-    if (company != null && now - lastAt > Clock.MILLISECOND) {
+    long gap = now - lastAt;
+    usualGapNanos +=
+        (Math.min(gap, LONGEST_GAP_NANOS) - usualGapNanos) / (gap > Clock.SECOND ? 1 : 4);
+    if (company != null && gap > Clock.MILLISECOND) {
       fruitlessWaits = 0;
     }
     lastAt = now;
