@@ -24,6 +24,9 @@ import java.util.concurrent.TimeUnit;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 public final class Places {
   private static final long SWEEP_MILLIS = 500;
+  private static final Comparator<Map<Channel, Long>> LARGEST_THEN_OLDEST =
+      Comparator.<Map<Channel, Long>>comparingInt(Map::size)
+          .thenComparingLong(sockets -> -sockets.values().iterator().next());
 
   private final int places;
   private final long chanceNanos;
@@ -49,8 +52,7 @@ public final class Places {
     InetAddress from = addressOf(socket);
     long now = System.nanoTime();
     if (count >= places) {
-      Map<Channel, Long> crowd =
-          Collections.max(seated.values(), Comparator.comparingInt(Map::size));
+      Map<Channel, Long> crowd = Collections.max(seated.values(), LARGEST_THEN_OLDEST);
       Map.Entry<Channel, Long> oldest = crowd.entrySet().iterator().next();
       boolean isOwn = seated.getOrDefault(from, Map.of()).size() >= crowd.size();
       int mostClosing = isOwn ? places / 4 : places / 2; // A crowd cannot use them all up.
