@@ -35,3 +35,9 @@ flooding may not reconnect for a second, and a connection that is being closed i
 
 Rules are a file on each node, not entries in the controller's log: they work when the controller does not, and operators already
 have ways to ship files. The price is that nodes can disagree for a while. The rest is listed in [security](../docs/security.md).
+
+## Open: 12,000 producers on two cores
+`mvn verify` was run in a fresh clone on two cores, with no Chromium, Prometheus or Spin. It took 44 minutes, and one test failed:
+`SiegeIT.twelveThousandHonestProducersMayComeAtOnce`, whose producers were not all in after 90 s. It failed again alone, on a quiet
+machine. We guessed that the lobby evicts handshakes half way when they take over its 1 s chance; with 5 s it still failed (on a busy
+machine). Not yet measured: whether two cores can do that many handshakes, both ends, in that time at all. The test is unchanged.
