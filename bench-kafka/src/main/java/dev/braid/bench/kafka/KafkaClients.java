@@ -40,7 +40,7 @@ final class KafkaClients implements Clients {
     this.salts = salts;
     this.partitions = workload.cluster().lanes();
     this.lingerMillis =
-        workload.peakRate() / workload.producers().count() < LINGER_FROM_RATE ? 0 : salts ? 20 : 5;
+        workload.peakRate() / workload.producers().count() < LINGER_FROM_RATE ? 0 : salts ? 28 : 5;
   }
 
   private Map<String, Object> settings(String party, Map<String, Object> own) {
@@ -89,7 +89,7 @@ final class KafkaClients implements Clients {
                     "linger.ms",
                     lingerMillis,
                     "batch.size",
-                    64 << 10,
+                    salts ? 8 << 10 : 64 << 10,
                     "max.request.size",
                     2 << 20,
                     "max.block.ms",
