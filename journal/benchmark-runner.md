@@ -29,3 +29,27 @@ Its first real catch was two gaps in `faults-at-splits`: the client reported a d
 - `faults-at-splits` first had keys that shared a starting lane. One split then fired two triggers. Distinct lanes do not
   rule that out: a broker that splits quiet lanes after a stall once fired `wipe` and `corrupt` together.
 - A package named `target` was hidden by the ignore file, and the first push did not compile.
+
+## A cheaper generator, and a fairer Kafka
+**Problem.** The generator shares the brokers' machine. At 280,000 a second it was 4.8 ms late, and in Kafka's runs 7 to 48 ms.
+Its hottest method sifted a priority queue of two seconds of events, which every collection also had to copy.
+
+**What changed,** all at once, so the shares are not known. The schedule is a wheel of numbers. Threads record into blocks of their
+own, which one thread shards and writes past the page cache. Agents use the parallel collector with a large young generation, and
+collect once in the warm-up. There are fewer generator threads, which sleep 0.3 ms at least, and outrank others where the user may ask for that.
+
+| load | generator lag p99, ms | |
+| --- | ---: | --- |
+| 280,000 a second | 1.6 | its threads take 0.8 cores, where they took 2.4 |
+| 400,000 for 9 s | 3.9 | 1,409 before, on a busier machine |
+| 400,000 for 22 s (`workloads/generator.yaml`) | 7.7, 60 | the brokers fell 12 and 21 s behind |
+
+So the generator keeps up at 400,000 only while the brokers do. Once they stop answering, its producers hold every send,
+and a collection that took 10 ms takes 100 and more.
+
+**Kafka** keeps up with the same generator, and 10,000 sends a thread. What remains is its own: 200 producers' threads take 11 cores.
+On short sales a linger of 20 ms gave 143 ms, 40 gave 125, and 28 with 8 KB batches 113. Followers that fetch every 2 ms, with fewer
+I/O threads, cut `steady`'s CPU from 503 to 436 s a million. Compiling untaken branches, which helps Braid, did nothing for it.
+
+**A wrong guess:** that the workers' handler was too small to need warming. In one run it began so slowly that 37 quiet lanes split at once.
+It is now rehearsed, since a workload fixes its cost. A user's cold handler is still the split policy's to withstand.
