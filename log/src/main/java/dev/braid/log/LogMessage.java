@@ -43,6 +43,10 @@ public sealed interface LogMessage {
   @Tag(6)
   record TakeOver(int term, Point last) implements OfRaft {}
 
+  /** The follower is alive, and its answer is waiting for its disk. It promises nothing. */
+  @Tag(7)
+  record Syncing(int term) implements OfRaft {}
+
   /** From a replica that has restarted, and does not trust its disk. */
   @Tag(10)
   record Inquire(long nonce) implements LogMessage {}

@@ -25,17 +25,21 @@ public final class Echoes {
   /** Fewer late echoes than this may be chance. */
   private static final int LATE_ECHOES = 6;
 
+  /** Losses come by chance, so other nodes need this long to notice if they have them too. */
+  private static final long LOSSY_NANOS = 2 * Clock.SECOND;
+
   private final NodeContext node;
   private final Map<Integer, Sounding> soundings = new TreeMap<>();
   private long activeUntil = Long.MIN_VALUE;
   private long entries;
+  private long clearAt;
 
   public Echoes(NodeContext node) {
     this.node = node;
   }
 
   /** The count of entries changes whenever any of the node's logs has work. */
-  public void tick(long appliedEntries, Stream<Integer> peers) {
+  public Reach tick(long appliedEntries, Stream<Integer> peers) {
     long now = node.nanos();
     activeUntil = appliedEntries == entries ? activeUntil : now + IDLE_NANOS;
     entries = appliedEntries;
@@ -49,6 +53,7 @@ public final class Echoes {
     if (now < activeUntil) {
       chosen.forEach(peer -> soundings.computeIfAbsent(peer, _ -> new Sounding(node, peer)).ping());
     }
+    return judge(now);
   }
 
   private boolean isUp(int peer) {
@@ -59,15 +64,19 @@ public final class Echoes {
    * A node is doubtful sooner than it is poor, and for longer. So as a whole network goes bad, or
    * mends, no leader is poor while a follower is still, or already, clear.
    */
-  public Reach reach() {
+  private Reach judge(long now) {
     List<Sounding> late = soundings.values().stream().filter(it -> it.lateEchoes() > 0).toList();
-    boolean anyPrompt = soundings.values().stream().anyMatch(Sounding::isPrompt);
-    if (late.size() < 2) {
-      return anyPrompt || late.isEmpty() ? Reach.CLEAR : Reach.DOUBTFUL;
+    List<Sounding> prompt = soundings.values().stream().filter(Sounding::wasJustPrompt).toList();
+    boolean cleared = !late.containsAll(prompt);
+    if (late.isEmpty() || (late.size() == 1 && cleared)) {
+      clearAt = now;
+      return Reach.CLEAR;
     }
-    return !anyPrompt
+    return !cleared
+            && late.size() > 1
             && late.stream().mapToInt(Sounding::lateEchoes).sum() >= LATE_ECHOES
             && late.stream().anyMatch(Sounding::wasJustLate)
+            && (prompt.isEmpty() || now - clearAt > LOSSY_NANOS)
         ? Reach.POOR
         : Reach.DOUBTFUL;
   }

@@ -112,7 +112,7 @@ final class Sounding implements Connection.Listener {
     return !lateAt.isEmpty() && node.nanos() - lateAt.peekLast() < JUST_NANOS;
   }
 
-  boolean isPrompt() {
-    return node.nanos() < promptUntil && lateEchoes() == 0;
+  boolean wasJustPrompt() {
+    return node.nanos() < promptUntil;
   }
 }

@@ -127,10 +127,11 @@ public final class Broker implements Connection.Listener {
 
   private void tick() {
     boolean willing = !stopping && !node.isDiskFull();
-    echoes.tick(
-        replicas.all().mapToLong(Replica::appliedIndex).sum(),
-        replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
-    Standing standing = new Standing(willing, echoes.reach());
+    Standing.Reach reach =
+        echoes.tick(
+            replicas.all().mapToLong(Replica::appliedIndex).sum(),
+            replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
+    Standing standing = new Standing(willing, reach);
     replicas.all().forEach(replica -> replica.setStanding(standing));
     follower.tick();
     roster.prune();

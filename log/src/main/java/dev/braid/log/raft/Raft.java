@@ -77,10 +77,15 @@ public final class Raft {
     private long sentAt;
     private long heardAt;
     private Standing standing = Standing.UNFIT;
+    private long unfitAt = Long.MIN_VALUE;
     private boolean loading;
 
     public long heardAt() {
       return heardAt;
+    }
+
+    public boolean hasBeenFitSince(long nanos) {
+      return standing.fit() && unfitAt < nanos;
     }
 
     public Standing standing() {
@@ -245,6 +250,7 @@ public final class Raft {
     switch (message) {
       case LogMessage.Append append -> onAppend(from, append);
       case LogMessage.Appended appended -> onAppended(from, appended);
+      case LogMessage.Syncing syncing -> onSyncing(from, syncing);
       case LogMessage.Mismatched mismatched when isLeader() && mismatched.term() == state.term() ->
           onMismatched(from, mismatched);
       case LogMessage.Canvass canvass when !owner.mayElect(from, canvass.last()) ->
@@ -292,13 +298,25 @@ public final class Raft {
         throw new MalformedException("an append's entries are not in order");
       }
     }
+    if (tail.syncDelayNanos() > QUIET_NANOS) {
+      context.send(from, new LogMessage.Syncing(state.term()));
+    }
     hand(from, append, entries);
+  }
+
+  /** Guard: a leader would step down when both followers' disks stall, which no election mends. */
+  private void onSyncing(ReplicaId from, LogMessage.Syncing syncing) {
+    if (isLeader() && syncing.term() == state.term()) {
+      Optional.ofNullable(state.leaderState().getFollowerStateOrNull(new Member(from)))
+          .ifPresent(progress -> progress.responseReceived(-1, timekeeper.millis()));
+    }
   }
 
   private void onAppended(ReplicaId from, LogMessage.Appended appended) {
     if (isLeader() && appended.term() == state.term()) {
       follower(from).heardAt = context.nanos();
       follower(from).standing = appended.standing();
+      follower(from).unfitAt = appended.standing().fit() ? follower(from).unfitAt : context.nanos();
     }
     hand(from, appended, List.of());
     if (isLeader() && matchIndex(from) > 0 && matchIndex(from) < tail.last().index()) {
@@ -415,6 +433,13 @@ public final class Raft {
       context.send(to, new LogMessage.Append(term, upTo, upTo.index(), flow, true, List.of()));
     }
 
+    /** Whether it is answering, and so is another, with which entries can commit. */
+    private boolean canSpare(Follower follower) {
+      long lately = context.nanos() - QUIET_NANOS;
+      return follower.heardAt > lately
+          && followers.values().stream().anyMatch(it -> it != follower && it.heardAt > lately);
+    }
+
     private void sendEntries(ReplicaId to, AppendEntriesRequest request) {
       Follower follower = follower(to);
       Point previous = new Point(request.getPreviousLogTerm(), request.getPreviousLogIndex());
@@ -442,7 +467,11 @@ public final class Raft {
             previous.index() + count,
             frames -> {
               follower.loading = false;
-              if (!frames.isEmpty()) {
+              if (!frames.isEmpty() && first.frame() == null && canSpare(follower)) {
+                context
+                    .loop()
+                    .schedule(CatchUp.pauseNanos(context, frames), () -> send.accept(frames));
+              } else if (!frames.isEmpty()) {
                 send.accept(frames);
               } else if (!stopped && tail.holds(first.point())) {
                 owner.onUnreadable(first);

@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
  * is right.
  */
 final class Download {
-  static final int CHUNK_BYTES = 512 << 10;
+  static final int CHUNK_BYTES = 256 << 10;
   static final long PATIENCE_NANOS = Clock.SECOND;
 
   private final ReplicaContext context;

@@ -44,6 +44,9 @@ final class Steward {
 
   private static final long BUSY_STEADY_NANOS = 60 * Clock.SECOND;
 
+  /** After a stall of every disk, the first to recover is no better than the rest. */
+  private static final long FIT_FOR_NANOS = 2 * Clock.SECOND;
+
   private static final long CAUGHT_UP_NANOS = 200 * Clock.MILLISECOND;
 
   /** One slow sync is not worth an operator's notice. */
@@ -137,7 +140,8 @@ final class Steward {
     boolean slow = own.reach() != Standing.Reach.CLEAR;
     successor =
         candidates(members, wanted, own)
-            .filter(peer -> members.voters().contains(peer) && raft.follower(peer).standing().fit())
+            .filter(members.voters()::contains)
+            .filter(peer -> raft.follower(peer).hasBeenFitSince(context.nanos() - FIT_FOR_NANOS))
             .filter(peer -> hasKeptUp(peer, 0) || (slow && isOneBehindAtMost(peer)))
             .findFirst()
             .orElse(null);

@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 public final class Tail {
   private static final int LOAD_BYTES = 1 << 20;
 
+  /** Less is read from disk at a time, since the collector dreads arrays of half a megabyte. */
+  private static final int READ_BYTES = 256 << 10;
+
   private record Waiter(long write, Runnable action) {}
 
   private final ReplicaContext context;
@@ -236,7 +239,11 @@ public final class Tail {
   public void load(long from, long to, Consumer<List<byte[]>> done) {
     List<Entry> wanted = new ArrayList<>();
     long end = from < firstCached ? Math.min(to, firstCached - 1) : to;
-    for (long index = from, bytes = 0; index <= end && bytes < LOAD_BYTES; index++) {
+    long most =
+        from < firstCached
+            ? Math.clamp(4L * entry(from).length(), READ_BYTES, LOAD_BYTES)
+            : LOAD_BYTES;
+    for (long index = from, bytes = 0; index <= end && bytes < most; index++) {
       wanted.add(entry(index));
       bytes += wanted.getLast().length();
     }

@@ -41,6 +41,7 @@ public final class SimDisk implements Disk {
   private final Dice dice;
   private NavigableMap<String, NavigableMap<String, SimFile>> folders = new TreeMap<>();
   private Consumer<byte[]> onDurable = bytes -> {};
+  private long stalledUntil;
   private long syncNanos = 400_000;
   private long freeBytes = PLENTY;
   private long bytesRead;
@@ -208,6 +209,15 @@ public final class SimDisk implements Disk {
 
   void countRead(int bytes) {
     bytesRead += bytes;
+  }
+
+  /** Carries out no change for this long. */
+  public void stall(long nanos) {
+    stalledUntil = world.now() + nanos;
+  }
+
+  boolean isStalled() {
+    return world.now() < stalledUntil;
   }
 
   long syncNanos() {

@@ -177,8 +177,9 @@ final class SimFolder implements Folder, Files {
       enqueueSync();
     }
     Change next = queue.element();
-    if (process.isPaused() || !next.attempt.getAsBoolean()) {
-      boolean soon = next.slow && !process.isPaused();
+    boolean frozen = process.isPaused() || disk.isStalled();
+    if (frozen || !next.attempt.getAsBoolean()) {
+      boolean soon = next.slow && !frozen;
       world.after(soon ? disk.syncNanos() / 16 : RETRY_NANOS, this::work);
       return;
     }

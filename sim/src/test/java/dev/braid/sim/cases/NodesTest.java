@@ -107,6 +107,29 @@ class NodesTest {
         .forEach(it -> assertThat(it.deliveriesTo(ledger).longest()).isLessThan(millis));
   }
 
+  @Test
+  void aFollowerThatHasBeenAwayCatchesUpAtAPace() {
+    SimNode node = shop.cluster.nodes().getLast();
+    LogInfo log =
+        shop.admin.view().logs().stream()
+            .skip(1)
+            .filter(it -> it.voters().stream().anyMatch(voter -> voter.node() == node.id()))
+            .filter(it -> !node.leads(it.id()))
+            .findFirst()
+            .orElseThrow();
+    LaneInfo lane =
+        shop.startingLanes.stream().filter(it -> it.log() == log.id()).findFirst().orElseThrow();
+    shop.merchants(Shop.keysIn(lane.range(), 10)).ofBytes(20_000).at(300);
+    node.machine().pause();
+    shop.run(5); // It misses 30 MB.
+    node.machine().resume();
+
+    shop.run(0.5);
+    assertThat(shop.cluster.isWhole()).isFalse();
+    shop.run(2);
+    assertThat(shop.cluster.isWhole()).isTrue();
+  }
+
   /** Its code is cold, and a busy log would stall on it. */
   @ParameterizedTest(name = "busy: {0}")
   @ValueSource(booleans = {false, true})

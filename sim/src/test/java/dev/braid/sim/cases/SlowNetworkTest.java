@@ -91,6 +91,18 @@ class SlowNetworkTest {
     assertStallsElectNobody(shop.cluster.nodes().stream().filter(it -> it != victim).toList());
   }
 
+  @Test
+  void aStallOfEveryDiskElectsNobody() {
+    startTraffic(shop.producers);
+    long elections = shop.marks("log.elected");
+    shop.cluster
+        .nodes()
+        .forEach(it -> it.machine().disk().stall((1_200 + 200 * it.id()) * MILLISECOND));
+    shop.run(10);
+    shop.close();
+    assertThat(shop.marks("log.elected")).isEqualTo(elections);
+  }
+
   private void assertStallsElectNobody(List<SimNode> nodes) {
     startTraffic(shop.producers);
     long elections = shop.marks("log.elected");
