@@ -106,14 +106,22 @@ public sealed interface PeerMessage {
   @Tag(31)
   record Finished(int log, long parent, int group, long child) implements ToLeader {}
 
-  /** Asks a follower to send a worker a page of a backlog. */
+  /** A slice, and the worker that has it. */
+  record Taker(long worker, long grant) {}
+
+  /**
+   * Asks a replica to read part of a backlog, and send each of the request's ranges to its taker.
+   */
   @Tag(32)
-  record ReadFor(GroupInfo group, long worker, long grant, PageRequest request)
+  record ReadFor(long id, GroupInfo group, List<Taker> takers, PageRequest request)
       implements PeerMessage {}
 
-  /** Answers {@link ReadFor}. If {@code to} is {@code from}, it could not. */
+  /** Answers {@link ReadFor}: the offset that it got to, and how much each taker was sent. */
   @Tag(33)
-  record WasRead(int log, long grant, long from, long to, int bytes) implements ToLeader {}
+  record WasRead(int log, long lane, int group, long id, long to, List<Integer> bytes)
+      implements ToLeader {
+    public static final int NOT_SENT = -1;
+  }
 
   /** Asks for {@link Expired} once no message is left in this parent or its ancestors. */
   @Tag(34)

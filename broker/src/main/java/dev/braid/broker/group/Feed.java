@@ -30,6 +30,7 @@ final class Feed {
 
   final Lane lane;
   final GroupInfo group;
+  final Sweep sweep;
 
   /** The parents that the group is not yet known to have finished. */
   final Set<Long> waitingFor = new TreeSet<>();
@@ -49,6 +50,7 @@ final class Feed {
     this.term = term;
     this.roster = roster;
     this.reader = new PageReader(term.replica());
+    this.sweep = new Sweep(term, this, new Dealer(term.replica(), roster));
     this.lane = lane;
     this.group = group;
     if (!cursor().released()) {
@@ -135,10 +137,29 @@ final class Feed {
     }
   }
 
+  /** Sends what credit allows. */
   void pump() {
+    boolean needsDisk = false;
     for (Flow flow : flows) {
       flow.pump();
+      needsDisk |= flow.needsDisk();
     }
+    if (needsDisk) {
+      sweep.pump();
+    }
+  }
+
+  void pump(Flow flow) {
+    flow.pump();
+    if (flow.needsDisk()) {
+      sweep.pump();
+    }
+  }
+
+  /** Makes up for pages that were lost on their way. */
+  void chase() {
+    sweep.chase();
+    flows.forEach(Flow::chase);
   }
 
   /** Proposes whatever progress has not been. */

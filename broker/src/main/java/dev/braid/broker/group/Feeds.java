@@ -150,9 +150,9 @@ public final class Feeds {
     for (Feed feed : byWork) {
       gate.ask(feed);
       balancer.tend(feed);
+      feed.chase();
+      feed.pump();
       for (Flow flow : feed.flows()) {
-        flow.chase();
-        flow.pump();
         if (commit) {
           feed.commit(flow);
         }
@@ -193,7 +193,7 @@ public final class Feeds {
       flow.feed.commit(flow);
     }
     flow.feed.proceed(flow);
-    flow.pump();
+    flow.feed.pump(flow);
   }
 
   public void onAwait(int from, PeerMessage.Await question) {
@@ -205,9 +205,9 @@ public final class Feeds {
   }
 
   public void onWasRead(PeerMessage.WasRead read) {
-    Flow flow = byGrant.get(read.grant());
-    if (flow != null) {
-      flow.onWasRead(read);
+    Feed feed = feedOf(read.lane(), read.group());
+    if (feed != null) {
+      feed.sweep.onWasRead(read);
     }
   }
 

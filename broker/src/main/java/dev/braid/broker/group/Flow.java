@@ -1,19 +1,16 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
-import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.PageReader;
 import dev.braid.broker.lane.PageRequest;
 import dev.braid.broker.lane.Slice;
+import dev.braid.broker.lane.Stretch;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.Limits;
-import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
-import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
-import java.util.ArrayDeque;
 import java.util.List;
 
 /**
@@ -25,22 +22,16 @@ import java.util.List;
  */
 final class Flow {
   private static final long RESEND_NANOS = Clock.SECOND;
-  private static final long RETRY_READ_NANOS = 200 * Clock.MILLISECOND;
 
-  /** A backlog of fewer offsets is not worth asking a follower to read. */
-  private static final long SHARED_READ_OFFSETS = 2_048;
-
-  /** What even an empty page counts for, so that the number in flight is bounded too. */
-  private static final int PAGE_OVERHEAD_BYTES = 256;
-
-  private record Sent(long to, int bytes) {}
+  /** A slice that has had pages for this long, and has handled nothing, is stuck. */
+  private static final long STUCK_NANOS = 250 * Clock.MILLISECOND;
 
   final long grant;
   final Range range;
   final long worker;
   private final Term term;
   final Feed feed;
-  private final ArrayDeque<Sent> flying = new ArrayDeque<>();
+  final Credit credit = new Credit();
 
   /** The share of its lane's messages that it is thought to have. */
   double share;
@@ -60,16 +51,21 @@ final class Flow {
   private long sent;
   private long received;
   private long receivedAt;
-  private long flyingBytes;
   private long urgedAt = -1;
   private long leasedStamp;
   private long leaseUntil;
   private boolean returned;
-  private boolean reading;
-  private boolean pumping;
-  private long readAgainAt;
-  private long delegatedAt;
-  private boolean followersFailed;
+  private long handledAt;
+  private boolean knownToWorker;
+
+  /** Whether its next page was last found to be only on disk. */
+  private boolean behind;
+
+  /** How many of its pages the {@link Sweep} has asked for, and has yet to hear of. */
+  private int reads;
+
+  /** As its last read from disk found; negative before any. */
+  private double bytesPerOffset = -1;
 
   Flow(Term term, Feed feed, Slice slice, double share, boolean inherited) {
     this.term = term;
@@ -118,7 +114,8 @@ final class Flow {
       client.send(new Reply.Assign(grant, feed.lane.id(), range, handled));
       received = handled;
       leasedStamp = 0;
-      rewind();
+      knownToWorker = false;
+      rewindTo(handled);
     }
     return true;
   }
@@ -152,15 +149,15 @@ final class Flow {
     if (Math.max(nowHandled, nowReceived) > feed.lane.end()) {
       return;
     }
+    knownToWorker = true;
+    handledAt = nowHandled > handled ? term.nanos() : handledAt;
     handled = Math.max(handled, nowHandled);
     if (nowReceived > received) {
       received = nowReceived;
       receivedAt = term.nanos();
     }
     sent = Math.max(sent, Math.max(handled, received));
-    while (!flying.isEmpty() && flying.peek().to() <= handled) {
-      flyingBytes -= flying.poll().bytes();
-    }
+    credit.repayUpTo(handled);
   }
 
   void onReturn(long nowHandled) {
@@ -168,90 +165,42 @@ final class Flow {
     returned = true;
   }
 
-  /** Makes up for pages that were lost on their way from a follower. */
+  /** Sends again whatever the worker has long been without. */
   void chase() {
-    long now = term.nanos();
-    if ((received < sent && now - receivedAt > RESEND_NANOS)
-        || (delegatedAt != 0 && now - delegatedAt > RETRY_READ_NANOS)) {
+    if (received < sent && reads == 0 && term.nanos() - receivedAt > RESEND_NANOS) {
       term.mark("group.resent");
-      followersFailed = true;
-      rewind();
+      feed.sweep.onPagesLost();
+      rewindTo(received);
     }
   }
 
-  private void rewind() {
-    sent = Math.max(handled, received);
+  private void rewindTo(long offset) {
+    sent = Math.max(offset, Math.max(handled, received));
     receivedAt = term.nanos();
-    flying.removeIf(page -> page.to() > sent);
-    flyingBytes = flying.stream().mapToLong(Sent::bytes).sum();
+    credit.repayBeyond(sent);
     urgedAt = -1;
-    reading &= delegatedAt == 0;
-    delegatedAt = 0;
   }
 
-  /** Sends what credit allows. */
+  /** Sends what is in memory, as far as credit allows. What is on disk is the sweep's to send. */
   void pump() {
-    if (pumping || !feed.maySend() || !announce()) {
+    behind = false;
+    if (replaced || !feed.maySend() || !announce()) {
       return;
     }
-    pumping = true;
     long limit = feed.limit();
-    int credit = member().status().creditBytes();
-    while (sent < limit
-        && !reading
-        && flyingBytes < credit
-        && client.isWritable()
-        && term.nanos() >= readAgainAt) {
-      read(
-          new PageRequest(feed.lane.id(), range, sent, limit, feed.group.settings().startMillis()));
-    }
-    pumping = false;
-    if (feed.isWaitedOn() && sent == limit && handled < limit && urgedAt != limit) {
-      deliver(new Page(feed.lane.id(), limit, limit, new byte[0]));
-    }
-  }
-
-  private void read(PageRequest request) {
-    reading = true;
+    credit.setLimit(member().status().creditBytes());
     PageReader reader = feed.reader();
-    if (request.limit() - sent >= SHARED_READ_OFFSETS
-        && !followersFailed
-        && !reader.isInMemory(feed.lane, sent)) {
-      List<ReplicaId> followers = term.replica().keepingUp();
-      int turn = (int) (Ids.numberOf(grant) % (followers.size() + 1));
-      if (turn < followers.size()) {
-        delegatedAt = term.nanos();
-        term.node()
-            .peers()
-            .send(
-                followers.get(turn).node(),
-                new PeerMessage.ReadFor(feed.group, worker, grant, request));
+    while (sent < limit && reader.isInMemory(feed.lane, sent)) {
+      if (reads > 0 || !hasRoom()) {
         return;
       }
+      long since = feed.group.settings().startMillis();
+      PageRequest request = PageRequest.onePage(feed.lane.id(), range, sent, limit, since);
+      deliver(reader.fromMemory(feed.lane, request).first());
     }
-    reader.read(
-        feed.lane,
-        request,
-        page -> {
-          reading = false;
-          if (term.isOver() || replaced) {
-            return;
-          } else if (page.isEmpty()) {
-            readAgainAt = term.nanos() + RETRY_READ_NANOS;
-          } else if (page.get().from() <= sent && page.get().to() > sent && successors == null) {
-            deliver(page.get());
-          }
-          pump();
-        });
-  }
-
-  void onWasRead(PeerMessage.WasRead read) {
-    if (delegatedAt != 0 && read.from() <= sent) {
-      delegatedAt = 0;
-      reading = false;
-      followersFailed = read.to() == read.from();
-      count(Math.min(read.to(), feed.lane.end()), read.bytes());
-      pump();
+    behind = sent < limit;
+    if (feed.isWaitedOn() && sent == limit && handled < limit && urgedAt != limit) {
+      deliver(new Page(feed.lane.id(), limit, limit, new byte[0]));
     }
   }
 
@@ -265,9 +214,57 @@ final class Flow {
   private void count(long to, int bytes) {
     if (to > sent) {
       receivedAt = received == sent ? term.nanos() : receivedAt;
+      handledAt = handled == sent ? term.nanos() : handledAt;
       sent = to;
-      flying.add(new Sent(to, bytes + PAGE_OVERHEAD_BYTES));
-      flyingBytes += bytes + PAGE_OVERHEAD_BYTES;
+      credit.spend(to, bytes);
+    }
+  }
+
+  /** The offset up to which it has been sent pages, or pages have been asked for. */
+  long sent() {
+    return sent;
+  }
+
+  int reads() {
+    return reads;
+  }
+
+  boolean needsDisk() {
+    return behind && successors == null && !returned && !replaced && sent < feed.limit();
+  }
+
+  boolean hasRoom() {
+    return credit.used() < 1 && client.isWritable();
+  }
+
+  boolean isStuck() {
+    return term.nanos() - handledAt > STUCK_NANOS;
+  }
+
+  boolean isKnownToWorker() {
+    return knownToWorker;
+  }
+
+  double bytesPerOffset(Stretch stretch) {
+    return bytesPerOffset < 0 ? share * stretch.messageBytes() : bytesPerOffset;
+  }
+
+  /** Its pages up to an offset have been asked for. They count at a guess until they are read. */
+  void onAsked(long to, Stretch stretch) {
+    reads++;
+    count(to, (int) ((to - sent) * bytesPerOffset(stretch)));
+  }
+
+  /** A read has ended, perhaps short of what was asked. */
+  void onRead(PageRequest asked, long reached, int bytes) {
+    reads--;
+    receivedAt = term.nanos();
+    if (reached > asked.from()) {
+      bytesPerOffset = (double) bytes / (reached - asked.from());
+      credit.correct(asked.limit(), reached, bytes);
+    }
+    if (reached < Math.min(sent, asked.limit())) {
+      rewindTo(reached);
     }
   }
 }

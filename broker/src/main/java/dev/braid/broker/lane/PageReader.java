@@ -1,7 +1,6 @@
 package dev.braid.broker.lane;
 
 import dev.braid.log.replica.Replica;
-import dev.braid.protocol.model.Page;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,10 +9,9 @@ import java.util.function.Consumer;
 
 /** Reads a replica's lanes: the live tail from memory, and the rest from disk, off the loop. */
 public final class PageReader {
-  /** How many index items one page may look at: few on the loop, and more off it. */
+  /** How many index items one page may look at on the loop. */
   private static final int MEMORY_ITEMS = 8 * Run.BLOCK_ITEMS;
 
-  private static final int DISK_ITEMS = 64 * Run.BLOCK_ITEMS;
   private static final int SAMPLE_BLOCKS = 16;
 
   private final Replica replica;
@@ -22,7 +20,7 @@ public final class PageReader {
     this.replica = replica;
   }
 
-  /** Whether {@link #read} would answer at once. */
+  /** Whether {@link #fromMemory} can read from an offset. */
   public boolean isInMemory(Lane lane, long offset) {
     return isCached(lane.index().runOf(offset), offset);
   }
@@ -37,36 +35,38 @@ public final class PageReader {
             != null;
   }
 
-  /**
-   * Calls back with a page of at least one offset, or with nothing if the replica's copy is
-   * damaged.
-   */
-  public void read(Lane lane, PageRequest request, Consumer<Optional<Page>> done) {
+  /** Reads at least one offset, at once. */
+  public Pages fromMemory(Lane lane, PageRequest request) {
+    long from = request.from();
+    return new Scan(lane.index().runOf(from), from, Math.min(request.limit(), from + MEMORY_ITEMS))
+        .fromMemory(request, replica);
+  }
+
+  /** Calls back with at least one offset, or with nothing if the replica's copy is damaged. */
+  public void read(Lane lane, PageRequest request, Consumer<Optional<Pages>> done) {
     long from = request.from();
     Run run = lane.index().runOf(from);
     if (isCached(run, from)) {
-      done.accept(
-          Optional.of(
-              new Scan(run, from, Math.min(request.limit(), from + MEMORY_ITEMS))
-                  .fromMemory(request, replica)));
+      done.accept(Optional.of(fromMemory(lane, request)));
       return;
     }
-    Scan scan =
-        new Scan(
-            run,
-            from,
-            firstCached(
-                run,
-                from,
-                Math.min(Math.min(request.limit(), run.endOffset()), from + DISK_ITEMS)));
+    long to = Math.min(Math.min(request.limit(), run.endOffset()), from + Stretch.MOST_ITEMS);
+    Scan scan = new Scan(run, from, firstCached(run, from, to));
     replica.read(
         files -> scan.fromDisk(request, files),
-        page -> {
-          if (page.isEmpty() && from >= lane.index().start()) {
+        pages -> {
+          if (pages.isEmpty() && from >= lane.index().start()) {
             replica.reportDamage(scan.segment());
           }
-          done.accept(page);
+          done.accept(pages);
         });
+  }
+
+  /** The stretch that holds an offset, as far as it must be read from disk. */
+  public Stretch stretchAt(Lane lane, long offset) {
+    Run run = lane.index().runOf(offset);
+    Stretch stretch = Stretch.around(run.summary(), offset);
+    return stretch.endingAt(firstCached(run, offset, stretch.end()));
   }
 
   /** What is cached may not have reached the file yet. */

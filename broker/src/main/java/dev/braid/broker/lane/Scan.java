@@ -4,9 +4,9 @@ import dev.braid.log.disk.Files;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Segment;
-import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,27 +16,24 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * One pass over a stretch of one run. It looks at the index, and touches only the records in its
- * range; so many slices of one backlog read each record once between them. It holds nothing that
- * changes, and may run off the loop.
+ * One pass over part of one run, for any number of ranges. It looks at the index once, and touches
+ * only the records in those ranges. It holds nothing that changes, and may run off the loop.
  */
 final class Scan {
-  /** Twice this is under half a heap region, past which the collector treats an array apart. */
-  private static final int PAGE_BYTES = 224 << 10;
+  /** Records this close together are read in one call: the gap costs less than another would. */
+  private static final int GAP_BYTES = 8 << 10;
 
-  /** Records this close together are read in one call. */
-  private static final int GAP_BYTES = 2 << 10;
+  private static final int SPAN_BYTES = 2 * PageRequest.PAGE_BYTES;
 
-  private static final int SPAN_BYTES = 1 << 20;
-
-  private record Item(long offset, int at, int length, long millis, int checksum) {}
+  private record Item(
+      Pile.Sheet sheet, long offset, int at, int length, long millis, int checksum) {}
 
   private final Run.Summary run;
   private final List<byte[]> blocks;
   private final int from;
   private final int to;
   private final List<Item> items = new ArrayList<>();
-  private int itemBytes;
+  private final List<Pile> piles = new ArrayList<>();
 
   Scan(Run source, long fromOffset, long toOffset) {
     run = source.summary();
@@ -53,35 +50,29 @@ final class Scan {
     return run.segment();
   }
 
-  /** Of a stretch whose records are all in the replica's cache. */
-  Page fromMemory(PageRequest request, Replica replica) {
+  /** Of records that are all in the replica's cache. */
+  Pages fromMemory(PageRequest request, Replica replica) {
     long end = select(request, null);
-    ByteWriter out = new ByteWriter(itemBytes);
     for (Item item : items) {
       Entry entry = replica.cached(run.segment(), item.at);
-      head(out, request, item).raw(entry.frame(), item.at - entry.at(), item.length);
+      item.sheet.write(item.offset, item.millis, entry.frame(), item.at - entry.at(), item.length);
     }
-    return new Page(request.lane(), request.from(), end, out.finish());
+    return finish(request, end);
   }
 
   /** Empty if anything that it read was damaged. */
-  Optional<Page> fromDisk(PageRequest request, Files files) {
+  Optional<Pages> fromDisk(PageRequest request, Files files) {
     long end = select(request, files);
-    ByteWriter out = new ByteWriter(itemBytes);
     String file = Segment.logFile(run.segment());
     byte[] span = new byte[0];
     for (int first = 0, next; first < items.size(); first = next) {
+      next = endOfSpan(first);
       int start = items.get(first).at;
-      int stop = start + items.get(first).length;
-      for (next = first + 1;
-          next < items.size()
-              && items.get(next).at - stop <= GAP_BYTES
-              && stop - start < SPAN_BYTES;
-          next++) {
-        stop = items.get(next).at + items.get(next).length;
+      int length = items.get(next - 1).at + items.get(next - 1).length - start;
+      if (span.length < length) {
+        span = new byte[Math.max(length, Math.min(2 * length, SPAN_BYTES))];
       }
-      span = span.length < stop - start ? new byte[stop - start] : span;
-      if (!files.read(file, start, span, 0, stop - start)) {
+      if (!files.read(file, start, span, 0, length)) {
         return Optional.empty();
       }
       for (Item item : items.subList(first, next)) {
@@ -90,15 +81,33 @@ final class Scan {
             || Records.checksum(span, item.at - start) != item.checksum) {
           return Optional.empty();
         }
-        head(out, request, item).raw(span, item.at - start, item.length);
+        item.sheet.write(item.offset, item.millis, span, item.at - start, item.length);
       }
     }
-    return end < 0
-        ? Optional.empty()
-        : Optional.of(new Page(request.lane(), request.from(), end, out.finish()));
+    return end < 0 ? Optional.empty() : Optional.of(finish(request, end));
   }
 
-  /** The positions of the stretch's first block; none if it cannot be read. */
+  /** The first item after this one that is not worth reading in the same call. */
+  private int endOfSpan(int first) {
+    int next = first + 1;
+    for (; next < items.size(); next++) {
+      Item last = items.get(next - 1);
+      Item item = items.get(next);
+      if (item.at - last.at - last.length > GAP_BYTES
+          || item.at + item.length - items.get(first).at > SPAN_BYTES) {
+        break;
+      }
+    }
+    return next;
+  }
+
+  private Pages finish(PageRequest request, long end) {
+    List<List<Page>> pages = new ArrayList<>(piles.size());
+    piles.forEach(pile -> pages.add(pile.finish(request.lane(), end)));
+    return new Pages(end, pages);
+  }
+
+  /** The positions of its first block; none if it cannot be read. */
   LongStream positions(Files files) {
     ByteBuffer block = block(from / Run.BLOCK_ITEMS, files);
     int end = Math.min(to, (from / Run.BLOCK_ITEMS + 1) * Run.BLOCK_ITEMS);
@@ -107,18 +116,12 @@ final class Scan {
         : IntStream.range(from, end).mapToLong(item -> block.getLong(Run.itemAt(item)));
   }
 
-  private static ByteWriter head(ByteWriter out, PageRequest request, Item item) {
-    return out.varint(item.offset - request.from()).varint(item.millis).varint(item.length);
-  }
-
-  /**
-   * Picks a page's worth of items, and returns the offset that it got to; or -1 if the index is
-   * damaged.
-   */
+  /** Picks the items, and returns the offset that it got to; or -1 if the index is damaged. */
   private long select(PageRequest request, Files files) {
+    request.ranges().forEach(_ -> piles.add(new Pile(request.from())));
     ByteBuffer block = null;
     int item = from;
-    for (; item < to && itemBytes < PAGE_BYTES; item++) {
+    for (int bytes = 0; item < to && bytes < request.bytes(); item++) {
       if (block == null || item % Run.BLOCK_ITEMS == 0) {
         block = block(item / Run.BLOCK_ITEMS, files);
         if (block == null) {
@@ -126,20 +129,32 @@ final class Scan {
         }
       }
       int at = Run.itemAt(item);
-      long position = block.getLong(at);
-      if (request.range().contains(position)
-          && run.firstMillis() + block.getInt(at + 16) >= request.sinceMillis()) {
+      int range = indexOf(request.ranges(), block.getLong(at));
+      long millis = run.firstMillis() + block.getInt(at + 16);
+      if (range >= 0 && millis >= request.sinceMillis()) {
+        long offset = run.firstOffset() + item;
+        int length = block.getInt(at + 12);
+        Pile.Sheet sheet = piles.get(range).reserve(offset, millis, length);
         items.add(
-            new Item(
-                run.firstOffset() + item,
-                block.getInt(at + 8),
-                block.getInt(at + 12),
-                run.firstMillis() + block.getInt(at + 16),
-                block.getInt(at + 20)));
-        itemBytes += block.getInt(at + 12) + 12;
+            new Item(sheet, offset, block.getInt(at + 8), length, millis, block.getInt(at + 20)));
+        bytes += length + Pile.MOST_HEAD_BYTES;
       }
     }
     return run.firstOffset() + item;
+  }
+
+  /** Of the range that holds a position; or -1. */
+  private static int indexOf(List<Range> ranges, long position) {
+    int low = 0;
+    for (int high = ranges.size() - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (ranges.get(middle).end() <= position) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return ranges.get(low).contains(position) ? low : -1;
   }
 
   private ByteBuffer block(int number, Files files) {

@@ -2,23 +2,17 @@ package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.broker.group.Member;
+import dev.braid.broker.group.Dealer;
 import dev.braid.broker.group.Roster;
 import dev.braid.broker.lane.Evictions;
-import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
-import dev.braid.broker.lane.PageReader;
-import dev.braid.broker.lane.PageRequest;
 import dev.braid.broker.lead.Proposals;
 import dev.braid.broker.lead.Term;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
-import dev.braid.protocol.model.Page;
-import dev.braid.protocol.wire.Reply;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One replica of a log of lanes: its state, and while it leads, its {@link Leader}. */
@@ -55,40 +49,18 @@ final class LaneLog implements StateMachine {
     return leader;
   }
 
-  /**
-   * Sends a worker a page of a backlog, on behalf of the leader. Anything applied here is
-   * committed.
-   */
+  /** Sends workers part of a backlog, on behalf of the leader. */
   void readFor(int leaderNode, PeerMessage.ReadFor read) {
-    PageRequest request = read.request();
-    Lane lane = lanes.get(request.lane());
-    Consumer<Optional<Page>> done =
-        found -> {
-          Member member = roster.team(read.group()).member(read.worker());
-          Optional<Page> page = found.filter(it -> member != null && member.client().isWritable());
-          page.ifPresent(
-              it -> {
+    new Dealer(replica, roster)
+        .deal(
+            lanes.get(read.request().lane()),
+            read,
+            answer -> {
+              if (answer.to() > read.request().from()) {
                 node.marks().hit("group.read_by_follower");
-                member.client().send(new Reply.Deliver(read.grant(), it, false));
-              });
-          node.peers()
-              .send(
-                  leaderNode,
-                  new PeerMessage.WasRead(
-                      id,
-                      read.grant(),
-                      request.from(),
-                      page.map(Page::to).orElse(request.from()),
-                      page.map(it -> it.items().length).orElse(0)));
-        };
-    if (lane == null
-        || !replica.isOpen()
-        || request.from() < lane.index().start()
-        || request.from() >= Math.min(lane.end(), request.limit())) {
-      done.accept(Optional.empty());
-    } else {
-      new PageReader(replica).read(lane, request, done);
-    }
+              }
+              node.peers().send(leaderNode, answer);
+            });
   }
 
   @Override

@@ -154,10 +154,11 @@ final class Leader {
       new PageReader(term.replica())
           .read(
               lane,
-              new PageRequest(lane.id(), read.range(), from, lane.end(), 0),
-              page ->
+              PageRequest.onePage(lane.id(), read.range(), from, lane.end(), 0),
+              pages ->
                   done.accept(
-                      page.<Result>map(Result.Messages::new)
+                      pages
+                          .<Result>map(it -> new Result.Messages(it.first()))
                           .orElseGet(
                               () ->
                                   Result.Failed.of(

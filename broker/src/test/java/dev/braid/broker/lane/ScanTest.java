@@ -38,7 +38,9 @@ class ScanTest {
     run.add(position, 0, debit.length, 0, Records.checksum(debit, 0));
     run.add(position, debit.length, credit.length, 0, Records.checksum(credit, 0));
     byte[] file = ByteBuffer.allocate(2 * debit.length).put(first).put(second).array();
-    return new Scan(run, 0, 2).fromDisk(new PageRequest(1, Range.ALL, 0, 2, 0), new OneFile(file));
+    return new Scan(run, 0, 2)
+        .fromDisk(PageRequest.onePage(1, Range.ALL, 0, 2, 0), new OneFile(file))
+        .map(Pages::first);
   }
 
   private record OneFile(byte[] bytes) implements Files {

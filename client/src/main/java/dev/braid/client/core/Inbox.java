@@ -22,8 +22,6 @@ import java.util.function.Predicate;
  */
 public final class Inbox {
   private static final long TURN_NANOS = Clock.MILLISECOND;
-  private static final long REPORT_NANOS = Clock.MILLISECOND;
-  private static final int REPORT_BYTES = 64 << 10;
   private static final long FIRST_RETRY_NANOS = 20 * Clock.MILLISECOND;
   private static final int MAX_DOUBLINGS = 8;
 
@@ -129,7 +127,7 @@ public final class Inbox {
       slice.finishPage();
     }
     slice.unreportedNanos += nanos;
-    if (urgent || slice.unreportedNanos >= REPORT_NANOS || slice.unreportedBytes >= REPORT_BYTES) {
+    if (urgent || slice.isWorthReporting()) {
       reports.send(slice.node, slice.report());
     }
   }

@@ -2,6 +2,7 @@ package dev.braid.client.core;
 
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
@@ -13,7 +14,13 @@ import java.util.TreeMap;
  */
 final class Slice {
   /** Pages that may wait for an earlier one. More are dropped, and sent again. */
-  private static final int EARLY_PAGES = 32;
+  private static final int EARLY_PAGES = 256;
+
+  private static final long REPORT_NANOS = Clock.MILLISECOND;
+  private static final int REPORT_BYTES = 64 << 10;
+
+  /** With this much in hand it is reading a backlog, and the leader need only keep it supplied. */
+  private static final int BACKLOG_BYTES = 128 << 10;
 
   final long grant;
   private final ArrayDeque<Reply.Deliver> pages = new ArrayDeque<>();
@@ -22,6 +29,7 @@ final class Slice {
   /** The node that leads its lane, as far as this worker knows. */
   int node;
 
+  private long queuedBytes;
   long received;
   volatile long handled;
   volatile long leaseUntil;
@@ -32,7 +40,7 @@ final class Slice {
 
   // What the leader has yet to hear of.
   long unreportedNanos;
-  long unreportedBytes;
+  private long unreportedBytes;
   long reportedMark = -1;
 
   /** The first page's messages, once decoded. Touched only by the handler's thread. */
@@ -54,6 +62,7 @@ final class Slice {
     }
     if (deliver.page().to() > received || deliver.urgent()) {
       pages.add(deliver);
+      queuedBytes += deliver.page().items().length;
       received = Math.max(received, deliver.page().to());
     }
     while (!early.isEmpty() && early.firstKey() <= received) {
@@ -73,7 +82,14 @@ final class Slice {
     Page page = pages.poll().page();
     handled = Math.max(handled, page.to());
     unreportedBytes += page.items().length;
+    queuedBytes -= page.items().length;
     decoded = null;
+  }
+
+  boolean isWorthReporting() {
+    return queuedBytes > BACKLOG_BYTES
+        ? unreportedBytes >= queuedBytes / 4
+        : unreportedNanos >= REPORT_NANOS || unreportedBytes >= REPORT_BYTES;
   }
 
   /** Changes whenever there is progress to report. */

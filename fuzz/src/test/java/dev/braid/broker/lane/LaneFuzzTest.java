@@ -12,7 +12,6 @@ import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
-import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import java.util.ArrayList;
@@ -85,7 +84,7 @@ class LaneFuzzTest {
     FixedFiles files =
         new FixedFiles(Map.of(Segment.indexFile(1), index, Segment.logFile(1), segment));
     return new Scan(run, 0, MESSAGES)
-        .fromDisk(new PageRequest(1, Range.ALL, 0, MESSAGES, 0), files)
-        .map(Page::items);
+        .fromDisk(PageRequest.onePage(1, Range.ALL, 0, MESSAGES, 0), files)
+        .map(pages -> pages.first().items());
   }
 }

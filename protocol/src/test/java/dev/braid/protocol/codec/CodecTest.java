@@ -63,6 +63,7 @@ class CodecTest {
   void varintsArePinned(long value, String hex) {
     assertThat(HEX.formatHex(new ByteWriter().varint(value).finish())).isEqualTo(hex);
     assertThat(new ByteReader(HEX.parseHex(hex)).varint()).isEqualTo(value);
+    assertThat(ByteWriter.varintBytes(value)).isEqualTo(hex.length() / 2);
   }
 
   @Property

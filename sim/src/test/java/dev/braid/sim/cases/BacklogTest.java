@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lane that is behind is read by the whole group. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -72,18 +72,14 @@ class BacklogTest {
     assertThat(live.deliveriesTo(ledger).longest()).isLessThan(QUIET_MILLIS);
   }
 
-  /**
-   * Each slice reads all of the index, 24 bytes a message, and the short gaps between its records.
-   * That weighs more where messages are small.
-   */
   @ParameterizedTest(name = "{0}-byte messages")
-  @CsvSource({"1000, 2", "200, 6"})
-  void thirtyTwoSlicesDoNotCostThirtyTwoScans(int valueBytes, double mostScans) {
+  @ValueSource(ints = {1_000, 200})
+  void thirtyTwoSlicesCostOneScan(int valueBytes) {
     long one = bytesReadToDrain(1, valueBytes);
     long many = bytesReadToDrain(32, valueBytes);
 
     assertThat(one).isGreaterThan(BACKLOG_BYTES / 2);
-    assertThat((double) many / one).isLessThan(mostScans);
+    assertThat((double) many / one).isLessThan(1.2);
   }
 
   private static long bytesReadToDrain(int workers, int valueBytes) {

@@ -1,0 +1,170 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.PageRequest;
+import dev.braid.broker.lane.Stretch;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The reading from disk of one feed's backlog. Each stretch is read once for a whole {@linkplain
+ * Packs pack} of slices, by the {@link Dealer} of the replica whose turn it is. Several are under
+ * way at once, and workers put their pages back in order.
+ */
+final class Sweep {
+  /** For each slice: two for each replica, so that none waits to be asked. */
+  private static final int MOST_READS = 6;
+
+  /** A backlog of fewer offsets is not worth asking a follower to read. */
+  private static final long SHARED_READ_OFFSETS = 2_048;
+
+  private static final long FOLLOWER_PATIENCE_NANOS = 500 * Clock.MILLISECOND;
+  private static final long SHUN_FOLLOWER_NANOS = 5 * Clock.SECOND;
+  private static final long SHUN_SELF_NANOS = 200 * Clock.MILLISECOND;
+
+  private record Read(PeerMessage.ReadFor message, List<Flow> flows, int node, long askedAt) {}
+
+  private final Term term;
+  private final Feed feed;
+  private final Dealer dealer;
+  private final Map<Long, Read> reads = new LinkedHashMap<>();
+
+  /** When each node that has failed a read may be asked again. */
+  private final Map<Integer, Long> shunnedUntil = new HashMap<>();
+
+  private boolean pumping;
+
+  Sweep(Term term, Feed feed, Dealer dealer) {
+    this.term = term;
+    this.feed = feed;
+    this.dealer = dealer;
+  }
+
+  /** Asks for what credit allows. */
+  void pump() {
+    if (!pumping) {
+      pumping = true;
+      while (advance()) {}
+      pumping = false;
+    }
+  }
+
+  private boolean advance() {
+    List<List<Flow>> packs = Packs.of(feed.flows().stream().filter(Flow::needsDisk).toList());
+    long ahead = feed.limit();
+    for (List<Flow> pack : packs.reversed()) {
+      long from = pack.getFirst().sent();
+      int mostReads = mayShare(pack) ? MOST_READS : 1;
+      List<Flow> movers =
+          pack.stream().anyMatch(flow -> flow.reads() >= mostReads)
+              ? List.of()
+              : Packs.movers(pack, packs.size());
+      // It stops where the pack ahead is, so that the two become one.
+      if (!movers.isEmpty() && read(movers, from, ahead > from ? ahead : feed.limit())) {
+        return true;
+      }
+      ahead = from;
+    }
+    return false;
+  }
+
+  private boolean read(List<Flow> pack, long from, long limit) {
+    Stretch stretch = feed.reader().stretchAt(feed.lane, from);
+    int node = stretch.end() > from ? readerOf(stretch, pack) : Ids.NO_NODE;
+    if (node == Ids.NO_NODE) {
+      return false;
+    }
+    double densest =
+        pack.stream().mapToDouble(flow -> flow.bytesPerOffset(stretch)).max().orElseThrow();
+    long offsets = Math.min(stretch.end(), limit) - from;
+    long to = from + Math.clamp((long) (PageRequest.PAGE_BYTES / densest), 1, offsets);
+    List<Flow> flows =
+        pack.stream().sorted(Comparator.comparingLong(flow -> flow.range.start())).toList();
+    PeerMessage.ReadFor message = message(flows, from, to);
+    flows.forEach(flow -> flow.onAsked(to, stretch));
+    reads.put(message.id(), new Read(message, flows, node, term.nanos()));
+    if (node == term.node().id()) {
+      dealer.deal(feed.lane, message, this::onWasRead);
+    } else {
+      term.node().peers().send(node, message);
+    }
+    return true;
+  }
+
+  private PeerMessage.ReadFor message(List<Flow> flows, long from, long to) {
+    return new PeerMessage.ReadFor(
+        term.node().host().random().nextLong(), // Not a count, which another term would repeat.
+        feed.group,
+        flows.stream().map(flow -> new PeerMessage.Taker(flow.worker, flow.grant)).toList(),
+        new PageRequest(
+            feed.lane.id(),
+            flows.stream().map(flow -> flow.range).toList(),
+            from,
+            to,
+            feed.group.settings().startMillis(),
+            2 * Stretch.BYTES));
+  }
+
+  /** A follower's page must not overtake the news of its slice: the worker would drop it. */
+  private boolean mayShare(List<Flow> pack) {
+    return feed.limit() - pack.getFirst().sent() >= SHARED_READ_OFFSETS
+        && pack.stream().allMatch(Flow::isKnownToWorker);
+  }
+
+  /** The same for every pack, so that a later one finds the stretch in that node's page cache. */
+  private int readerOf(Stretch stretch, List<Flow> pack) {
+    Stream<Integer> followers =
+        mayShare(pack) ? term.replica().keepingUp().stream().map(ReplicaId::node) : Stream.empty();
+    List<Integer> nodes =
+        Stream.concat(Stream.of(term.node().id()), followers)
+            .filter(node -> term.nanos() >= shunnedUntil.getOrDefault(node, Long.MIN_VALUE))
+            .toList();
+    return nodes.isEmpty() ? Ids.NO_NODE : nodes.get((int) (stretch.number() % nodes.size()));
+  }
+
+  void onWasRead(PeerMessage.WasRead answer) {
+    Read read = reads.remove(answer.id());
+    if (read == null || term.isOver()) {
+      return;
+    }
+    PageRequest request = read.message.request();
+    boolean own = read.node == term.node().id();
+    if (answer.bytes().contains(PeerMessage.WasRead.NOT_SENT)) {
+      shunnedUntil.put(read.node, term.nanos() + (own ? SHUN_SELF_NANOS : SHUN_FOLLOWER_NANOS));
+    }
+    for (int i = 0; i < read.flows.size(); i++) {
+      int bytes = answer.bytes().get(i);
+      long reached = bytes == PeerMessage.WasRead.NOT_SENT ? request.from() : answer.to();
+      read.flows.get(i).onRead(request, reached, bytes);
+    }
+    if (read.flows.stream().anyMatch(flow -> !flow.replaced)) {
+      feed.pump();
+    }
+  }
+
+  /** Gives up on followers that have not answered. */
+  void chase() {
+    for (Read read : new ArrayList<>(reads.values())) {
+      if (read.node != term.node().id() && term.nanos() - read.askedAt > FOLLOWER_PATIENCE_NANOS) {
+        term.mark("group.resent");
+        onWasRead(Dealer.failure(read.message));
+      }
+    }
+  }
+
+  /** Pages that were sent have not arrived, perhaps because a worker cannot hear a follower. */
+  void onPagesLost() {
+    for (ReplicaId follower : term.replica().keepingUp()) {
+      shunnedUntil.put(follower.node(), term.nanos() + SHUN_FOLLOWER_NANOS);
+    }
+  }
+}

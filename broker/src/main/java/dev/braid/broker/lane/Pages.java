@@ -1,0 +1,13 @@
+package dev.braid.broker.lane;
+
+import dev.braid.protocol.model.Page;
+import java.util.List;
+
+/**
+ * Answers a {@link PageRequest}: for each of its ranges, one or more pages that end at {@code to}.
+ */
+public record Pages(long to, List<List<Page>> byRange) {
+  public Page first() {
+    return byRange.getFirst().getFirst();
+  }
+}

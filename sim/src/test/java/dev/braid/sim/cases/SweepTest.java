@@ -1,0 +1,131 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimWorker;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Slices share their reads of a backlog, but not each other's troubles. */
+@Execution(ExecutionMode.CONCURRENT)
+class SweepTest {
+  private static final int WORKERS = 8;
+
+  /** With {@link #VALUE_BYTES}, eight times what the workers hold between them. */
+  private static final int MESSAGES = 8_000;
+
+  private static final int VALUE_BYTES = 8_000;
+  private static final long COST_NANOS = 2 * MILLISECOND;
+  private static final long IDEAL_NANOS = MESSAGES * COST_NANOS / WORKERS;
+
+  private final Shop shop = Shop.byHand(3, 1);
+  private final LaneInfo lane = shop.startingLanes.getFirst();
+  private final Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+  private final Traffic sale = shop.merchant("hot");
+  private long start;
+
+  @Test
+  void aSlowWorkerIsLeftBehindAndThenHelped() {
+    startDraining();
+    ledger.workers.getLast().costing(10 * COST_NANOS);
+
+    assertThat(nanosToDrain()).isLessThan(2 * IDEAL_NANOS);
+  }
+
+  @Test
+  void workersOfManySpeedsCostFewScans() {
+    startDraining();
+    for (int i = 0; i < WORKERS; i++) {
+      ledger.workers.get(i).costing(COST_NANOS * (4 + i) / 4);
+    }
+
+    assertThat(nanosToDrain()).isLessThan(3 * IDEAL_NANOS);
+    assertThat(shop.cluster.nodes().stream().mapToLong(it -> it.machine().disk().bytesRead()).sum())
+        .isLessThan(2L * MESSAGES * VALUE_BYTES);
+  }
+
+  @ParameterizedTest(name = "{0} die")
+  @ValueSource(ints = {1, 5})
+  void deadWorkersDoNotStopTheRest(int dead) {
+    startDraining();
+    for (SimWorker victim : ledger.workers.subList(0, dead)) {
+      victim.crash();
+      shop.run(0.15);
+    }
+    List<Integer> shares = ledger.sharesDuring(() -> shop.run(0.7));
+
+    assertThat(shares.subList(dead, WORKERS)).allMatch(share -> share > 0.6 * SECOND / COST_NANOS);
+    shop.close();
+  }
+
+  @Test
+  void aSilentFollowerIsReadAround() {
+    startDraining();
+    SimNode follower =
+        shop.cluster.nodes().stream().filter(it -> !it.leads(lane.log())).findFirst().orElseThrow();
+    follower.machine().pause();
+
+    assertThat(nanosToDrain()).isLessThan(IDEAL_NANOS + SECOND);
+    assertThat(shop.marks("group.resent")).isPositive();
+    assertThat(ledger.group.redeliveries()).isZero();
+    follower.machine().resume();
+    shop.close();
+  }
+
+  @Test
+  void aFollowerThatWorkersCannotHearIsReadAround() {
+    startDraining();
+    SimNode follower =
+        shop.cluster.nodes().stream().filter(it -> !it.leads(lane.log())).findFirst().orElseThrow();
+    shop.world.network().cut(follower.machine(), ledger.workers.getLast().machine());
+
+    assertThat(nanosToDrain()).isLessThan(IDEAL_NANOS + 2 * SECOND);
+    shop.close();
+  }
+
+  /** The leader plans reads by the mean size, so a run of large messages overfills one. */
+  @Test
+  void largeMessagesAmongSmallOnesAreReadInSeveralSteps() {
+    fill(10_000, 20);
+    fill(100, 200_000);
+    fill(10_000, 20);
+    fill(25, 200_000);
+    start = shop.world.now();
+    ledger.hire(WORKERS, MILLISECOND / 2);
+
+    assertThat(nanosToDrain()).isLessThan(2 * SECOND);
+    assertThat(shop.marks("group.resent")).isZero();
+    shop.close();
+  }
+
+  private void startDraining() {
+    fill(MESSAGES, VALUE_BYTES);
+    start = shop.world.now();
+    ledger.hire(WORKERS, COST_NANOS);
+    shop.run(0.25);
+    assertThat(shop.cursorOf(lane).slices()).hasSizeGreaterThanOrEqualTo(WORKERS);
+  }
+
+  private void fill(int messages, int valueBytes) {
+    int burst = Math.clamp(200_000 / valueBytes, 1, 100);
+    for (int sent = 0; sent < messages; sent += burst) {
+      sale.ofBytes(valueBytes).burst(burst);
+      shop.run(0.004);
+    }
+    shop.run(0.2);
+  }
+
+  private long nanosToDrain() {
+    ledger.awaitCaughtUp();
+    return sale.sends().stream().mapToLong(ledger::handledAt).max().orElseThrow() - start;
+  }
+}
