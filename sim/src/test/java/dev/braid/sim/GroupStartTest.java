@@ -101,6 +101,40 @@ class GroupStartTest {
   }
 
   @Test
+  void aSeekWaitsOutNoLeaseThatHasBeenGivenBack() {
+    SimGroup group = cluster.group(TOPIC, GROUP);
+    world.runFor(8 * SECOND); // Every log's leader has been so for longer than a lease.
+    workerInABacklog(group);
+    long start = world.now();
+    rewind();
+    cluster.await("the replay", () -> group.redeliveries() > 0);
+
+    assertThat(world.now() - start).isLessThan(SECOND);
+    cluster.finish();
+  }
+
+  @ParameterizedTest(name = "the leader changes after the seek: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSeekInASettledClusterWaitsOutALeaseThatWasNotGivenBack(boolean failover) {
+    SimGroup group = cluster.group(TOPIC, GROUP);
+    world.runFor(8 * SECOND);
+    SimWorker cutOff = workerInABacklog(group);
+    SimWorker other = cluster.worker(group);
+    world.runFor(SECOND);
+    world.network().isolate(cutOff.machine());
+    rewind();
+    if (failover) {
+      world.runFor(100 * MILLISECOND);
+      cluster.leaderOf(root.log()).stop();
+    }
+
+    cluster.await("the replay", () -> !other.handled().isEmpty());
+    int handled = cutOff.handled().size();
+    world.runFor(3 * SECOND);
+    assertThat(cutOff.handled()).hasSize(handled);
+  }
+
+  @Test
   void aSeekWaitsForALogThatStillFeedsTheOldGroupAChild() {
     SimGroup group = cluster.group(TOPIC, GROUP);
     producer.send("merchant", "order");

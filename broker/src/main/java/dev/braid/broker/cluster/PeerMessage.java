@@ -23,8 +23,12 @@ public sealed interface PeerMessage {
   /** How many messages a second a log is taking. */
   record Load(int log, double messagesPerSecond) {}
 
-  /** A log has committed the directory's topics and groups as of this version. */
-  record Adopted(int log, long version) {}
+  /**
+   * A log has committed the directory's topics and groups as of this version.
+   *
+   * @param recalled whether the workers of every group that it has dropped have let go
+   */
+  record Adopted(int log, long version, boolean recalled) {}
 
   /** The first message on a connection. */
   @Tag(1)

@@ -15,6 +15,7 @@ import java.util.OptionalInt;
 final class Adoptions {
   private final Directory directory;
   private final Map<Integer, Long> versions = new HashMap<>();
+  private final Map<Integer, Long> recalled = new HashMap<>();
 
   /** When each deleted group was first known to have been dropped by every log. */
   private final Map<Directory.Departure, Long> droppedAt = new HashMap<>();
@@ -25,12 +26,19 @@ final class Adoptions {
 
   void hear(PeerMessage.Adopted adopted) {
     versions.merge(adopted.log(), adopted.version(), Math::max);
+    if (adopted.recalled()) {
+      recalled.merge(adopted.log(), adopted.version(), Math::max);
+    }
   }
 
   OptionalInt firstLogBehind(long version) {
+    return firstLogBehind(versions, version);
+  }
+
+  private OptionalInt firstLogBehind(Map<Integer, Long> heard, long version) {
     return directory.logsOfLanes().stream()
         .mapToInt(LogInfo::id)
-        .filter(log -> versions.getOrDefault(log, 0L) < version)
+        .filter(log -> heard.getOrDefault(log, 0L) < version)
         .findFirst();
   }
 
@@ -40,8 +48,9 @@ final class Adoptions {
     droppedAt.keySet().retainAll(departures);
     List<Change> ended = new ArrayList<>();
     for (Directory.Departure departure : departures) {
-      if (firstLogBehind(departure.version()).isEmpty()
-          && now - droppedAt.computeIfAbsent(departure, _ -> now) >= Limits.LEASE_WAIT_NANOS) {
+      if (firstLogBehind(recalled, departure.version()).isEmpty()
+          || (firstLogBehind(departure.version()).isEmpty()
+              && now - droppedAt.computeIfAbsent(departure, _ -> now) >= Limits.LEASE_WAIT_NANOS)) {
         ended.add(new Change.LeasesEnded(departure));
       }
     }

@@ -41,6 +41,7 @@ public final class Feeds {
   private final Roster roster;
   private final Gate gate;
   private final Balancer balancer;
+  private final Recalls recalls;
   private final Map<Long, List<Feed>> byLane = new TreeMap<>();
   private final Map<Long, Flow> byGrant = new LinkedHashMap<>();
 
@@ -56,6 +57,7 @@ public final class Feeds {
     this.term = term;
     this.roster = roster;
     this.gate = new Gate(term, this::feedOf);
+    this.recalls = new Recalls(term);
     this.balancer = new Balancer(term, messagesPerSecond);
   }
 
@@ -89,6 +91,7 @@ public final class Feeds {
           feeds.stream()
               .filter(feed -> term.lanes().get(feed.lane.id()) == null || feed.cursor() == null)
               .toList();
+      ended.forEach(feed -> recalls.add(feed.flows()));
       ended.forEach(feed -> Feed.end(feed.flows(), byGrant));
       feeds.removeAll(ended);
     }
@@ -180,6 +183,7 @@ public final class Feeds {
   }
 
   public void onReturn(long worker, Request.Return returned) {
+    recalls.onReturn(worker, returned.grant());
     Flow flow = byGrant.get(returned.grant());
     if (flow != null && flow.worker == worker && !flow.replaced) {
       flow.onReturn(returned.handled());
@@ -194,6 +198,11 @@ public final class Feeds {
     }
     flow.feed.proceed(flow);
     flow.feed.pump(flow);
+  }
+
+  /** Whether no worker may still be handling a slice of a group that this log has dropped. */
+  public boolean hasRecalledAll() {
+    return recalls.areDone();
   }
 
   public void onAwait(int from, PeerMessage.Await question) {

@@ -176,7 +176,8 @@ final class Leader {
   }
 
   PeerMessage.Adopted adopted() {
-    return new PeerMessage.Adopted(term.log(), term.lanes().catalog().version());
+    return new PeerMessage.Adopted(
+        term.log(), term.lanes().catalog().version(), feeds.hasRecalledAll());
   }
 
   Stream<NodeReport.OfLane> report() {

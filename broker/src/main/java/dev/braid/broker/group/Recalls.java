@@ -1,0 +1,37 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.Limits;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The slices of groups that a log has dropped, until their workers have let go. When no log has
+ * any, a group that was sought or re-created can start without waiting out a lease.
+ */
+final class Recalls {
+  private final Term term;
+  private final Map<Long, Flow> byGrant = new LinkedHashMap<>();
+
+  /** An earlier leader may have leased slices that this one never saw. */
+  private final long inheritedUntil;
+
+  Recalls(Term term) {
+    this.term = term;
+    this.inheritedUntil = term.nanos() + Limits.LEASE_WAIT_NANOS;
+  }
+
+  void add(List<Flow> flows) {
+    flows.forEach(flow -> byGrant.put(flow.grant, flow));
+  }
+
+  void onReturn(long worker, long grant) {
+    byGrant.computeIfPresent(grant, (_, flow) -> flow.worker == worker ? null : flow);
+  }
+
+  boolean areDone() {
+    byGrant.values().removeIf(Flow::isVacant);
+    return byGrant.isEmpty() && term.nanos() >= inheritedUntil;
+  }
+}
