@@ -52,11 +52,10 @@ final class Balancer {
         feed.proceed(flow);
       } else if (wanted) {
         feed.move(flow, 0);
-      } else if (feed.isReleased()
-          && flow.workNanos() > BEHIND_NANOS
-          && term.nanos() >= flow.cutAgainAt) {
-        cut(feed, flow);
       }
+    }
+    if (feed.isReleased()) {
+      cut(feed);
     }
     if (mayRejoin(feed)) {
       feed.rejoin();
@@ -82,35 +81,52 @@ final class Balancer {
     return messagesPerSecond.applyAsDouble(feed.lane) * feed.team().costNanos() / Clock.SECOND;
   }
 
-  private void cut(Feed feed, Flow flow) {
-    if (helpers(feed, flow).isEmpty() || feed.flows().size() >= MAX_SLICES) {
+  private void cut(Feed feed) {
+    List<Flow> behind =
+        feed.flows().stream()
+            .filter(flow -> flow.successors == null && flow.workNanos() > BEHIND_NANOS)
+            .filter(flow -> term.nanos() >= flow.cutAgainAt)
+            .toList();
+    if (behind.isEmpty() || feed.flows().size() >= MAX_SLICES || helpers(feed, behind).isEmpty()) {
       return;
     }
-    flow.cutAgainAt = Long.MAX_VALUE;
+    behind.forEach(flow -> flow.cutAgainAt = Long.MAX_VALUE);
     feed.reader()
         .sample(
             feed.lane,
-            flow.handled,
+            behind.stream().mapToLong(flow -> flow.handled).min().orElseThrow(),
             sample -> {
-              flow.cutAgainAt = term.nanos() + SETTLE_NANOS;
-              if (!term.isOver()
-                  && !flow.replaced
-                  && flow.successors == null
-                  && sample.length > 0) {
-                cut(feed, flow, sample);
+              behind.forEach(flow -> flow.cutAgainAt = term.nanos() + SETTLE_NANOS);
+              if (!term.isOver() && sample.length > 0) {
+                cut(
+                    feed,
+                    behind.stream().filter(it -> !it.replaced && it.successors == null).toList(),
+                    sample);
               }
             });
   }
 
-  private void cut(Feed feed, Flow flow, long[] sample) {
-    flow.share =
-        (double) Arrays.stream(sample).filter(flow.range::contains).count() / sample.length;
-    List<Member> helpers = helpers(feed, flow);
-    int ways =
-        (int)
-            Math.min(
-                Math.min(helpers.size() + 1, MAX_SLICES - feed.flows().size()),
-                flow.workNanos() / PIECE_NANOS);
+  /** The helpers are shared out evenly, so that the pieces keep one pace and can share reads. */
+  private void cut(Feed feed, List<Flow> behind, long[] sample) {
+    for (Flow flow : behind) {
+      flow.share =
+          (double) Arrays.stream(sample).filter(flow.range::contains).count() / sample.length;
+    }
+    List<Member> helpers = helpers(feed, behind);
+    helpers = helpers.subList(0, Math.clamp(MAX_SLICES - feed.flows().size(), 0, helpers.size()));
+    long work = behind.stream().mapToLong(Flow::workNanos).sum();
+    for (Flow flow :
+        behind.stream().sorted(Comparator.comparingLong(Flow::workNanos).reversed()).toList()) {
+      int due = (int) Math.ceil((double) flow.workNanos() / Math.max(1, work) * helpers.size());
+      work -= flow.workNanos();
+      int taken = cut(feed, flow, sample, helpers.subList(0, Math.min(due, helpers.size())));
+      helpers = helpers.subList(taken, helpers.size());
+    }
+  }
+
+  /** Returns how many of the helpers it took. */
+  private int cut(Feed feed, Flow flow, long[] sample, List<Member> helpers) {
+    int ways = (int) Math.min(helpers.size() + 1, flow.workNanos() / PIECE_NANOS);
     // A group that has opted out of strict order frees each child as soon as its range is done.
     List<Long> children =
         feed.group.settings().strict()
@@ -121,7 +137,7 @@ final class Balancer {
                 .toList();
     List<Cuts.Piece> pieces = ways < 2 ? List.of() : Cuts.of(flow.range, sample, ways, children);
     if (pieces.stream().filter(piece -> piece.share() > 0).count() < 2) {
-      return;
+      return 0;
     }
     // The heaviest pieces go one to a worker, its own first; the crumbs go round again.
     List<Long> takers =
@@ -138,16 +154,17 @@ final class Balancer {
             .map(piece -> new Cuts.Piece(piece.range(), piece.share() * flow.share))
             .toList(),
         pieces.stream().map(piece -> takers.get(byWeight.indexOf(piece) % takers.size())).toList());
+    return ways - 1;
   }
 
-  /** The workers that could take part of a flow, the lightest first. */
-  private List<Member> helpers(Feed feed, Flow flow) {
+  /** The workers that could take part of these flows, the lightest first. */
+  private List<Member> helpers(Feed feed, List<Flow> behind) {
     Set<Long> occupied =
         feed.flows().stream()
             .filter(other -> other.workNanos() > PIECE_NANOS)
             .map(other -> other.worker)
             .collect(Collectors.toSet());
-    boolean anyone = flow.workNanos() > FAR_BEHIND_NANOS;
+    boolean anyone = behind.stream().anyMatch(flow -> flow.workNanos() > FAR_BEHIND_NANOS);
     List<Member> helpers =
         feed.team().live().stream()
             .filter(member -> !occupied.contains(member.id()) && (anyone || member.busy() < IDLE))

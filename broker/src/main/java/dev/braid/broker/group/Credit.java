@@ -20,6 +20,10 @@ final class Credit {
     limitBytes = bytes;
   }
 
+  int limitBytes() {
+    return limitBytes;
+  }
+
   /** 1 or more when there is none left. */
   double used() {
     return (double) owedBytes / limitBytes;

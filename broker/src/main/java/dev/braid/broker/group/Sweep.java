@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * The reading from disk of one feed's backlog. Each stretch is read once for a whole {@linkplain
- * Packs pack} of slices, by the {@link Dealer} of the replica whose turn it is. Several are under
+ * Pack pack} of slices, by the {@link Dealer} of the replica whose turn it is. Several are under
  * way at once, and workers put their pages back in order.
  */
 final class Sweep {
@@ -59,25 +59,30 @@ final class Sweep {
   }
 
   private boolean advance() {
-    List<List<Flow>> packs = Packs.of(feed.flows().stream().filter(Flow::needsDisk).toList());
-    long ahead = feed.limit();
-    for (List<Flow> pack : packs.reversed()) {
-      long from = pack.getFirst().sent();
-      int mostReads = mayShare(pack) ? MOST_READS : 1;
-      List<Flow> movers =
-          pack.stream().anyMatch(flow -> flow.reads() >= mostReads)
-              ? List.of()
-              : Packs.movers(pack, packs.size());
-      // It stops where the pack ahead is, so that the two become one.
-      if (!movers.isEmpty() && read(movers, from, ahead > from ? ahead : feed.limit())) {
+    List<Flow> behind = feed.flows().stream().filter(Flow::needsDisk).toList();
+    if (behind.isEmpty()) {
+      return false;
+    }
+    double messageBytes =
+        feed.reader().stretchAt(feed.lane, behind.getFirst().sent()).messageBytes();
+    List<Pack> packs = Pack.of(behind, messageBytes);
+    for (Pack pack : packs) {
+      Pack.Move move = pack.next(packs.size());
+      if (mayRead(move.flows()) && read(move.flows(), Math.min(move.limit(), feed.limit()))) {
         return true;
       }
-      ahead = from;
     }
     return false;
   }
 
-  private boolean read(List<Flow> pack, long from, long limit) {
+  private boolean mayRead(List<Flow> pack) {
+    return !pack.isEmpty()
+        && pack.stream().mapToInt(Flow::reads).max().orElseThrow()
+            < (mayShare(pack) ? MOST_READS : 1);
+  }
+
+  private boolean read(List<Flow> pack, long limit) {
+    long from = pack.getFirst().sent();
     Stretch stretch = feed.reader().stretchAt(feed.lane, from);
     int node = stretch.end() > from ? readerOf(stretch, pack) : Ids.NO_NODE;
     if (node == Ids.NO_NODE) {

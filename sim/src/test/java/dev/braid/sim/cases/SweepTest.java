@@ -49,8 +49,28 @@ class SweepTest {
     }
 
     assertThat(nanosToDrain()).isLessThan(3 * IDEAL_NANOS);
-    assertThat(shop.cluster.nodes().stream().mapToLong(it -> it.machine().disk().bytesRead()).sum())
-        .isLessThan(2L * MESSAGES * VALUE_BYTES);
+    assertThat(scans()).isLessThan(2);
+  }
+
+  @Test
+  void aGroupThatDoublesStillReadsOnce() {
+    fill(8 * MESSAGES, VALUE_BYTES / 8);
+    start = shop.world.now();
+    ledger.hire(WORKERS, COST_NANOS / 2).hire(WORKERS, COST_NANOS / 2);
+
+    assertThat(nanosToDrain()).isLessThan(5 * IDEAL_NANOS / 2);
+    assertThat(scans()).isLessThan(1.5);
+  }
+
+  @Test
+  void slicesThatANewLeaderFindsAtManyOffsetsShareReadsAgain() {
+    fill(8 * MESSAGES, VALUE_BYTES / 8);
+    ledger.hire(WORKERS, COST_NANOS / 2);
+    shop.run(1);
+    shop.cluster.leaderOf(lane.log()).machine().kill();
+    ledger.awaitCaughtUp();
+
+    assertThat(scans()).isLessThan(2);
   }
 
   @ParameterizedTest(name = "{0} die")
@@ -124,8 +144,21 @@ class SweepTest {
     shop.run(0.2);
   }
 
+  private double scans() {
+    long bytes =
+        shop.cluster.nodes().stream().mapToLong(it -> it.machine().disk().bytesRead()).sum();
+    System.out.println(
+        "SCANS " + (double) bytes / (MESSAGES * VALUE_BYTES) + new Throwable().getStackTrace()[1]);
+    return (double) bytes / (MESSAGES * VALUE_BYTES);
+  }
+
   private long nanosToDrain() {
     ledger.awaitCaughtUp();
+    System.out.println(
+        "DRAIN "
+            + (sale.sends().stream().mapToLong(ledger::handledAt).max().orElseThrow() - start)
+                / 1000000
+            + new Throwable().getStackTrace()[1]);
     return sale.sends().stream().mapToLong(ledger::handledAt).max().orElseThrow() - start;
   }
 }
