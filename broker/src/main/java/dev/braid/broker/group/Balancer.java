@@ -81,10 +81,19 @@ final class Balancer {
     return messagesPerSecond.applyAsDouble(feed.lane) * feed.team().costNanos() / Clock.SECOND;
   }
 
+  /** How long its own worker will take over a flow, if that is slower than the typical one. */
+  private static long workOf(Flow flow) {
+    Member member = flow.member();
+    long typical = flow.feed.team().costNanos();
+    return member == null || typical == 0 || member.status().costNanos() <= typical
+        ? flow.workNanos()
+        : (long) ((double) flow.workNanos() * member.status().costNanos() / typical);
+  }
+
   private void cut(Feed feed) {
     List<Flow> behind =
         feed.flows().stream()
-            .filter(flow -> flow.successors == null && flow.workNanos() > BEHIND_NANOS)
+            .filter(flow -> flow.successors == null && workOf(flow) > BEHIND_NANOS)
             .filter(flow -> term.nanos() >= flow.cutAgainAt)
             .toList();
     if (behind.isEmpty() || feed.flows().size() >= MAX_SLICES || helpers(feed, behind).isEmpty()) {
@@ -114,11 +123,12 @@ final class Balancer {
     }
     List<Member> helpers = helpers(feed, behind);
     helpers = helpers.subList(0, Math.clamp(MAX_SLICES - feed.flows().size(), 0, helpers.size()));
-    long work = behind.stream().mapToLong(Flow::workNanos).sum();
+    long work = behind.stream().mapToLong(Balancer::workOf).sum();
     for (Flow flow :
-        behind.stream().sorted(Comparator.comparingLong(Flow::workNanos).reversed()).toList()) {
-      int due = (int) Math.ceil((double) flow.workNanos() / Math.max(1, work) * helpers.size());
-      work -= flow.workNanos();
+        behind.stream().sorted(Comparator.comparingLong(Balancer::workOf).reversed()).toList()) {
+      int due =
+          (int) Math.max(1, Math.round((double) workOf(flow) / Math.max(1, work) * helpers.size()));
+      work -= workOf(flow);
       int taken = cut(feed, flow, sample, helpers.subList(0, Math.min(due, helpers.size())));
       helpers = helpers.subList(taken, helpers.size());
     }
@@ -126,7 +136,7 @@ final class Balancer {
 
   /** Returns how many of the helpers it took. */
   private int cut(Feed feed, Flow flow, long[] sample, List<Member> helpers) {
-    int ways = (int) Math.min(helpers.size() + 1, flow.workNanos() / PIECE_NANOS);
+    int ways = (int) Math.min(helpers.size() + 1, workOf(flow) / PIECE_NANOS);
     // A group that has opted out of strict order frees each child as soon as its range is done.
     List<Long> children =
         feed.group.settings().strict()
@@ -161,7 +171,7 @@ final class Balancer {
   private List<Member> helpers(Feed feed, List<Flow> behind) {
     Set<Long> occupied =
         feed.flows().stream()
-            .filter(other -> other.workNanos() > PIECE_NANOS)
+            .filter(other -> workOf(other) > PIECE_NANOS)
             .map(other -> other.worker)
             .collect(Collectors.toSet());
     boolean anyone = behind.stream().anyMatch(flow -> flow.workNanos() > FAR_BEHIND_NANOS);

@@ -47,6 +47,9 @@ final class Flow {
   boolean replaced;
   long cutAgainAt;
 
+  /** How often its {@link Pack} has gone on without it. */
+  int timesLeft;
+
   private Client client;
   private long sent;
   private long received;

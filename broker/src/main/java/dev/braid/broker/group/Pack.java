@@ -9,8 +9,8 @@ import java.util.function.Predicate;
  * Slices of one backlog that are close together, and share each read. The hindmost are read for
  * until they draw level, and then all move as one; so however many they are, they cost one scan.
  *
- * <p>When waiting for the slowest leaves many workers idle, the rest go on, and in time are a pack
- * of their own. That costs another scan, so it is done only a few times, or to leave a stuck slice.
+ * <p>When waiting for the slowest leaves many workers idle, the pack parts in two. That costs
+ * another scan, so it is done only a few times, or to leave stuck slices behind.
  *
  * @param flows the hindmost first
  */
@@ -30,22 +30,15 @@ record Pack(List<Flow> flows) {
   /** The share of a pack that must be idle before it parts. */
   private static final double MANY = 0.25;
 
-  /** The slices to read for next, which are all at one offset, and where to stop at the latest. */
-  record Move(List<Flow> flows, long limit) {
-    static final Move NONE = new Move(List.of(), 0);
-  }
-
   static List<Pack> of(List<Flow> flows, double messageBytes) {
     List<Flow> rest = new ArrayList<>(flows);
-    rest.sort(Comparator.comparingLong(Flow::sent));
+    rest.sort(Comparator.<Flow>comparingInt(flow -> flow.timesLeft).thenComparingLong(Flow::sent));
     List<Pack> packs = new ArrayList<>();
     while (!rest.isEmpty()) {
       double least = rest.stream().mapToDouble(flow -> flow.share).max().orElseThrow() / LIGHTER;
       Flow last = null;
       for (Flow flow : those(rest, it -> it.share >= least)) {
-        if (last == null
-            || (flow.sent() - last.sent()) * last.share * messageBytes
-                > CLOSE * last.credit.limitBytes()) {
+        if (last == null || !isClose(last, flow, messageBytes)) {
           packs.add(new Pack(new ArrayList<>()));
         }
         packs.getLast().flows.add(flow);
@@ -56,30 +49,40 @@ record Pack(List<Flow> flows) {
     return packs;
   }
 
-  Move next(int packs) {
-    Move move = moveOf(flows);
-    List<Flow> blocking = those(move.flows, flow -> !flow.hasRoom());
-    if (blocking.isEmpty()) {
-      return move;
-    } else if (those(flows, Pack::isIdle).size() >= MANY * flows.size()
-        && (packs < MOST_PACKS || blocking.stream().allMatch(Flow::isStuck))) {
-      return moveOf(those(flows, flow -> flow.hasRoom() && flow.credit.used() < KEEPING_PACE));
+  private static boolean isClose(Flow behind, Flow ahead, double messageBytes) {
+    double gapBytes = (ahead.sent() - behind.sent()) * behind.share * messageBytes;
+    return behind.timesLeft == ahead.timesLeft && gapBytes <= CLOSE * behind.credit.limitBytes();
+  }
+
+  /** The slices to read for next, once they all have room. */
+  List<Flow> hindmost() {
+    return those(flows, flow -> flow.sent() == flows.getFirst().sent());
+  }
+
+  /** The offset at which the hindmost would draw level with another slice. */
+  long nextLevel() {
+    int count = hindmost().size();
+    return count < flows.size() ? flows.get(count).sent() : Long.MAX_VALUE;
+  }
+
+  /** Leaves its slower slices behind, if that is worth it, and says whether it did. */
+  boolean part(int packs) {
+    List<Flow> full = those(flows, flow -> !flow.hasRoom());
+    List<Flow> dry = those(flows, flow -> flow.hasRoom() && flow.credit.used() < DRY);
+    List<Flow> left = List.of();
+    if (!dry.isEmpty() && full.stream().allMatch(Flow::isStuck)) {
+      left = full;
+    } else if (packs < MOST_PACKS
+        && those(dry, Pack::hasIdleWorker).size() >= MANY * flows.size()) {
+      left = those(flows, flow -> !flow.hasRoom() || flow.credit.used() >= KEEPING_PACE);
     }
-    return Move.NONE;
+    left.forEach(flow -> flow.timesLeft++);
+    return !left.isEmpty();
   }
 
-  private static Move moveOf(List<Flow> flows) {
-    List<Flow> hindmost = those(flows, flow -> flow.sent() == flows.getFirst().sent());
-    int count = hindmost.size();
-    return new Move(hindmost, count < flows.size() ? flows.get(count).sent() : Long.MAX_VALUE);
-  }
-
-  private static boolean isIdle(Flow flow) {
+  private static boolean hasIdleWorker(Flow flow) {
     Member member = flow.member();
-    return flow.hasRoom()
-        && flow.credit.used() < DRY
-        && member != null
-        && member.status().busy() < IDLE_BELOW;
+    return member != null && member.status().busy() < IDLE_BELOW;
   }
 
   private static List<Flow> those(List<Flow> flows, Predicate<Flow> test) {

@@ -58,6 +58,7 @@ final class Sweep {
     }
   }
 
+  /** Takes one step, if any can be taken. */
   private boolean advance() {
     List<Flow> behind = feed.flows().stream().filter(Flow::needsDisk).toList();
     if (behind.isEmpty()) {
@@ -67,8 +68,10 @@ final class Sweep {
         feed.reader().stretchAt(feed.lane, behind.getFirst().sent()).messageBytes();
     List<Pack> packs = Pack.of(behind, messageBytes);
     for (Pack pack : packs) {
-      Pack.Move move = pack.next(packs.size());
-      if (mayRead(move.flows()) && read(move.flows(), Math.min(move.limit(), feed.limit()))) {
+      List<Flow> next = pack.hindmost();
+      if (next.stream().allMatch(Flow::hasRoom)
+          ? mayRead(next) && read(next, Math.min(pack.nextLevel(), feed.limit()))
+          : pack.part(packs.size())) {
         return true;
       }
     }
@@ -76,9 +79,8 @@ final class Sweep {
   }
 
   private boolean mayRead(List<Flow> pack) {
-    return !pack.isEmpty()
-        && pack.stream().mapToInt(Flow::reads).max().orElseThrow()
-            < (mayShare(pack) ? MOST_READS : 1);
+    return pack.stream().mapToInt(Flow::reads).max().orElseThrow()
+        < (mayShare(pack) ? MOST_READS : 1);
   }
 
   private boolean read(List<Flow> pack, long limit) {

@@ -81,9 +81,10 @@ class SweepTest {
       victim.crash();
       shop.run(0.15);
     }
-    List<Integer> shares = ledger.sharesDuring(() -> shop.run(0.7));
+    List<Integer> shares = ledger.sharesDuring(() -> shop.run(1));
 
-    assertThat(shares.subList(dead, WORKERS)).allMatch(share -> share > 0.6 * SECOND / COST_NANOS);
+    // They wait only until the dead look stuck, and not for a lease to run out.
+    assertThat(shares.subList(dead, WORKERS)).allMatch(share -> share > 0.75 * SECOND / COST_NANOS);
     shop.close();
   }
 
