@@ -22,6 +22,7 @@ import java.util.List;
  */
 final class Flow {
   private static final long RESEND_NANOS = Clock.SECOND;
+  private static final long ANNOUNCE_NANOS = 20 * Clock.MILLISECOND;
 
   /** A slice that has had pages for this long, and has handled nothing, is stuck. */
   private static final long STUCK_NANOS = 250 * Clock.MILLISECOND;
@@ -59,6 +60,7 @@ final class Flow {
   private long leaseUntil;
   private boolean returned;
   private long handledAt;
+  private long announcedAt;
   private boolean knownToWorker;
 
   /** Whether its next page was last found to be only on disk. */
@@ -118,6 +120,7 @@ final class Flow {
       received = handled;
       leasedStamp = 0;
       knownToWorker = false;
+      announcedAt = term.nanos();
       rewindTo(handled);
     }
     return true;
@@ -242,6 +245,11 @@ final class Flow {
 
   boolean isStuck() {
     return term.nanos() - handledAt > STUCK_NANOS;
+  }
+
+  /** Whether its worker is about to say that it knows of it, which is worth a short wait. */
+  boolean isBeingAnnounced() {
+    return !knownToWorker && term.nanos() - announcedAt < ANNOUNCE_NANOS;
   }
 
   boolean isKnownToWorker() {

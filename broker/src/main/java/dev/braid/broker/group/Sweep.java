@@ -78,9 +78,8 @@ final class Sweep {
     return false;
   }
 
-  private boolean mayRead(List<Flow> pack) {
-    return pack.stream().mapToInt(Flow::reads).max().orElseThrow()
-        < (mayShare(pack) ? MOST_READS : 1);
+  private static boolean mayRead(List<Flow> pack) {
+    return pack.stream().allMatch(flow -> flow.reads() < MOST_READS && !flow.isBeingAnnounced());
   }
 
   private boolean read(List<Flow> pack, long limit) {

@@ -148,18 +148,11 @@ class SweepTest {
   private double scans() {
     long bytes =
         shop.cluster.nodes().stream().mapToLong(it -> it.machine().disk().bytesRead()).sum();
-    System.out.println(
-        "SCANS " + (double) bytes / (MESSAGES * VALUE_BYTES) + new Throwable().getStackTrace()[1]);
     return (double) bytes / (MESSAGES * VALUE_BYTES);
   }
 
   private long nanosToDrain() {
     ledger.awaitCaughtUp();
-    System.out.println(
-        "DRAIN "
-            + (sale.sends().stream().mapToLong(ledger::handledAt).max().orElseThrow() - start)
-                / 1000000
-            + new Throwable().getStackTrace()[1]);
     return sale.sends().stream().mapToLong(ledger::handledAt).max().orElseThrow() - start;
   }
 }
