@@ -48,8 +48,8 @@ final class Flow {
   boolean replaced;
   long cutAgainAt;
 
-  /** How often its {@link Pack} has gone on without it. */
-  int timesLeft;
+  /** Its {@link Pack} has gone on without it, and will not wait for it before this offset. */
+  long apartUntil;
 
   private Client client;
   private long sent;

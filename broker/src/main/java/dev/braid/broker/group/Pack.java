@@ -10,17 +10,19 @@ import java.util.function.Predicate;
  * until they draw level, and then all move as one; so however many they are, they cost one scan.
  *
  * <p>When waiting for the slowest leaves many workers idle, the pack parts in two. That costs
- * another scan, so it is done only a few times, or to leave stuck slices behind.
+ * another scan, so it is done only a few times, or to leave stuck slices behind. Parts that are
+ * still close after a while had only a hiccup between them, and are one pack again.
  *
  * @param flows the hindmost first
  */
-record Pack(List<Flow> flows) {
+record Pack(List<Flow> flows, double messageBytes) {
   private static final int MOST_PACKS = 4;
 
   /** A slice this many times lighter than another is quiet, and must not wait for it. */
   private static final int LIGHTER = 4;
 
   // As shares of a slice's credit.
+  private static final double APART = 4;
   private static final double CLOSE = 2;
   private static final double KEEPING_PACE = 0.5;
   private static final double DRY = 0.125;
@@ -32,14 +34,14 @@ record Pack(List<Flow> flows) {
 
   static List<Pack> of(List<Flow> flows, double messageBytes) {
     List<Flow> rest = new ArrayList<>(flows);
-    rest.sort(Comparator.<Flow>comparingInt(flow -> flow.timesLeft).thenComparingLong(Flow::sent));
+    rest.sort(Comparator.comparingLong(Pack::party).thenComparingLong(Flow::sent));
     List<Pack> packs = new ArrayList<>();
     while (!rest.isEmpty()) {
       double least = rest.stream().mapToDouble(flow -> flow.share).max().orElseThrow() / LIGHTER;
       Flow last = null;
       for (Flow flow : those(rest, it -> it.share >= least)) {
         if (last == null || !isClose(last, flow, messageBytes)) {
-          packs.add(new Pack(new ArrayList<>()));
+          packs.add(new Pack(new ArrayList<>(), messageBytes));
         }
         packs.getLast().flows.add(flow);
         last = flow;
@@ -50,8 +52,19 @@ record Pack(List<Flow> flows) {
   }
 
   private static boolean isClose(Flow behind, Flow ahead, double messageBytes) {
-    double gapBytes = (ahead.sent() - behind.sent()) * behind.share * messageBytes;
-    return behind.timesLeft == ahead.timesLeft && gapBytes <= CLOSE * behind.credit.limitBytes();
+    return party(behind) == party(ahead)
+        && ahead.sent() - behind.sent() <= CLOSE * offsetsInCredit(behind, messageBytes);
+  }
+
+  /**
+   * The same for slices that were left behind together; 0 for all that are not being kept apart.
+   */
+  private static long party(Flow flow) {
+    return flow.sent() < flow.apartUntil ? flow.apartUntil : 0;
+  }
+
+  private static double offsetsInCredit(Flow flow, double messageBytes) {
+    return flow.credit.limitBytes() / (flow.share * messageBytes);
   }
 
   /** The slices to read for next, once they all have room. */
@@ -76,7 +89,10 @@ record Pack(List<Flow> flows) {
         && those(dry, Pack::hasIdleWorker).size() >= MANY * flows.size()) {
       left = those(flows, flow -> !flow.hasRoom() || flow.credit.used() >= KEEPING_PACE);
     }
-    left.forEach(flow -> flow.timesLeft++);
+    Flow front = flows.getLast();
+    long apart = (long) Math.min(Integer.MAX_VALUE, APART * offsetsInCredit(front, messageBytes));
+    long until = Math.max(front.sent() + apart, party(front)) + 1;
+    left.forEach(flow -> flow.apartUntil = until);
     return !left.isEmpty();
   }
 

@@ -63,6 +63,24 @@ class SweepTest {
   }
 
   @Test
+  void slicesThatAHiccupPartedShareReadsAgain() {
+    fill(32 * MESSAGES, VALUE_BYTES / 32);
+    ledger.hire(WORKERS, COST_NANOS / 16);
+    shop.run(0.25);
+    for (SimWorker worker : ledger.workers) {
+      worker.machine().pause();
+    }
+    shop.run(0.3);
+    for (SimWorker worker : ledger.workers) {
+      worker.machine().resume();
+      shop.run(0.15);
+    }
+    ledger.awaitCaughtUp();
+
+    assertThat(scans()).isLessThan(0);
+  }
+
+  @Test
   void slicesThatANewLeaderFindsAtManyOffsetsShareReadsAgain() {
     fill(8 * MESSAGES, VALUE_BYTES / 8);
     ledger.hire(WORKERS, COST_NANOS / 2);
@@ -123,7 +141,7 @@ class SweepTest {
     start = shop.world.now();
     ledger.hire(WORKERS, MILLISECOND / 2);
 
-    assertThat(nanosToDrain()).isLessThan(2 * SECOND);
+    assertThat(nanosToDrain()).isLessThan(sale.count() * MILLISECOND / 2 / WORKERS + SECOND);
     assertThat(shop.marks("group.resent")).isZero();
     shop.close();
   }
