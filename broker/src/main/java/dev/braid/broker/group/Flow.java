@@ -24,9 +24,6 @@ final class Flow {
   private static final long RESEND_NANOS = Clock.SECOND;
   private static final long ANNOUNCE_NANOS = 20 * Clock.MILLISECOND;
 
-  /** A slice that has had pages for this long, and has handled nothing, is stuck. */
-  private static final long STUCK_NANOS = 250 * Clock.MILLISECOND;
-
   final long grant;
   final Range range;
   final long worker;
@@ -243,8 +240,9 @@ final class Flow {
     return credit.used() < 1 && client.isWritable();
   }
 
-  boolean isStuck() {
-    return term.nanos() - handledAt > STUCK_NANOS;
+  /** How long it has had pages, and has handled nothing. */
+  long stalledNanos() {
+    return term.nanos() - handledAt;
   }
 
   /** Whether its worker is about to say that it knows of it, which is worth a short wait. */

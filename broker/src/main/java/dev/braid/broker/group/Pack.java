@@ -1,5 +1,6 @@
 package dev.braid.broker.group;
 
+import dev.braid.protocol.port.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,8 @@ import java.util.function.Predicate;
  */
 record Pack(List<Flow> flows, double messageBytes) {
   private static final int MOST_PACKS = 4;
+  private static final long STUCK_NANOS = 250 * Clock.MILLISECOND;
+  private static final long LONG_STUCK_NANOS = Clock.SECOND;
 
   /** A slice this many times lighter than another is quiet, and must not wait for it. */
   private static final int LIGHTER = 4;
@@ -82,8 +85,9 @@ record Pack(List<Flow> flows, double messageBytes) {
   boolean part(int packs) {
     List<Flow> full = those(flows, flow -> !flow.hasRoom());
     List<Flow> dry = those(flows, flow -> flow.hasRoom() && flow.credit.used() < DRY);
+    long patience = packs < MOST_PACKS ? STUCK_NANOS : LONG_STUCK_NANOS;
     List<Flow> left = List.of();
-    if (!dry.isEmpty() && full.stream().allMatch(Flow::isStuck)) {
+    if (!dry.isEmpty() && full.stream().allMatch(flow -> flow.stalledNanos() > patience)) {
       left = full;
     } else if (packs < MOST_PACKS
         && those(dry, Pack::hasIdleWorker).size() >= MANY * flows.size()) {

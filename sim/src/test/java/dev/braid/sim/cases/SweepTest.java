@@ -65,19 +65,17 @@ class SweepTest {
   @Test
   void slicesThatAHiccupPartedShareReadsAgain() {
     fill(32 * MESSAGES, VALUE_BYTES / 32);
-    ledger.hire(WORKERS, COST_NANOS / 16);
+    ledger.hire(2, COST_NANOS / 16);
     shop.run(0.25);
-    for (SimWorker worker : ledger.workers) {
-      worker.machine().pause();
-    }
-    shop.run(0.3);
-    for (SimWorker worker : ledger.workers) {
-      worker.machine().resume();
-      shop.run(0.15);
-    }
-    ledger.awaitCaughtUp();
+    ledger.workers.getFirst().machine().pause();
+    shop.run(0.6);
+    ledger.workers.getFirst().machine().resume();
+    shop.run(4);
+    double before = scans();
+    int handled = ledger.sharesDuring(() -> shop.run(4)).stream().mapToInt(it -> it).sum();
 
-    assertThat(scans()).isLessThan(0);
+    // Messages this small, with their index, take a third more than their values.
+    assertThat((scans() - before) * sale.count() / handled).isLessThan(1.6);
   }
 
   @Test
