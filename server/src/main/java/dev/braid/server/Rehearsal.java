@@ -34,8 +34,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plays a small sale on a simulated cluster, once, in the background. A node's first real split
- * comes at its busiest moment, and loading and linking that code then stalled its loop for 100 ms.
+ * Plays a small sale, and a late group's backlog, on a simulated cluster, once, in the background.
+ * A node's first real split comes at its busiest moment, and loading and linking that code then
+ * stalled its loop for 100 ms.
  */
 final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
@@ -59,6 +60,8 @@ final class Rehearsal {
   private final Host clients = world.machine("clients").boot();
   private final Contact contact;
   private long sent;
+  private long handled;
+  private long hired;
 
   Rehearsal() {
     List<Machine> machines =
@@ -124,8 +127,7 @@ final class Rehearsal {
         PATIENCE_NANOS,
         created -> {});
     world.runUntil(() -> brokers.getFirst().view().topic(TOPIC).isPresent(), PATIENCE_NANOS);
-    IntStream.rangeClosed(1, WORKERS)
-        .forEach(id -> new Reader(id).core.start(PATIENCE_NANOS, () -> {}));
+    hire("prompt");
     ProducerCore producer = new ProducerCore(clients, contact, TOPIC, NODES);
     producer.start(PATIENCE_NANOS, problem -> {});
     for (int i = 0; i < 100; i++) {
@@ -139,7 +141,15 @@ final class Rehearsal {
             brokers.getFirst().view().seals().stream()
                 .anyMatch(seal -> seal.kind() == Seal.Kind.MERGE),
         PATIENCE_NANOS);
+    hire("late");
+    world.runUntil(() -> handled == 2 * sent, PATIENCE_NANOS);
     return brokers.getFirst().view().seals();
+  }
+
+  private void hire(String group) {
+    for (int i = 0; i < WORKERS; i++) {
+      new Reader(++hired, group).core.start(PATIENCE_NANOS, () -> {});
+    }
   }
 
   private void send(ProducerCore producer, String key, long pauseNanos) {
@@ -160,13 +170,13 @@ final class Rehearsal {
     final WorkerCore core;
     private long busyUntil;
 
-    Reader(long id) {
+    Reader(long id, String group) {
       core =
           new WorkerCore(
               clients,
               contact,
               new WorkerCore.Spec(
-                  id, "", TOPIC, "readers", GroupSettings.DEFAULT, PATIENCE_NANOS, 1 << 20),
+                  id, "", TOPIC, group, GroupSettings.DEFAULT, PATIENCE_NANOS, 1 << 20),
               this);
     }
 
@@ -179,6 +189,7 @@ final class Rehearsal {
 
     private boolean handle(Delivery delivery) {
       busyUntil = nanos() + COST_NANOS;
+      handled++;
       return true;
     }
 

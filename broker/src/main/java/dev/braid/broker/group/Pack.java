@@ -81,15 +81,20 @@ record Pack(List<Flow> flows, double messageBytes) {
     return count < flows.size() ? flows.get(count).sent() : Long.MAX_VALUE;
   }
 
+  boolean isMoving() {
+    return flows.stream().anyMatch(flow -> flow.stalledNanos() <= STUCK_NANOS);
+  }
+
   /** Leaves its slower slices behind, if that is worth it, and says whether it did. */
-  boolean part(int packs) {
+  boolean part(long movingPacks) {
     List<Flow> full = those(flows, flow -> !flow.hasRoom());
     List<Flow> dry = those(flows, flow -> flow.hasRoom() && flow.credit.used() < DRY);
-    long patience = packs < MOST_PACKS ? STUCK_NANOS : LONG_STUCK_NANOS;
+    long patience = movingPacks < MOST_PACKS ? STUCK_NANOS : LONG_STUCK_NANOS;
     List<Flow> left = List.of();
     if (!dry.isEmpty() && full.stream().allMatch(flow -> flow.stalledNanos() > patience)) {
       left = full;
-    } else if (packs < MOST_PACKS
+    } else if (movingPacks < MOST_PACKS
+        && nextLevel() == Long.MAX_VALUE
         && those(dry, Pack::hasIdleWorker).size() >= MANY * flows.size()) {
       left = those(flows, flow -> !flow.hasRoom() || flow.credit.used() >= KEEPING_PACE);
     }

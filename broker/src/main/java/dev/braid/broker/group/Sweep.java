@@ -71,7 +71,7 @@ final class Sweep {
       List<Flow> next = pack.hindmost();
       if (next.stream().allMatch(Flow::hasRoom)
           ? mayRead(next) && read(next, Math.min(pack.nextLevel(), feed.limit()))
-          : pack.part(packs.size())) {
+          : pack.part(packs.stream().filter(Pack::isMoving).count())) {
         return true;
       }
     }

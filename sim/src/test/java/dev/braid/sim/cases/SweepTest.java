@@ -4,8 +4,11 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.Tuning;
+import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimWorker;
 import java.util.List;
@@ -27,7 +30,12 @@ class SweepTest {
   private static final long COST_NANOS = 2 * MILLISECOND;
   private static final long IDEAL_NANOS = MESSAGES * COST_NANOS / WORKERS;
 
-  private final Shop shop = Shop.byHand(3, 1);
+  /** The defaults, without the rereading for damage that would count as scans. */
+  private static final LogSettings UNSCRUBBED =
+      new LogSettings(64 << 20, 32_768, 4 << 20, 100 << 20, 1, false);
+
+  private final Shop shop =
+      new Shop(3, 1, TopicSettings.DEFAULT.withSplitting(false), UNSCRUBBED, Tuning.DEFAULT);
   private final LaneInfo lane = shop.startingLanes.getFirst();
   private final Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
   private final Traffic sale = shop.merchant("hot");
