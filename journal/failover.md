@@ -1,0 +1,69 @@
+# Who should lead, and how soon
+
+**The problem.** Nothing was ever lost, but the [audit](audit.md) and the [hour of chaos](chaos.md) found waits. We rebuilt each as a
+case that asserts simulated time (`SlowNetworkTest`, `NodesTest`, `OverlapTest`). All times here are simulated, unless they say otherwise.
+
+## A leader on a slow network
+
+With 200 ms of delay, or 10% loss, heartbeats still arrive, so it led for ever, and deliveries took 6.1 s. The hard part is to know that
+the fault is its own: slow followers, a busy machine and a network that is bad for everyone all make commits slow too.
+
+| option | against it |
+| --- | --- |
+| time Raft's own round trips, and hand over on trial | They include the followers' disks. Nothing says that the next leader is better, so a bad network flaps. With two followers to choose from, 10% loss stalls one commit in a hundred, while clients feel one in ten |
+| ask the kernel for each socket's round trip and resends | Blind to a busy loop, which is good; but Linux only, and blind to proxies |
+| **echoes, on connections of their own** | Three more connections a node, and 60 small round trips a second while it has work |
+
+Only the last was built. Each node times echoes from three peers, and tells its leaders its `Standing` with every acknowledgement. A leader whose
+peers are all late gives way, and only to a replica whose peers are not. An echo counts for nothing if either loop has been late. The leader is gone within 2 s of
+a delay and 5 s of losses, and gets its log back once it has been clear for a few seconds.
+
+**Wrong guesses.** We thought that followers would always notice a loss everywhere before a leader gave way. Losses come by chance, and in 7 seeds of 20 they
+did not; so losses must now last 2 s. And one late echo, from a partition that had healed, put off a hand-back for 5 s.
+
+## Elections on a busy machine
+
+The tests that a stalling node is *not* taken for a slow network failed, but never because of the echoes. They had found two older bugs.
+
+- A disk was slow if no tick had seen it prompt for 500 ms. To a loop that has stalled, every sync looks late, so it handed over. It now counts ticks.
+- A follower answered only after its sync. When both followers' disks stalled for 700 ms, as a shared disk does, the leader stepped down. They now say at once
+  that they are `Syncing`; and a replica whose disk has just been slow is not handed the lead.
+
+## A leader that is known to have gone
+
+Every millisecond without a leader comes back as a burst of resends, on a survivor that now leads two logs. So `Succession` cuts the wait short when there is evidence.
+
+| the longest wait of its keys | before | after |
+| --- | --- | --- |
+| its process ends, and its port refuses | 736 ms | under 250 ms; the election came about 0.1 s after a real kill |
+| it hears nobody, steps down, and canvasses | 1,371 ms | under 1,200 ms |
+| it is paused, cut off or loses power | about 0.8 s | the same |
+
+At first a closed connection was evidence enough. A test that resets connections then elected new leaders, so it now takes a refused redial.
+
+## Catching up
+
+We ran `failover-at-peak` at half its rate, on real processes, once before this change and once after. The machine's host took up to 28% of its
+time in the second run, and unaffected keys were at 25 to 130 ms with no fault in force; so these are hints, and both runs missed.
+
+| unaffected keys' p99, ms | before | after |
+| --- | --- | --- |
+| a paused node wakes, and catches up | from 72 to 298 | from 24 to 39 |
+| a node is killed at the peak | from 82 to 155 | from 31 to 30 |
+| a node restarts, and catches up | from 38 to 201; from 24 to 78 | from 56 to 81; from 39 to 82 |
+| the sale's leader is killed as it splits | 94 | 1,217 |
+
+A follower that had been away was sent a megabyte at a time, as fast as it could take them. It now gets a quarter of that, at 25 MB/s (`CatchUp`), unless commits
+need it. A restart still shows, but there a new JVM shares the machine with all the rest.
+
+**Open.** The last row is not about catching up. A new leader starts with empty meters, and does not know that the lane was about to split. It split 0.5 s after
+its election in one run, and 1.2 s after the kill in the other, by when the sale had built a backlog that its children's neighbours felt.
+
+## The 51.6 s
+
+[Traced](chaos.md): a restart while a second replica was down. We hunted for any other long wait with 200 single faults and 200 overlapping pairs, of 11 kinds, during
+a sale. No write waited more than 1.3 s after a pair had ended. In a single fault the longest was 1.5 s, or 3.7 s on a network that was up to a second late.
+
+We looked for a way to let the leader's word alone do for a restarted replica. It is not safe: the other two may have elected a leader and committed, unknown to it,
+just before one went down and the other was restored from a copy. Dropping a silent replica from the voters at once would close that hole, but then the loss of either
+that is left stops the log for good. We kept the wait.
