@@ -18,7 +18,13 @@ public sealed interface Command {
   record Claim(int log, int term, long attempt) {}
 
   /** A lane about to be born, and who should read it first. */
-  record Child(LaneInfo lane, List<Reader> readers) {}
+  record Child(LaneInfo lane, List<Reader> readers) {
+    Child withId(long id) {
+      return new Child(
+          new LaneInfo(id, lane.topic(), lane.range(), lane.epoch(), lane.parents(), lane.origin()),
+          readers);
+    }
+  }
 
   record Reader(int group, long worker) {}
 
@@ -35,7 +41,9 @@ public sealed interface Command {
       List<Integer> topics,
       List<GroupInfo> groups,
       List<LaneInfo> starting)
-      implements Command {}
+      implements Command {
+    static final Adopt NOTHING = new Adopt(0, 0, List.of(), List.of(), List.of());
+  }
 
   /** Sets aside IDs for another log's children. Its result, the first ID, names the reservation. */
   @Tag(2)

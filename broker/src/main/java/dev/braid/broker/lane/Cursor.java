@@ -25,6 +25,10 @@ public record Cursor(int group, boolean released, List<Slice> slices) {
         .allMatch(slice -> slice.offset() >= offset || !slice.range().overlaps(range));
   }
 
+  Cursor release() {
+    return new Cursor(group, true, slices);
+  }
+
   Cursor advance(long grant, long offset) {
     List<Slice> next = new ArrayList<>(slices);
     next.replaceAll(

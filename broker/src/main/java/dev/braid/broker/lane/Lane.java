@@ -1,6 +1,10 @@
 package dev.braid.broker.lane;
 
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.log.store.Entry;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.Seal;
 import java.util.Collection;
 import java.util.List;
@@ -58,6 +62,19 @@ public final class Lane {
         sequences.encode());
   }
 
+  /** Gives the next offset to the record at this place in an entry's frame. */
+  void add(Entry entry, byte[] frame, int at, int length, long timeMillis) {
+    long position = Records.position(frame, at, length);
+    check(info.range().contains(position), "a message is in its lane's range");
+    index.add(
+        entry.segment(),
+        position,
+        entry.at() + at,
+        length,
+        timeMillis,
+        Records.checksum(frame, at));
+  }
+
   public long id() {
     return info.id();
   }
@@ -84,6 +101,11 @@ public final class Lane {
 
   public boolean isSealed() {
     return seal != null;
+  }
+
+  /** Whether nothing is left of it but its record. */
+  public boolean isSpent() {
+    return isSealed() && index.start() == end();
   }
 
   public Optional<Seal> seal() {

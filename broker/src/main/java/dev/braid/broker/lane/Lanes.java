@@ -6,7 +6,6 @@ import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.GroupInfo;
-import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
@@ -17,7 +16,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,9 +25,6 @@ import java.util.stream.Collectors;
 /**
  * The lanes of one log. Every decision that a promise rests on is made here, as entries are
  * applied, from committed state alone and alike on every replica.
- *
- * <p>The controller numbers starting lanes, with odd numbers, and the log numbers all others, with
- * even ones. Neither reuses a number, so a lane that was numbered and is not here is gone for good.
  */
 public final class Lanes {
   private static final Codec<Image> IMAGE = Codec.of(Image.class);
@@ -43,9 +38,6 @@ public final class Lanes {
     default void onCommand(long result) {}
   }
 
-  /** IDs set aside for the children of another log's seal. */
-  public record Reservation(long id, int count, Command.Claim claim) {}
-
   private record Image(
       long timeMillis,
       long forgottenBeforeMillis,
@@ -54,38 +46,35 @@ public final class Lanes {
       long lastGrant,
       Command.Adopt catalog,
       List<Lane.Image> lanes,
-      List<Reservation> reservations,
-      List<Command.Open> openings) {}
+      List<LaneIds.Reservation> reservations,
+      List<Command.Open> openings) {
+    static final Image EMPTY =
+        new Image(0, 0, 0, 0, 0, Command.Adopt.NOTHING, List.of(), List.of(), List.of());
+  }
 
   private final int log;
-  private final NavigableMap<Long, Lane> lanes = new TreeMap<>();
-  private final NavigableMap<Long, Reservation> reservations = new TreeMap<>();
+  private final Map<Long, Lane> lanes = new TreeMap<>();
+  private final LaneIds ids;
+  private final Grants grants;
 
   /** What other logs have yet to be told to open, by reservation. */
   private final Map<Long, Command.Open> openings = new TreeMap<>();
 
-  private Command.Adopt catalog = new Command.Adopt(0, 0, List.of(), List.of(), List.of());
+  private Command.Adopt catalog;
   private long timeMillis;
   private long forgottenBeforeMillis;
-  private long lastNumber;
-  private long lastStartingNumber;
-  private long lastGrant;
   private long shape;
 
   public Lanes(int log, byte[] state) {
+    Image image = state.length == 0 ? Image.EMPTY : IMAGE.decode(state);
     this.log = log;
-    if (state.length > 0) {
-      Image image = IMAGE.decode(state);
-      timeMillis = image.timeMillis;
-      forgottenBeforeMillis = image.forgottenBeforeMillis;
-      lastNumber = image.lastNumber;
-      lastStartingNumber = image.lastStartingNumber;
-      lastGrant = image.lastGrant;
-      catalog = image.catalog;
-      image.lanes.forEach(lane -> lanes.put(lane.info().id(), new Lane(lane)));
-      image.reservations.forEach(reservation -> reservations.put(reservation.id(), reservation));
-      image.openings.forEach(open -> openings.put(open.reservation(), open));
-    }
+    ids = new LaneIds(log, image.lastNumber, image.lastStartingNumber, image.reservations);
+    grants = new Grants(log, image.lastGrant);
+    timeMillis = image.timeMillis;
+    forgottenBeforeMillis = image.forgottenBeforeMillis;
+    catalog = image.catalog;
+    image.lanes.forEach(lane -> lanes.put(lane.info().id(), new Lane(lane)));
+    image.openings.forEach(open -> openings.put(open.reservation(), open));
   }
 
   public Archive.Snapshot snapshot(int segment) {
@@ -104,12 +93,12 @@ public final class Lanes {
         new Image(
             timeMillis,
             forgottenBeforeMillis,
-            lastNumber,
-            lastStartingNumber,
-            lastGrant,
+            ids.lastNumber(),
+            ids.lastStartingNumber(),
+            grants.last(),
             catalog,
             images,
-            List.copyOf(reservations.values()),
+            List.copyOf(ids.reservations()),
             List.copyOf(openings.values()));
     return new Archive.Snapshot(IMAGE.encode(image), index, needed::contains);
   }
@@ -127,28 +116,17 @@ public final class Lanes {
           public void onAppend(
               long id, long sequence, long floor, long stampMillis, int at, int length) {
             Lane lane = lanes.get(id);
+            if (lane == null || lane.isSealed()) {
+              outcomes.onAppend(Verdict.ENDED);
+              return;
+            }
+            long producer = Records.producer(frame, at);
             Verdict verdict =
-                lane == null || lane.isSealed()
-                    ? Verdict.ENDED
-                    : lane.sequences()
-                        .admit(
-                            Records.producer(frame, at),
-                            sequence,
-                            floor,
-                            stampMillis,
-                            timeMillis,
-                            forgottenBeforeMillis);
+                lane.sequences()
+                    .admit(
+                        producer, sequence, floor, stampMillis, timeMillis, forgottenBeforeMillis);
             if (verdict == Verdict.SAVED) {
-              long position = Records.position(frame, at, length);
-              check(lane.info().range().contains(position), "a message is in its lane's range");
-              lane.index()
-                  .add(
-                      entry.segment(),
-                      position,
-                      entry.at() + at,
-                      length,
-                      timeMillis,
-                      Records.checksum(frame, at));
+              lane.add(entry, frame, at, length, timeMillis);
             }
             outcomes.onAppend(verdict);
           }
@@ -164,10 +142,7 @@ public final class Lanes {
     shape += command instanceof Command.Advance ? 0 : 1;
     switch (command) {
       case Command.Reserve reserve -> {
-        long first = Ids.of(lastNumber + 2, log);
-        lastNumber += 2L * reserve.count();
-        reservations.put(first, new Reservation(first, reserve.count(), reserve.claim()));
-        return first;
+        return ids.reserve(reserve);
       }
       case Command.SealLanes seal -> {
         return seal(seal);
@@ -175,36 +150,25 @@ public final class Lanes {
       case Command.Adopt adopt -> adopt(adopt);
       case Command.Open open -> open(open);
       case Command.Opened opened -> openings.remove(opened.reservation());
-      case Command.Release it ->
-          update(it.lane(), it.group(), cursor -> new Cursor(it.group(), true, cursor.slices()));
+      case Command.Release it -> update(it.lane(), it.group(), Cursor::release);
       case Command.Advance it ->
           update(it.lane(), it.group(), cursor -> cursor.advance(it.grant(), it.offset()));
       case Command.Reslice it ->
           update(
               it.lane(),
               it.group(),
-              cursor -> cursor.reslice(it.grants(), it.slices(), this::newGrant));
+              cursor -> cursor.reslice(it.grants(), it.slices(), grants::next));
       case Command.Trim trim ->
           find(trim.lane())
               .ifPresent(lane -> lane.index().trim(Math.min(trim.offset(), lane.readByAll())));
       case Command.Retire retire ->
-          find(retire.lane()).filter(Lanes::isSpent).ifPresent(lane -> lanes.remove(lane.id()));
+          find(retire.lane()).filter(Lane::isSpent).ifPresent(lane -> lanes.remove(lane.id()));
       case Command.Forget forget -> {
         forgottenBeforeMillis = Math.max(forgottenBeforeMillis, forget.beforeMillis());
         lanes.values().forEach(lane -> lane.sequences().forgetBefore(forgottenBeforeMillis));
       }
     }
     return 0;
-  }
-
-  /** Whether nothing is left of a lane but its record. */
-  public static boolean isSpent(Lane lane) {
-    return lane.isSealed() && lane.index().start() == lane.end();
-  }
-
-  /** The ID of one of a reservation's lanes. */
-  public static long reservedId(long reservation, int index) {
-    return reservation + Ids.of(2L * index, 0);
   }
 
   private void update(long lane, int group, UnaryOperator<Cursor> change) {
@@ -223,11 +187,11 @@ public final class Lanes {
     lanes.values().removeIf(lane -> isDeleted(lane.info().topic()));
     for (Lane lane : lanes.values()) {
       lane.cursors.keySet().retainAll(adopt.groups().stream().map(GroupInfo::id).toList());
-      addCursors(lane, List.of());
+      grants.addCursors(lane, catalog.groups(), List.of());
     }
     for (LaneInfo starting : adopt.starting()) {
       if (starting.topic() > knownId) {
-        lastStartingNumber = Math.max(lastStartingNumber, Ids.numberOf(starting.id()));
+        ids.onStartingLane(starting.id());
         bear(
             new Command.Child(starting, List.of()),
             new Lane.Birth(Optional.empty(), timeMillis, 0));
@@ -236,14 +200,10 @@ public final class Lanes {
   }
 
   private void open(Command.Open open) {
-    if (reservations.remove(open.reservation()) != null) {
+    if (ids.useUp(open.reservation())) {
       // Time runs on through lineage, so that a group that starts at a time meets no gap.
       timeMillis = Math.max(timeMillis, open.timeMillis());
-      open.children()
-          .forEach(
-              child ->
-                  bear(
-                      child, new Lane.Birth(Optional.of(open.kind()), timeMillis, open.knownId())));
+      bearAll(open.children(), open.kind(), open.knownId());
     }
   }
 
@@ -252,15 +212,7 @@ public final class Lanes {
     if (parents.stream().anyMatch(parent -> parent == null || parent.isSealed())) {
       return 0;
     }
-    Range whole =
-        new Range(
-            parents.getFirst().info().range().start(), parents.getLast().info().range().end());
-    check(
-        whole.isTiledBy(parents.stream().map(parent -> parent.info().range()).toList()),
-        "parents are adjacent");
-    check(
-        whole.isTiledBy(command.children().stream().map(child -> child.lane().range()).toList()),
-        "children cover their parents");
+    checkTiling(parents, command.children());
     List<Command.Child> children = command.children().stream().map(this::numbered).toList();
     Seal seal =
         new Seal(
@@ -274,9 +226,7 @@ public final class Lanes {
             catalog.lastId(),
             parents.stream().mapToInt(parent -> parent.birth().knownId()).max().orElseThrow());
     parents.forEach(parent -> parent.seal = seal);
-    inLog(children, log)
-        .forEach(
-            child -> bear(child, new Lane.Birth(Optional.of(seal.kind()), timeMillis, knownId)));
+    bearAll(inLog(children, log), seal.kind(), knownId);
     for (long reservation : command.reservations()) {
       openings.put(
           reservation,
@@ -290,61 +240,34 @@ public final class Lanes {
     return seal.children().getFirst().id();
   }
 
+  private static void checkTiling(List<Lane> parents, List<Command.Child> children) {
+    List<Range> ranges = parents.stream().map(parent -> parent.info().range()).toList();
+    Range whole = new Range(ranges.getFirst().start(), ranges.getLast().end());
+    check(whole.isTiledBy(ranges), "parents are adjacent");
+    check(
+        whole.isTiledBy(children.stream().map(child -> child.lane().range()).toList()),
+        "children cover their parents");
+  }
+
   private static List<Command.Child> inLog(List<Command.Child> children, int log) {
     return children.stream().filter(child -> child.lane().log() == log).toList();
   }
 
   private Command.Child numbered(Command.Child child) {
-    LaneInfo lane = child.lane();
-    if (lane.id() != 0) {
-      return child;
-    }
-    lastNumber += 2;
-    return new Command.Child(
-        new LaneInfo(
-            Ids.of(lastNumber, log),
-            lane.topic(),
-            lane.range(),
-            lane.epoch(),
-            lane.parents(),
-            lane.origin()),
-        child.readers());
+    return child.lane().id() == 0 ? child.withId(ids.next()) : child;
+  }
+
+  private void bearAll(List<Command.Child> children, Seal.Kind cause, int knownId) {
+    Lane.Birth birth = new Lane.Birth(Optional.of(cause), timeMillis, knownId);
+    children.forEach(child -> bear(child, birth));
   }
 
   private void bear(Command.Child child, Lane.Birth birth) {
     if (!isDeleted(child.lane().topic())) {
       Lane lane = new Lane(child.lane(), birth);
       check(lanes.put(lane.id(), lane) == null, "a lane is born once");
-      addCursors(lane, child.readers());
+      grants.addCursors(lane, catalog.groups(), child.readers());
     }
-  }
-
-  private void addCursors(Lane lane, List<Command.Reader> readers) {
-    for (GroupInfo group : catalog.groups()) {
-      if (group.topic() == lane.info().topic() && lane.cursor(group.id()) == null) {
-        long worker =
-            readers.stream()
-                .filter(reader -> reader.group() == group.id())
-                .mapToLong(Command.Reader::worker)
-                .findAny()
-                .orElse(0);
-        Slice whole = new Slice(newGrant(), lane.info().range(), startOf(lane, group), worker);
-        lane.cursors.put(
-            group.id(), new Cursor(group.id(), lane.info().parents().isEmpty(), List.of(whole)));
-      }
-    }
-  }
-
-  private static long startOf(Lane lane, GroupInfo group) {
-    if (group.settings().startMillis() != GroupSettings.END) {
-      return lane.index().offsetBefore(group.settings().startMillis());
-    }
-    // If the group began in an ancestor, all of this lane comes after its start.
-    return group.id() <= lane.birth().knownId() ? lane.index().start() : lane.end();
-  }
-
-  private long newGrant() {
-    return Ids.of(++lastGrant, log);
   }
 
   /** Null if it is not here. */
@@ -362,24 +285,14 @@ public final class Lanes {
 
   /** Whether a lane was once here, or might have been, and never will be again. */
   public boolean isGone(long id) {
-    long number = Ids.numberOf(id);
-    boolean numbered = number % 2 == 1 ? number <= lastStartingNumber : number <= lastNumber;
-    return numbered && !isReserved(id) && !lanes.containsKey(id);
+    return ids.isPast(id) && !lanes.containsKey(id);
   }
 
   /**
    * Whether a lane that is not here may be on its way: reserved, or of a topic yet to be adopted.
    */
   public boolean mayCome(long id) {
-    long number = Ids.numberOf(id);
-    return number % 2 == 1 ? number > lastStartingNumber : isReserved(id);
-  }
-
-  private boolean isReserved(long id) {
-    Map.Entry<Long, Reservation> reserved = reservations.floorEntry(id);
-    return Ids.numberOf(id) % 2 == 0
-        && reserved != null
-        && id < reservedId(reserved.getKey(), reserved.getValue().count());
+    return ids.mayCome(id);
   }
 
   public boolean isDeleted(int topic) {
@@ -390,8 +303,8 @@ public final class Lanes {
     return catalog;
   }
 
-  public Collection<Reservation> reservations() {
-    return reservations.values();
+  public Collection<LaneIds.Reservation> reservations() {
+    return ids.reservations();
   }
 
   public Map<Long, Command.Open> openings() {

@@ -3,7 +3,6 @@ package dev.braid.broker.lead;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
-import dev.braid.broker.lane.Lanes;
 import dev.braid.protocol.model.Ids;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +32,7 @@ public final class Expiry {
 
   /** Asks each parent that has yet to expire, and says whether there was none. */
   boolean clearParents(Lane lane) {
-    List<Long> parents = lingeringParents(lane);
+    List<Long> parents = unexpiredParents(lane);
     for (long parent : parents) {
       term.mark("lane.waited_for_parent_to_expire");
       term.node()
@@ -44,7 +43,7 @@ public final class Expiry {
   }
 
   /** The directory learns of a parent before its child, so one that it lacks has been retired. */
-  private List<Long> lingeringParents(Lane lane) {
+  private List<Long> unexpiredParents(Lane lane) {
     Directory directory = term.directory();
     return lane.info().parents().stream()
         .filter(parent -> !expired.contains(parent))
@@ -54,9 +53,11 @@ public final class Expiry {
 
   public void onExpire(int from, PeerMessage.Expire question) {
     Lane lane = term.lanes().get(question.lane());
-    if (lane == null
-        ? term.lanes().isGone(question.lane())
-        : Lanes.isSpent(lane) && lingeringParents(lane).isEmpty()) {
+    boolean over =
+        lane == null
+            ? term.lanes().isGone(question.lane())
+            : lane.isSpent() && unexpiredParents(lane).isEmpty();
+    if (over) {
       term.node().peers().send(from, new PeerMessage.Expired(question.fromLog(), question.lane()));
     }
     if (lane != null) {

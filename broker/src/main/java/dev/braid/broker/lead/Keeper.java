@@ -4,7 +4,6 @@ import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
-import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lane.Run;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -154,7 +153,7 @@ public final class Keeper {
    */
   private boolean mayRetire(Lane lane, TopicSettings settings, long now) {
     Directory directory = term.directory();
-    return Lanes.isSpent(lane)
+    return lane.isSpent()
         && lane.sequences().isEmpty()
         && directory.sealOf(lane.id()).isPresent()
         && lane.info().parents().stream().noneMatch(directory::hasLane)

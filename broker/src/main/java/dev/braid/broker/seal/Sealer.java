@@ -4,7 +4,7 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.group.Feeds;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
-import dev.braid.broker.lane.Lanes;
+import dev.braid.broker.lane.LaneIds;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -171,7 +171,7 @@ public final class Sealer {
       long id = 0;
       if (log != term.log()) {
         long reservation = attempt.answers.get(log).reservation();
-        id = Lanes.reservedId(reservation, used.merge(reservation, 1, Integer::sum) - 1);
+        id = LaneIds.reservedId(reservation, used.merge(reservation, 1, Integer::sum) - 1);
       }
       boolean sameWorkers = piece.stays() || plan.kind() == Seal.Kind.MOVE;
       children.add(
