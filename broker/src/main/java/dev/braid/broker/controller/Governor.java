@@ -7,7 +7,6 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
@@ -17,24 +16,18 @@ import dev.braid.protocol.wire.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The controller's leader, for one term. It decides against committed state, one entry at a time.
  */
 final class Governor {
-  private static final Logger LOG = LoggerFactory.getLogger(Governor.class);
-  private static final long DOWN_NANOS = 2 * Clock.SECOND;
   private static final long HOLD_NANOS = Clock.SECOND;
   private static final long REVIEW_NANOS = 200 * Clock.MILLISECOND;
   private static final long PUSH_NANOS = 10 * Clock.MILLISECOND;
@@ -46,19 +39,11 @@ final class Governor {
   /** An answer that waits until every log has adopted this version of the directory. */
   private record Held(long version, long until, Consumer<Result> done) {}
 
-  /** What is known of a node without being worth a commit. */
-  private static final class Pulse {
-    NodeInfo info;
-    long heardAt;
-    long version = -1;
-  }
-
   private final NodeContext node;
   private final Replica replica;
   private final Directory directory;
   private final Adoptions adoptions;
-  private final long since;
-  private final Map<Integer, Pulse> pulses = new TreeMap<>();
+  private final RollCall rollCall;
   private final Map<Integer, PeerMessage.Load> loads = new TreeMap<>();
   private final Set<Change> news = new LinkedHashSet<>();
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
@@ -74,19 +59,13 @@ final class Governor {
     this.replica = replica;
     this.directory = directory;
     this.adoptions = new Adoptions(directory);
-    this.since = node.nanos();
+    this.rollCall = new RollCall(directory, node.nanos());
   }
 
   void onHeartbeat(PeerMessage.Heartbeat heartbeat) {
-    Pulse pulse = pulses.computeIfAbsent(heartbeat.node().id(), id -> new Pulse());
-    if (pulse.info != null
-        && !pulse.info.address().equals(heartbeat.node().address())
-        && node.nanos() - pulse.heardAt < DOWN_NANOS) {
-      return; // A second node with the same ID.
+    if (!rollCall.hear(heartbeat.node(), node.nanos())) {
+      return;
     }
-    pulse.info = heartbeat.node();
-    pulse.heardAt = node.nanos();
-    pulse.version = directory.version();
     heartbeat.adopted().forEach(adoptions::hear);
     releaseHeld();
     heartbeat.loads().forEach(load -> loads.put(load.log(), load));
@@ -180,48 +159,27 @@ final class Governor {
 
   private List<Change> review() {
     long now = node.nanos();
-    List<Change> changes = new ArrayList<>();
-    Set<Integer> lost = new HashSet<>();
-    pulses.forEach(
-        (id, pulse) -> {
-          Optional<NodeStatus> known = directory.node(id);
-          if (now - pulse.heardAt < DOWN_NANOS
-              && known.filter(it -> it.up() && it.info().equals(pulse.info)).isEmpty()) {
-            LOG.info("node {} is up at {}", id, pulse.info.address());
-            changes.add(
-                new Change.NodeChanged(
-                    new NodeStatus(
-                        pulse.info, true, known.filter(NodeStatus::draining).isPresent())));
-          }
-        });
-    for (NodeStatus known : directory.nodes()) {
-      long silence =
-          now - (pulses.containsKey(known.id()) ? pulses.get(known.id()).heardAt : since);
-      if (known.up() && silence >= DOWN_NANOS) {
-        LOG.warn("node {} is down", known.id());
-        changes.add(new Change.NodeChanged(new NodeStatus(known.info(), false, known.draining())));
-      } else if (!known.up()
-          && silence
-              >= Math.max(DOWN_NANOS, node.tuning().replaceAfterMillis() * Clock.MILLISECOND)) {
-        lost.add(known.id());
-      }
-    }
+    List<Change> changes = rollCall.changes(now);
     if (!changes.isEmpty()) {
       return changes;
     }
-    quietest =
-        directory.logsOfLanes().stream()
-            .filter(log -> directory.node(log.leader()).filter(NodeStatus::isAvailable).isPresent())
-            .map(log -> loads.getOrDefault(log.id(), new PeerMessage.Load(log.id(), 0)))
-            .sorted(Comparator.comparingDouble(PeerMessage.Load::messagesPerSecond))
-            .limit(HINTED_LOGS)
-            .toList();
+    quietest = quietestLogs();
     Homes.nextMove(directory, node.host().random()).ifPresent(node.peers()::sendToLeader);
     changes.addAll(adoptions.endedLeases(now));
+    Set<Integer> lost = rollCall.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);
     changes.addAll(new Placement(directory, node.tuning().logsPerNode(), lost).decide());
     directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
-    lost.stream().sorted().forEach(id -> changes.add(new Change.NodeRemoved(id)));
+    lost.forEach(id -> changes.add(new Change.NodeRemoved(id)));
     return changes;
+  }
+
+  private List<PeerMessage.Load> quietestLogs() {
+    return directory.logsOfLanes().stream()
+        .filter(log -> directory.node(log.leader()).filter(NodeStatus::isAvailable).isPresent())
+        .map(log -> loads.getOrDefault(log.id(), new PeerMessage.Load(log.id(), 0)))
+        .sorted(Comparator.comparingDouble(PeerMessage.Load::messagesPerSecond))
+        .limit(HINTED_LOGS)
+        .toList();
   }
 
   void onApplied() {
@@ -237,16 +195,10 @@ final class Governor {
   /** Most nodes are at one version, and share one encoding of what they lack. */
   private void push() {
     pushing = false;
-    Map<Long, List<Integer>> behind = new TreeMap<>();
-    pulses.forEach(
-        (id, pulse) -> {
-          if (!deposed
-              && pulse.version < directory.version()
-              && node.nanos() - pulse.heardAt < DOWN_NANOS) {
-            behind.computeIfAbsent(pulse.version, _ -> new ArrayList<>()).add(id);
-            pulse.version = directory.version();
-          }
-        });
+    if (deposed) {
+      return;
+    }
+    Map<Long, List<Integer>> behind = rollCall.takeBehind(node.nanos());
     behind.forEach(
         (version, ids) ->
             node.peers()
