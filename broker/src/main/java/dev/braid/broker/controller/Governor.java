@@ -106,8 +106,7 @@ final class Governor {
     }
     while (changes.isEmpty() && !requests.isEmpty()) {
       Asked asked = requests.poll();
-      Catalog.Decision decision =
-          new Catalog(directory, node.loop().wallMillis()).decide(asked.operation);
+      var decision = new Decisions(directory, node.loop().wallMillis()).decide(asked.operation);
       changes.addAll(decision.changes());
       answers.add(() -> answer(asked, decision.result()));
     }

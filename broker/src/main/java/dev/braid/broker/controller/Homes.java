@@ -41,20 +41,20 @@ final class Homes {
       return Optional.empty();
     }
     int most = Collections.max(homes.values());
+    if (most < homes.get(emptiest.get()) + 2) {
+      return Optional.empty();
+    }
     List<LaneInfo> movable =
-        most < homes.get(emptiest.get()) + 2
-            ? List.of()
-            : openLanes(directory)
-                .filter(
-                    lane ->
-                        homes.get(lane.log()) == most
-                            && lane.range().equals(lane.origin().root())
-                            && directory.topic(lane.topic()).orElseThrow().settings().splitting())
-                .toList();
-    return movable.isEmpty()
-        ? Optional.empty()
-        : Optional.of(movable.get(random.nextInt(movable.size())))
-            .map(lane -> new PeerMessage.Rehome(lane.log(), lane.id(), emptiest.get()));
+        openLanes(directory)
+            .filter(lane -> homes.get(lane.log()) == most)
+            .filter(lane -> lane.range().equals(lane.origin().root()))
+            .filter(lane -> directory.topic(lane.topic()).orElseThrow().settings().splitting())
+            .toList();
+    if (movable.isEmpty()) {
+      return Optional.empty();
+    }
+    LaneInfo lane = movable.get(random.nextInt(movable.size()));
+    return Optional.of(new PeerMessage.Rehome(lane.log(), lane.id(), emptiest.get()));
   }
 
   private static Stream<LaneInfo> openLanes(Directory directory) {

@@ -161,7 +161,7 @@ final class Placement {
     return available.stream().mapToInt(node -> counts.getOrDefault(node.id(), 0)).min().orElse(0);
   }
 
-  /** The fewest that any node has spare a search of every node for every replica. */
+  /** Knowing the fewest that any node has saves searching every node for every replica. */
   private boolean evenReplicas(LogInfo log, int fewestLeads, int fewestReplicas) {
     for (ReplicaId replica : log.wanted()) {
       boolean leading = replica.equals(log.wanted().getFirst());

@@ -23,7 +23,7 @@ import java.util.Queue;
 import java.util.function.Function;
 
 /** Decides an operator's request against the directory, and changes nothing itself. */
-final class Catalog {
+final class Decisions {
   private static final int MAX_LANES = 20_000;
   private static final int MAX_TOPICS = 1_000;
   private static final int MAX_GROUPS = 1_000;
@@ -43,7 +43,7 @@ final class Catalog {
   private final Directory directory;
   private final long nowMillis;
 
-  Catalog(Directory directory, long nowMillis) {
+  Decisions(Directory directory, long nowMillis) {
     this.directory = directory;
     this.nowMillis = nowMillis;
   }
@@ -55,19 +55,7 @@ final class Catalog {
       case Operation.FetchMap fetch ->
           withTopic(fetch.topic(), topic -> new Decision(List.of(), directory.topicMap(topic)));
       case Operation.CreateTopic create -> createTopic(create);
-      case Operation.AlterTopic alter ->
-          withTopic(
-              alter.topic(),
-              topic ->
-                  Decision.of(
-                      new Change.TopicChanged(
-                          new TopicInfo(
-                              topic.id(),
-                              topic.name(),
-                              topic.startingLanes(),
-                              alter.settings(),
-                              topic.createdMillis()),
-                          List.of())));
+      case Operation.AlterTopic alter -> withTopic(alter.topic(), topic -> alter(topic, alter));
       case Operation.DeleteTopic delete ->
           withTopic(delete.topic(), topic -> Decision.of(new Change.TopicDeleted(topic.id())));
       case Operation.EnsureGroup ensure ->
@@ -75,16 +63,7 @@ final class Catalog {
       case Operation.SeekGroup seek when seek.startMillis() < GroupSettings.END ->
           Decision.refuse(Problem.Code.INVALID, "a group cannot start before 1970");
       case Operation.SeekGroup seek ->
-          withGroup(
-              seek.topic(),
-              seek.group(),
-              group ->
-                  Decision.of(
-                      new Change.GroupDeleted(group.id()),
-                      created(
-                          group.topic(),
-                          group.name(),
-                          new GroupSettings(seek.startMillis(), group.settings().strict()))));
+          withGroup(seek.topic(), seek.group(), group -> seek(group, seek));
       case Operation.DeleteGroup delete ->
           withGroup(
               delete.topic(),
@@ -123,34 +102,57 @@ final class Catalog {
               + " machines");
     }
     int id = directory.lastId() + 1;
+    return Decision.of(
+        new Change.TopicChanged(
+            new TopicInfo(id, create.topic(), create.lanes(), create.settings(), nowMillis),
+            startingLanes(id, create.lanes(), homes)));
+  }
+
+  /** Each goes to the log that is home to the fewest so far. */
+  private List<LaneInfo> startingLanes(int topic, int count, Map<Integer, Integer> homes) {
     List<LaneInfo> lanes = new ArrayList<>();
     Queue<Integer> emptiest =
         new PriorityQueue<>(Comparator.<Integer>comparingInt(homes::get).thenComparing(log -> log));
     emptiest.addAll(homes.keySet());
-    for (int i = 0; i < create.lanes(); i++) {
+    for (int i = 0; i < count; i++) {
       int log = emptiest.remove();
       homes.merge(log, 1, Integer::sum);
       emptiest.add(log);
-      Range range = startingRange(i, create.lanes());
+      Range range = startingRange(i, count);
       lanes.add(
           new LaneInfo(
               Ids.of(directory.lastLaneNumber() + 2L * (i + 1), log),
-              id,
+              topic,
               range,
               0,
               List.of(),
               new LaneInfo.Origin(range, log, 0, 0)));
     }
-    return Decision.of(
-        new Change.TopicChanged(
-            new TopicInfo(id, create.topic(), create.lanes(), create.settings(), nowMillis),
-            lanes));
+    return lanes;
   }
 
   /** Equal parts, but for starting and ending between keys. */
   private static Range startingRange(int index, int count) {
     Range part = Range.ALL.part(index, count);
     return new Range(Position.keyStart(part.start()), Position.keyStart(part.end()));
+  }
+
+  private static Decision alter(TopicInfo topic, Operation.AlterTopic alter) {
+    TopicInfo altered =
+        new TopicInfo(
+            topic.id(),
+            topic.name(),
+            topic.startingLanes(),
+            alter.settings(),
+            topic.createdMillis());
+    return Decision.of(new Change.TopicChanged(altered, List.of()));
+  }
+
+  /** A group that starts again is a new one of the same name, so that all its old grants lapse. */
+  private Decision seek(GroupInfo group, Operation.SeekGroup seek) {
+    GroupSettings settings = new GroupSettings(seek.startMillis(), group.settings().strict());
+    return Decision.of(
+        new Change.GroupDeleted(group.id()), created(group.topic(), group.name(), settings));
   }
 
   private Decision ensureGroup(TopicInfo topic, Operation.EnsureGroup ensure) {
