@@ -102,9 +102,9 @@ final class ClusterCommand {
   }
 
   @Command(description = "Shows nodes, logs and whatever is wrong. Ends with 1 unless healthy.")
-  int health(@Mixin Session session) {
-    Health health = Health.of(session.ask(admin -> Snapshot.takeOrInspect(admin, session.seeds())));
-    session.print(health, health.text());
+  int health(@Mixin ClusterOptions cluster) {
+    Health health = Health.of(cluster.ask(admin -> Snapshot.takeOrInspect(admin, cluster.seeds())));
+    cluster.print(health, health.text());
     return health.status() == Health.Status.HEALTHY ? 0 : 1;
   }
 

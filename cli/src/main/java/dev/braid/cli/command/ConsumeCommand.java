@@ -52,7 +52,7 @@ final class ConsumeCommand implements Callable<Integer> {
   @Option(names = "--idle", paramLabel = "TIME", description = "Stops when none comes for so long.")
   Duration idle;
 
-  @Mixin Session session;
+  @Mixin ClusterOptions cluster;
 
   /** Not buffered, and not a PrintStream: progress must never pass a line that was not written. */
   private final OutputStream out = new FileOutputStream(FileDescriptor.out);
@@ -73,7 +73,7 @@ final class ConsumeCommand implements Callable<Integer> {
         WorkerOptions.DEFAULT
             .withName("braid consume, process " + ProcessHandle.current().pid())
             .withGroup(new GroupSettings(Units.parseStart(from, Instant.now()), !relaxed));
-    try (Braid braid = session.connect();
+    try (Braid braid = cluster.connect();
         Worker worker = braid.worker(topic, group, options, this::write)) {
       self.complete(worker);
       worker.ready().join();
@@ -97,7 +97,7 @@ final class ConsumeCommand implements Callable<Integer> {
   }
 
   private void write(Delivery delivery) throws IOException {
-    byte[] text = session.json ? JsonMessages.write(delivery) : delivery.message().value();
+    byte[] text = cluster.json ? JsonMessages.write(delivery) : delivery.message().value();
     byte[] line = Arrays.copyOf(text, text.length + 1);
     line[text.length] = '\n';
     writing = true; // Waiting for a slow reader is not being idle.

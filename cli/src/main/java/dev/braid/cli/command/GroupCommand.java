@@ -17,20 +17,21 @@ final class GroupCommand {
 
   @Command(description = "Lists the groups, of one topic or of all.")
   void list(
-      @Parameters(paramLabel = "TOPIC", arity = "0..1") String topic, @Mixin Session session) {
-    Snapshot now = session.snapshot();
+      @Parameters(paramLabel = "TOPIC", arity = "0..1") String topic,
+      @Mixin ClusterOptions cluster) {
+    Snapshot now = cluster.snapshot();
     List<GroupLag.Total> groups = GroupLag.totals(now, now.topics(topic));
-    session.print(groups, GroupLag.Total.table(groups));
+    cluster.print(groups, GroupLag.Total.table(groups));
   }
 
   @Command(description = "Shows a group's lag and workers, and which parents its lanes wait for.")
   void describe(
       @Parameters(paramLabel = "TOPIC") String topic,
       @Parameters(paramLabel = "GROUP") String group,
-      @Mixin Session session) {
-    Snapshot now = session.snapshot();
+      @Mixin ClusterOptions cluster) {
+    Snapshot now = cluster.snapshot();
     GroupLag lag = GroupLag.of(now, now.topic(topic), now.group(topic, group));
-    session.print(lag, lag.text());
+    cluster.print(lag, lag.text());
   }
 
   @Command(description = "Makes a group read again, or skip, across all of its lanes.")
@@ -39,9 +40,9 @@ final class GroupCommand {
       @Parameters(paramLabel = "GROUP") String group,
       @Option(names = "--to", required = true, paramLabel = "START", description = STARTS)
           String to,
-      @Mixin Session session) {
+      @Mixin ClusterOptions cluster) {
     long startMillis = Units.parseStart(to, Instant.now());
-    session.change(
+    cluster.change(
         admin -> admin.seekGroup(topic, group, startMillis),
         group + " now reads from " + Units.start(startMillis) + ".");
   }
@@ -50,7 +51,7 @@ final class GroupCommand {
   void delete(
       @Parameters(paramLabel = "TOPIC") String topic,
       @Parameters(paramLabel = "GROUP") String group,
-      @Mixin Session session) {
-    session.change(admin -> admin.deleteGroup(topic, group), "Deleted " + group + ".");
+      @Mixin ClusterOptions cluster) {
+    cluster.change(admin -> admin.deleteGroup(topic, group), "Deleted " + group + ".");
   }
 }

@@ -16,12 +16,12 @@ final class KeyCommand {
       @Parameters(paramLabel = "TOPIC", arity = "0..1") String topic,
       @Option(names = "--limit", paramLabel = "N", defaultValue = "10", description = "Default: 10")
           int limit,
-      @Mixin Session session) {
+      @Mixin ClusterOptions cluster) {
     if (limit < 1) {
       throw new IllegalArgumentException("--limit must be 1 or more");
     }
-    Snapshot now = session.snapshot();
+    Snapshot now = cluster.snapshot();
     List<HotKey> keys = HotKey.hottest(now, now.topics(topic), limit);
-    session.print(keys, HotKey.table(keys));
+    cluster.print(keys, HotKey.table(keys));
   }
 }

@@ -12,10 +12,10 @@ import picocli.CommandLine.Parameters;
 @Command(name = "lane", description = "Shows lineage; splits and merges lanes by hand.")
 final class LaneCommand {
   @Command(description = "Shows a topic's lineage: ranges, rates, and why each lane was sealed.")
-  void tree(@Parameters(paramLabel = "TOPIC") String topic, @Mixin Session session) {
-    Snapshot now = session.snapshot();
+  void tree(@Parameters(paramLabel = "TOPIC") String topic, @Mixin ClusterOptions cluster) {
+    Snapshot now = cluster.snapshot();
     LaneTree tree = LaneTree.of(now, now.topic(topic));
-    session.print(tree, tree.text());
+    cluster.print(tree, tree.text());
   }
 
   @Command(description = "Seals an open lane, and shares its range among new ones.")
@@ -23,16 +23,17 @@ final class LaneCommand {
       @Parameters(paramLabel = "LANE") long lane,
       @Option(names = "--ways", paramLabel = "N", defaultValue = "2", description = "Default: 2")
           int ways,
-      @Mixin Session session) {
-    session.change(
+      @Mixin ClusterOptions cluster) {
+    cluster.change(
         admin -> admin.splitLane(known(admin, List.of(lane)).getFirst(), ways),
         "Split lane " + lane + ".");
   }
 
   @Command(description = "Seals adjacent open lanes, and gives their ranges to one new lane.")
   void merge(
-      @Parameters(paramLabel = "LANE", arity = "2..*") List<Long> lanes, @Mixin Session session) {
-    session.change(admin -> admin.mergeLanes(known(admin, lanes)), "Merged lanes " + lanes + ".");
+      @Parameters(paramLabel = "LANE", arity = "2..*") List<Long> lanes,
+      @Mixin ClusterOptions cluster) {
+    cluster.change(admin -> admin.mergeLanes(known(admin, lanes)), "Merged lanes " + lanes + ".");
   }
 
   /** In range order. A node would wait for a mistyped lane, in case it is about to open. */

@@ -22,15 +22,15 @@ final class NodeCommand {
       @Option(names = "--cancel", description = "Lets it hold replicas again.") boolean cancel,
       @Option(names = "--wait", paramLabel = "TIME", description = "Waits this long for the end.")
           Duration wait,
-      @Mixin Session session) {
+      @Mixin ClusterOptions cluster) {
     if (cancel) {
-      session.change(admin -> admin.drainNode(node, false), "Node " + node + " is in service.");
+      cluster.change(admin -> admin.drainNode(node, false), "Node " + node + " is in service.");
     } else if (wait == null) {
-      session.change(
+      cluster.change(
           admin -> admin.drainNode(node, true),
           "Node " + node + " is draining. 'braid cluster health' shows what it still holds.");
     } else {
-      session.change(admin -> drainWithin(admin, node, wait), "Node " + node + " is drained.");
+      cluster.change(admin -> drainWithin(admin, node, wait), "Node " + node + " is drained.");
     }
   }
 
@@ -47,9 +47,9 @@ final class NodeCommand {
               paramLabel = "TEXT",
               description = "For the node's log.")
           String reason,
-      @Mixin Session session) {
+      @Mixin ClusterOptions cluster) {
     String signed = reason + " (by " + System.getProperty("user.name") + ")";
-    session.change(
+    cluster.change(
         admin -> admin.vouch(addressOf(node, admin), signed), "Vouched for node " + node + ".");
   }
 

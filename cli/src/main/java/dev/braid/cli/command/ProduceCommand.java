@@ -47,7 +47,7 @@ final class ProduceCommand implements Callable<Integer> {
       description = "How long a message is retried. Default: 60s")
   Duration deadline;
 
-  @Mixin Session session;
+  @Mixin ClusterOptions cluster;
 
   record Failure(long line, String error) {}
 
@@ -60,17 +60,17 @@ final class ProduceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (Braid braid = session.connect();
+    try (Braid braid = cluster.connect();
         Producer producer = braid.producer(topic, ProducerOptions.DEFAULT.withDeadline(deadline))) {
       producer.ready().join();
       sendAll(new Lines(System.in), producer);
       room.acquireUninterruptibly(UNANSWERED);
     }
     failures.sort(Comparator.comparingLong(Failure::line));
-    if (!session.json) {
+    if (!cluster.json) {
       failures.forEach(f -> System.err.println("braid: line " + f.line() + ": " + f.error()));
     }
-    session.print(
+    cluster.print(
         new Summary(saved.get(), failures), "Saved " + Units.count(saved.get(), "message") + ".");
     return failed ? 1 : 0;
   }
@@ -87,7 +87,7 @@ final class ProduceCommand implements Callable<Integer> {
           return;
         }
         Message message =
-            session.json ? JsonMessages.read(line, key, subKey) : Message.of(key, subKey, line);
+            cluster.json ? JsonMessages.read(line, key, subKey) : Message.of(key, subKey, line);
         if (failed) {
           throw new IllegalArgumentException("an earlier line failed");
         }

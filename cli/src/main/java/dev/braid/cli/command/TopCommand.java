@@ -27,11 +27,11 @@ final class TopCommand implements Callable<Integer> {
   @Option(names = "--count", paramLabel = "N", description = "Stops after this many screens.")
   long count = Long.MAX_VALUE;
 
-  @Mixin Session session;
+  @Mixin ClusterOptions cluster;
 
   @Override
   public Integer call() throws InterruptedException {
-    try (Braid braid = session.connect();
+    try (Braid braid = cluster.connect();
         Admin admin = braid.admin()) {
       show(admin);
       for (long shown = 1; shown < count && !System.out.checkError(); shown++) {
@@ -39,7 +39,7 @@ final class TopCommand implements Callable<Integer> {
         try {
           show(admin);
         } catch (BraidException outage) { // Which is just when somebody is watching.
-          session.print(Map.of("error", outage.getMessage()), outage.getMessage());
+          cluster.print(Map.of("error", outage.getMessage()), outage.getMessage());
         }
       }
     }
@@ -49,6 +49,6 @@ final class TopCommand implements Callable<Integer> {
   private void show(Admin admin) {
     Snapshot now = Snapshot.take(admin);
     Overview overview = Overview.of(now, now.topics(topic));
-    session.print(overview, (Ansi.AUTO.enabled() ? CLEAR_SCREEN : "") + overview.text());
+    cluster.print(overview, (Ansi.AUTO.enabled() ? CLEAR_SCREEN : "") + overview.text());
   }
 }

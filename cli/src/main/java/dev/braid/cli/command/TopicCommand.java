@@ -65,24 +65,24 @@ final class TopicCommand {
               description = "The lanes that it starts with, and merges back to. Default: 8")
           int lanes,
       @Mixin Changes changes,
-      @Mixin Session session) {
+      @Mixin ClusterOptions cluster) {
     TopicSettings settings = changes.applyTo(TopicSettings.DEFAULT);
-    session.change(admin -> admin.createTopic(topic, lanes, settings), "Created " + topic + ".");
+    cluster.change(admin -> admin.createTopic(topic, lanes, settings), "Created " + topic + ".");
   }
 
   @Command(description = "Lists the topics.")
-  void list(@Mixin Session session) {
-    List<TopicRow> topics = TopicRow.all(session.snapshot());
-    session.print(topics, TopicRow.table(topics));
+  void list(@Mixin ClusterOptions cluster) {
+    List<TopicRow> topics = TopicRow.all(cluster.snapshot());
+    cluster.print(topics, TopicRow.table(topics));
   }
 
   @Command(description = "Shows a topic's settings and open lanes.")
-  void describe(@Parameters(paramLabel = "TOPIC") String name, @Mixin Session session) {
-    Snapshot now = session.snapshot();
+  void describe(@Parameters(paramLabel = "TOPIC") String name, @Mixin ClusterOptions cluster) {
+    Snapshot now = cluster.snapshot();
     TopicInfo topic = now.topic(name);
     TopicRow row = TopicRow.of(now, topic);
     List<LaneRow> lanes = LaneRow.open(now, topic);
-    session.print(
+    cluster.print(
         new Described(row, lanes), TopicRow.table(List.of(row)) + "\n" + LaneRow.table(lanes));
   }
 
@@ -90,11 +90,11 @@ final class TopicCommand {
   void alter(
       @Parameters(paramLabel = "TOPIC") String name,
       @Mixin Changes changes,
-      @Mixin Session session) {
+      @Mixin ClusterOptions cluster) {
     if (changes.retention == null && changes.retentionBytes == null && changes.splitting == null) {
       throw new IllegalArgumentException("give --retention, --retention-bytes or --splitting");
     }
-    session.change(
+    cluster.change(
         admin -> {
           TopicInfo topic = new Snapshot(admin.cluster(), List.of()).topic(name);
           admin.alterTopic(name, changes.applyTo(topic.settings()));
@@ -103,7 +103,7 @@ final class TopicCommand {
   }
 
   @Command(description = "Deletes a topic, with its messages and groups.")
-  void delete(@Parameters(paramLabel = "TOPIC") String topic, @Mixin Session session) {
-    session.change(admin -> admin.deleteTopic(topic), "Deleted " + topic + ".");
+  void delete(@Parameters(paramLabel = "TOPIC") String topic, @Mixin ClusterOptions cluster) {
+    cluster.change(admin -> admin.deleteTopic(topic), "Deleted " + topic + ".");
   }
 }

@@ -6,8 +6,8 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Health;
 import dev.braid.view.HotKey;
-import dev.braid.view.Lineage;
 import dev.braid.view.Snapshot;
+import dev.braid.view.Timeline;
 import dev.braid.view.TopicRow;
 import dev.braid.view.Trace;
 import java.time.Duration;
@@ -24,7 +24,7 @@ public final class Api {
 
   record OfCluster(Health health, List<TopicRow> topics) {}
 
-  record OfTopic(long timeMillis, Lineage lineage, List<HotKey> hotKeys, List<GroupLag> groups) {}
+  record OfTopic(long timeMillis, Timeline lineage, List<HotKey> hotKeys, List<GroupLag> groups) {}
 
   private record Look(Snapshot snapshot, long timeMillis, long staleAt) {}
 
@@ -47,7 +47,7 @@ public final class Api {
     return Json.of(
         new OfTopic(
             look.timeMillis,
-            Lineage.of(now, topic),
+            Timeline.of(now, topic),
             HotKey.hottest(now, List.of(topic), HOT_KEYS),
             now.groupsOf(topic).map(group -> GroupLag.of(now, topic, group).behind()).toList()));
   }

@@ -43,7 +43,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final FileChannel lock;
   private final Executor loop;
   private final Consumer<Throwable> onFailure;
-  private final Map<String, Directory> directories = new ConcurrentHashMap<>();
+  private final Map<String, FolderLife> lives = new ConcurrentHashMap<>();
   private final Set<FolderQueue> queues = ConcurrentHashMap.newKeySet();
   private final ExecutorService readers =
       new ThreadPoolExecutor(
@@ -77,14 +77,14 @@ public final class FileDisk implements Disk, AutoCloseable {
   public static FileDisk open(Path folder, Executor loop, Consumer<Throwable> onFailure)
       throws IOException {
     Path root = folder.toAbsolutePath().normalize();
-    Directory.createDurably(root);
+    FolderLife.createDurably(root);
     FileChannel lock = FileChannel.open(root.resolve(".lock"), CREATE, WRITE);
     if (!tryLock(lock)) {
       lock.close();
       throw new IOException("another node is using " + root);
     }
-    Directory.finishRemovals(root);
-    Directory.sync(root); // A killed process may have left a folder that is only in the cache.
+    FolderLife.finishRemovals(root);
+    FolderLife.sync(root); // A killed process may have left a folder that is only in the cache.
     return new FileDisk(root, lock, loop, onFailure);
   }
 
@@ -99,7 +99,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** The folders that a node has made in this data folder, which need not exist. */
   public static List<String> foldersIn(Path root) {
     try {
-      return Directory.names(root).stream()
+      return FolderLife.names(root).stream()
           .filter(name -> !name.startsWith(".") && !name.equals("lost+found"))
           .filter(name -> Files.isDirectory(root.resolve(name)))
           .toList();
@@ -115,12 +115,12 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public Folder open(String folder) {
-    Directory directory =
-        directories.compute(
+    FolderLife life =
+        lives.compute(
             folder,
             (_, old) ->
-                old == null || old.isDoomed() ? new Directory(root.resolve(folder), old) : old);
-    FolderQueue queue = new FolderQueue(this, directory);
+                old == null || old.isDoomed() ? new FolderLife(root.resolve(folder), old) : old);
+    FolderQueue queue = new FolderQueue(this, life);
     queues.add(queue);
     queue.start();
     return queue;
@@ -176,7 +176,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   void ended(FolderQueue queue) {
     queues.remove(queue);
-    directories.values().removeIf(Directory::isGone);
+    lives.values().removeIf(FolderLife::isGone);
   }
 
   private void measure() {

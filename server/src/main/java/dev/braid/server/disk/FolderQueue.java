@@ -37,16 +37,16 @@ final class FolderQueue implements Folder {
   private record End(boolean remove) implements Change {}
 
   private final FileDisk disk;
-  private final Directory directory;
+  private final FolderLife life;
   private final Thread thread;
 
   /** The loop cannot wait, so the bound is its own: a log limits what it has yet to see synced. */
   private final BlockingQueue<Change> changes = new LinkedBlockingQueue<>();
 
-  FolderQueue(FileDisk disk, Directory directory) {
+  FolderQueue(FileDisk disk, FolderLife life) {
     this.disk = disk;
-    this.directory = directory;
-    String name = "braid-write-" + directory.path.getFileName();
+    this.life = life;
+    String name = "braid-write-" + life.path.getFileName();
     this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
   }
 
@@ -96,7 +96,7 @@ final class FolderQueue implements Folder {
   @Override
   public void close(boolean remove) {
     if (remove) {
-      directory.doom();
+      life.doom();
     }
     changes.add(new End(remove));
   }
@@ -105,8 +105,8 @@ final class FolderQueue implements Folder {
   public <T> void read(Function<Files, T> task, Consumer<T> done) {
     disk.offLoop(
         () -> {
-          directory.awaitName();
-          try (FolderReader files = new FolderReader(directory.path, disk)) {
+          life.awaitName();
+          try (FolderReader files = new FolderReader(life.path, disk)) {
             T result = task.apply(files);
             disk.onLoop(() -> done.accept(result));
           }
@@ -114,8 +114,8 @@ final class FolderQueue implements Folder {
   }
 
   private void run() {
-    try (FolderWriter writer = new FolderWriter(directory.path, disk.openFiles)) {
-      directory.create();
+    try (FolderWriter writer = new FolderWriter(life.path, disk.openFiles)) {
+      life.create();
       End end = null;
       while (end == null) {
         List<Change> batch = new ArrayList<>();
@@ -124,10 +124,10 @@ final class FolderQueue implements Folder {
         end = carryOut(batch, writer);
       }
       if (end.remove()) {
-        directory.remove(disk.openFiles);
+        life.remove(disk.openFiles);
       }
     } catch (NoSuchFileException missing) {
-      if (!directory.isDoomed()) { // Or else another queue has removed the folder, as it was told.
+      if (!life.isDoomed()) { // Or else another queue has removed the folder, as it was told.
         disk.fail(missing);
       }
     } catch (Throwable failure) {
@@ -142,7 +142,7 @@ final class FolderQueue implements Folder {
     long syncs = batch.stream().filter(Sync.class::isInstance).count();
     List<Runnable> waiting = new ArrayList<>();
     for (Change change : batch) {
-      if (directory.isGone()) {
+      if (life.isGone()) {
         return new End(false);
       }
       if (!(change instanceof Write || change instanceof Sync || change instanceof Evict)) {
@@ -156,7 +156,7 @@ final class FolderQueue implements Folder {
         case Truncate(String file, long size) -> writer.truncate(file, size);
         case Rename(String from, String to) -> writer.rename(from, to);
         case Delete(String file) -> writer.delete(file);
-        case Evict(String file, long bytes) -> Kernel.evict(directory.path.resolve(file), bytes);
+        case Evict(String file, long bytes) -> Kernel.evict(life.path.resolve(file), bytes);
         case Sync(Runnable done) -> {
           waiting.add(done);
           if (--syncs == 0) {

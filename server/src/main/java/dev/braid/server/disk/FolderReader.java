@@ -41,7 +41,7 @@ final class FolderReader implements Files, AutoCloseable {
   @Override
   public List<String> list() {
     try {
-      return Directory.names(folder);
+      return FolderLife.names(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -81,7 +81,7 @@ final class FolderReader implements Files, AutoCloseable {
   public void settle(String file) {
     try {
       open(file).channel.force(false);
-      Directory.sync(folder);
+      FolderLife.sync(folder);
     } catch (NoSuchFileException missing) {
       // There is nothing to lose.
     } catch (IOException e) {

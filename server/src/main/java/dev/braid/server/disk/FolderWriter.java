@@ -78,7 +78,7 @@ final class FolderWriter implements AutoCloseable {
       namesAreDurable &= file.nameIsDurable;
     }
     if (!namesAreDurable) {
-      Directory.sync(folder);
+      FolderLife.sync(folder);
       unsynced.forEach(file -> file.nameIsDurable = true);
     }
     release();
@@ -102,14 +102,14 @@ final class FolderWriter implements AutoCloseable {
     }
     openFiles.forget(target);
     openFiles.forget(source);
-    Directory.sync(folder);
+    FolderLife.sync(folder);
   }
 
   void delete(String file) throws IOException {
     Path path = folder.resolve(file);
     if (Files.deleteIfExists(path)) {
       openFiles.forget(path);
-      Directory.sync(folder);
+      FolderLife.sync(folder);
     }
   }
 

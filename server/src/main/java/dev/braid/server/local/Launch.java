@@ -42,10 +42,6 @@ public record Launch(
 
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-  public Launch withMain(String mainClass, String classpath) {
-    return new Launch(mainClass, classpath, jvmFlags, settings, firstPort, detached);
-  }
-
   public Launch withJvmFlags(IntFunction<List<String>> jvmFlags) {
     return new Launch(mainClass, classpath, jvmFlags, settings, firstPort, detached);
   }

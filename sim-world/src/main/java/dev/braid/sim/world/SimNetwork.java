@@ -80,10 +80,6 @@ public final class SimNetwork {
     taps = more;
   }
 
-  public void untap(Tap tap) {
-    taps = taps.stream().filter(other -> !other.equals(tap)).toList();
-  }
-
   /** Stops what one machine sends from reaching another. The other direction still works. */
   public void cut(Machine from, Machine to) {
     world.say("cut " + from + " -> " + to);

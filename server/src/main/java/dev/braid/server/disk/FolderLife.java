@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** One life of a folder, from its creation to its removal, shared by all of its queues. */
-final class Directory {
+final class FolderLife {
   private static final String REMOVED = ".removed-";
 
   final Path path;
@@ -21,7 +21,7 @@ final class Directory {
   private volatile boolean doomed;
 
   /** The {@code previous} life of the same name, if there was one, may still be being removed. */
-  Directory(Path path, Directory previous) {
+  FolderLife(Path path, FolderLife previous) {
     this.path = path;
     this.nameIsFree = previous == null ? CompletableFuture.completedFuture(null) : previous.gone;
   }

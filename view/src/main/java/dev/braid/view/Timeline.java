@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** A topic's lanes and seals, laid out in time. */
-public record Lineage(List<Life> lanes, List<Ending> seals) {
+public record Timeline(List<Life> lanes, List<Ending> seals) {
   /**
    * One lane, from birth to seal.
    *
@@ -31,13 +31,13 @@ public record Lineage(List<Life> lanes, List<Ending> seals) {
   public record Ending(
       Seal.Kind kind, List<Long> parents, List<Long> children, String reason, long timeMillis) {}
 
-  public static Lineage of(Snapshot now, TopicInfo topic) {
+  public static Timeline of(Snapshot now, TopicInfo topic) {
     List<LaneInfo> lanes = now.lanesOf(topic);
     Set<Long> ids = lanes.stream().map(LaneInfo::id).collect(toSet());
     List<Ending> seals =
         now.view.seals().stream()
             .filter(seal -> seal.parents().stream().anyMatch(ids::contains))
-            .map(Lineage::ending)
+            .map(Timeline::ending)
             .toList();
     Map<Long, Long> born = new HashMap<>();
     Map<Long, Long> sealed = new HashMap<>();
@@ -50,7 +50,7 @@ public record Lineage(List<Life> lanes, List<Ending> seals) {
         .flatMap(lane -> now.activity(lane.id()).stream())
         .flatMap(lane -> lane.hotKeys().stream())
         .forEach(hot -> keys.put(Range.ofKey(hot.key()), hot.key()));
-    return new Lineage(
+    return new Timeline(
         lanes.stream()
             .map(
                 lane ->

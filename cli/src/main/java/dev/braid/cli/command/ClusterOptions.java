@@ -14,7 +14,7 @@ import java.util.function.Function;
 import picocli.CommandLine.Option;
 
 /** The options of a command that talks to a cluster. */
-final class Session extends Output {
+final class ClusterOptions extends Output {
   @Option(
       names = "--seeds",
       paramLabel = "HOST:PORT,...",
