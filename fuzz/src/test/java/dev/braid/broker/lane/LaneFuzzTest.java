@@ -26,8 +26,7 @@ class LaneFuzzTest {
   @ArgumentsSource(Corpus.class)
   @FuzzTest(maxDuration = Decoders.DURATION)
   void batch(byte[] body) {
-    ByteWriter out = new ByteWriter();
-    out.claim(Entry.HEADER_BYTES);
+    ByteWriter out = new ByteWriter().raw(new byte[Entry.HEADER_BYTES], 0, Entry.HEADER_BYTES);
     byte[] frame = out.raw(body, 0, body.length).finish();
     try {
       Batch.read(
