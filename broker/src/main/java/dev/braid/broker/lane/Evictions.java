@@ -5,11 +5,14 @@ import dev.braid.log.store.Entry;
 import java.util.ArrayDeque;
 
 /**
- * Lets go of the page cache behind the slowest reader. The kernel then reuses a few warm pages for
- * new messages, and keeps the rest of its memory for backlogs.
+ * Lets go of a flood's page cache behind the slowest reader, so that the kernel reuses a few warm
+ * pages for it. Ordinary traffic stays cached, for whoever may read it again.
  */
 public final class Evictions {
   private static final int STRIDE_BYTES = 1 << 20;
+
+  /** A stride that takes no longer than this is part of a flood. */
+  private static final long FLOOD_MILLIS = 150;
 
   /** The latest strides stay, for a follower that is a little behind. */
   private static final int LEAST_STRIDES = 4;
@@ -21,6 +24,7 @@ public final class Evictions {
 
   private final ArrayDeque<Stride> strides = new ArrayDeque<>();
   private long bytes;
+  private long beganMillis;
 
   public void onApplied(Entry entry, Lanes lanes, Replica replica) {
     bytes += entry.length();
@@ -28,6 +32,11 @@ public final class Evictions {
       return;
     }
     bytes = 0;
+    boolean flood = entry.timeMillis() - beganMillis <= FLOOD_MILLIS;
+    beganMillis = entry.timeMillis();
+    if (!flood) {
+      return;
+    }
     strides.add(new Stride(entry.timeMillis(), entry.segment(), entry.at()));
     if (strides.size() > MOST_STRIDES) {
       strides.poll();
