@@ -56,10 +56,12 @@ record Heat(Meter meter, double perMessage, double perByte) {
   /**
    * Haste is for the sake of lane-mates. A lane that is not {@code shared} among keys has none, and
    * meets the bursts that follow splits and stalls, so only long spans count.
+   *
+   * @param inherited whether the lane is older than its meter, as it is under a new leader
    */
-  Optional<Alarm> alarm(boolean shared) {
+  Optional<Alarm> alarm(boolean shared, boolean inherited) {
     double now = over(0, SLOPE_STEPS);
-    double growth = shared ? growth() : 0;
+    double growth = shared ? growth(inherited) : 0;
     boolean sudden = growth > SUDDEN_FACTOR;
     double slope = sudden && isRising() ? slope(SLOPE_STEPS) : 0;
     for (Span span : SPANS) {
@@ -134,8 +136,12 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * How many times its usual load the lane has now. A lane that is already warm swings widely from
    * moment to moment on a busy machine, so only longer spans can say that it has grown.
    */
-  private double growth() {
-    return meter.age() < 3 * LONG_STEPS ? 0 : over(0, 2) / Math.max(usual(), Double.MIN_NORMAL);
+  private double growth(boolean inherited) {
+    if (meter.age() < 3 * LONG_STEPS) {
+      // The last leader may have died as a sale began, and took what was usual with it.
+      return inherited && meter.age() > 3 * SLOPE_STEPS ? Double.MAX_VALUE : 0;
+    }
+    return over(0, 2) / Math.max(usual(), Double.MIN_NORMAL);
   }
 
   /** The busiest half second of the last few, leaving out the present moment. */

@@ -67,12 +67,12 @@ final class Splits {
     }
     Heat heat = Heat.of(meter, feeds.readersOf(lane, true).costNanos(), term.tuning());
     boolean shared = !lane.info().range().isWithinOneKey();
-    boolean settling = !shared && term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
+    boolean young = term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
     meter.floodAt(shared ? heat.floodMessages() : Long.MAX_VALUE);
     if (meter.latestMessages() == 0) {
       return Optional.empty();
     }
-    return heat.alarm(shared)
+    return heat.alarm(shared, !young)
         .flatMap(
             alarm -> {
               double rate = alarm.heat() / heat.perMessage();
@@ -86,7 +86,7 @@ final class Splits {
                       Math.clamp(
                           Math.min((long) Math.ceil(alarm.heat() / CHILD_HEAT), useful),
                           2,
-                          settling ? SETTLING_WAYS : MAX_WAYS));
+                          young && !shared ? SETTLING_WAYS : MAX_WAYS));
               return plan(
                   lane,
                   Cuts.levelled(

@@ -31,6 +31,7 @@ public final class ProducerCore implements Link.Listener {
   private static final long RELAY_PATIENCE_NANOS = 20 * Clock.MILLISECOND;
   private static final long SLOW_RELAY_NANOS = 600 * Clock.MILLISECOND;
   private static final long ASK_AROUND_NANOS = 150 * Clock.MILLISECOND;
+  private static final long OVERDUE_NANOS = 25 * Clock.MILLISECOND;
   private static final long RESEND_NANOS = 2 * Clock.SECOND;
   private static final long DEAD_LINK_NANOS = 3 * Clock.SECOND;
   private static final long FIRST_PAUSE_NANOS = Clock.MILLISECOND;
@@ -108,8 +109,20 @@ public final class ProducerCore implements Link.Listener {
     } else if (map == null) {
       unrouted.add(send);
     } else {
-      pump(enqueue(send));
+      Outbox outbox = enqueue(send);
+      if (!isOverdue(outbox)) {
+        pump(outbox);
+      }
     }
+  }
+
+  /**
+   * Then more would only pile up at a lane that is being sealed, or a node that is behind. It waits
+   * for the next answer, and goes in one packet.
+   */
+  private boolean isOverdue(Outbox outbox) {
+    return outbox.link != null
+        && loop.nanos() - outbox.progressAt > Math.max(OVERDUE_NANOS, 2 * typicalAnswerNanos);
   }
 
   /** Fails whatever is unanswered, and every later send. */

@@ -5,6 +5,9 @@ import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.wire.Request;
+import dev.braid.sim.cluster.Trap;
+import dev.braid.sim.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -72,6 +75,27 @@ class CrowdingTest {
     shop.close();
 
     assertThat(each).isLessThan(10 * MILLISECOND);
+  }
+
+  @Test
+  void aProducerSendsNoMoreToALaneThatIsOverdue() {
+    Shop shop = Shop.byHand(3, 1);
+    shop.ledger(3, 2_000);
+    Traffic traffic = shop.merchant(HOT).at(2_000);
+    shop.run(1);
+    Machine leader = shop.cluster.leaderOf(shop.startingLanes.getFirst().log()).machine();
+    leader.pause();
+    shop.run(0.04);
+    Trap appends = shop.cluster.aim().atRequest(Request.Append.class, _ -> true).always();
+    shop.run(0.08);
+    long whileOverdue = appends.count();
+    leader.resume();
+    shop.run(1);
+    shop.close();
+
+    assertThat(whileOverdue).isZero();
+    assertThat(appends.count()).isGreaterThan(1_000);
+    assertThat(traffic.acknowledgements().longest()).isLessThan(120 + QUIET_MILLIS);
   }
 
   private static Shop shopWithASplitKey() {
