@@ -16,7 +16,8 @@ the fault is its own: slow followers, a busy machine and a network that is bad f
 
 Only the last was built. Each node times echoes from three peers, and tells its leaders its `Standing` with every acknowledgement. A leader whose
 peers are all late gives way, and only to a replica whose peers are not. An echo counts for nothing if either loop has been late. The leader is gone within 2 s of
-a delay and 5 s of losses, and gets its log back once it has been clear for a few seconds.
+a delay and 5 s of losses, and gets its log back once it has been clear for a few seconds. Once, on real processes behind a proxy that added 200 ms, it was gone in 1.1 s and
+back 5.0 s after the mending. Loss has been tried only in the simulator.
 
 **Wrong guesses.** We thought that followers would always notice a loss everywhere before a leader gave way. Losses come by chance, and in 7 seeds of 20 they
 did not; so losses must now last 2 s. And one late echo, from a partition that had healed, put off a hand-back for 5 s.
@@ -58,6 +59,12 @@ need it. A restart still shows, but there a new JVM shares the machine with all 
 
 **Open.** The last row is not about catching up. A new leader starts with empty meters, and does not know that the lane was about to split. It split 0.5 s after
 its election in one run, and 1.2 s after the kill in the other, by when the sale had built a backlog that its children's neighbours felt.
+
+## Faults at splits and drains
+
+Each workload ran once, on real processes, while other measurements had priority on the machine. `faults-at-splits` struck 13 times and was safe, but **not timely**: a write
+waited 12 s. In the two bad spells every log was slow at once, with no broker at fault, and a node took 15 s to get ready; so we blame the machine, but have not shown it.
+`faults-at-drains` was safe and brief (1.7 s at most), and missed promise 6 (1.5 s in its worst second). Both need a quiet machine.
 
 ## The 51.6 s
 

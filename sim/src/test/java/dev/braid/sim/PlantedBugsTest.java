@@ -1,5 +1,10 @@
 package dev.braid.sim;
 
+import static java.lang.constant.ConstantDescs.CD_List;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,10 +14,13 @@ import dev.braid.sim.run.Scenario;
 import dev.braid.sim.system.SystemScenario;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulator is only worth what it catches. Each test plants a bug, and runs ordinary seeds. */
 class PlantedBugsTest {
@@ -55,6 +63,31 @@ class PlantedBugsTest {
     Mutant forgetful =
         new Mutant().replace("broker.lane.Sequences", "restore", CodeBuilder::return_);
     assertCaught(forgetful, "ONCE");
+  }
+
+  /** It fails only the first send, and never as "unknown". */
+  @ParameterizedTest
+  @ValueSource(strings = {"NOT_WRITTEN", "NO_GAPS"})
+  void aCarelessFailure(String invariant) throws ReflectiveOperationException {
+    ClassDesc outbox = ClassDesc.of("dev.braid.client.core.Outbox");
+    ClassDesc send = ClassDesc.of("dev.braid.client.core.Send");
+    Consumer<CodeBuilder> careless =
+        code ->
+            code.aload(0)
+                .invokevirtual(outbox, "drain", MethodTypeDesc.of(CD_List))
+                .invokeinterface(CD_List, "getFirst", MethodTypeDesc.of(CD_Object))
+                .checkcast(send)
+                .iconst_0()
+                .aload(1)
+                .invokevirtual(send, "failed", MethodTypeDesc.of(CD_void, CD_boolean, CD_String))
+                .return_();
+    assertCaught(new Mutant().replace("client.core.Outbox", "fail", careless), invariant);
+  }
+
+  @Test
+  void childrenThatAreNeverOpened() throws ReflectiveOperationException {
+    assertCaught(
+        new Mutant().replace("broker.seal.Sealer", "resolve", CodeBuilder::return_), "RECOVERS");
   }
 
   private static void assertCaught(Mutant mutant, String invariant)
