@@ -66,8 +66,9 @@ final class Inquiry {
     }
   }
 
-  /** Those that must still testify, given what the directory says at some version. */
-  Set<ReplicaId> missing(List<Members> own, LogInfo info, long version) {
+  /** Those that must still testify, given what the directory says. */
+  Set<ReplicaId> missing(List<Members> own, Directive directive) {
+    LogInfo info = directive.info();
     List<ReplicaId> hints = info.replicas();
     List<Members> views = newest(own);
     Set<ReplicaId> witnesses = new TreeSet<>(views.isEmpty() ? hints : List.of());
@@ -85,7 +86,7 @@ final class Inquiry {
     if (info.term() > 0
         && witnesses.removeIf(
             it ->
-                it.generation() <= version
+                it.generation() <= directive.version()
                     && !hints.contains(it)
                     && views.stream().anyMatch(members -> !members.all().contains(it)))) {
       context.marks().hit("log.witness_gone");

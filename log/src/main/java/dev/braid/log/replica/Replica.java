@@ -7,12 +7,10 @@ import dev.braid.log.ReplicaContext;
 import dev.braid.log.Standing;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Recovery;
 import dev.braid.log.store.Segment;
-import dev.braid.log.store.SmallFile;
 import dev.braid.log.store.Tail;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
@@ -38,13 +36,11 @@ public final class Replica {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
 
   private final ReplicaContext context;
-  private final Folder live;
-  private final Folder bulk;
+  private final Shelf shelf;
   private final StateMachine machine;
   private final Hooks hooks = new Hooks();
   private Inquiry inquiry;
-  private LogInfo info;
-  private long infoVersion;
+  private Directive directive;
   private Standing standing = Standing.GOOD;
   private boolean vouched;
   private boolean damaged;
@@ -61,11 +57,10 @@ public final class Replica {
 
   public Replica(ReplicaContext context, Disk disk, String folder, StateMachine machine) {
     this.context = context;
-    this.live = disk.open(folder);
-    this.bulk = disk.open(folder);
+    this.shelf = new Shelf(disk, folder);
     this.machine = machine;
     this.inquiry = new Inquiry(context);
-    this.info = new LogInfo(context.log(), List.of(), List.of(), Ids.NO_NODE, 0);
+    this.directive = Directive.none(context.log());
     this.vouched = context.settings().trustDisk();
   }
 
@@ -77,25 +72,12 @@ public final class Replica {
   /** With {@code remove}, deletes its files too. */
   public void close(boolean remove) {
     closed = true;
-    shut(
-        () ->
-            live.sync(
-                () ->
-                    bulk.sync(
-                        () -> {
-                          live.close(false);
-                          bulk.close(remove);
-                        })));
+    shut(() -> shelf.close(remove));
   }
 
-  /**
-   * Passes on what the controller knows.
-   *
-   * @param version of the directory that says so, which may be older than the log's own membership
-   */
-  public void direct(LogInfo latest, long version) {
-    info = latest;
-    infoVersion = version;
+  /** Passes on what the directory says at some version. */
+  public void direct(LogInfo info, long version) {
+    directive = new Directive(info, version);
   }
 
   /** Passes on what the node knows of itself. */
@@ -158,7 +140,7 @@ public final class Replica {
     advance();
     if (damaged && isCaughtUp()) {
       damaged = false;
-      open.tail.whenDurable(() -> bulk.delete(Recovery.LOSS_FILE));
+      open.tail.whenDurable(shelf::forgetLoss);
     }
     if (refill != null) {
       refill.tick();
@@ -172,26 +154,28 @@ public final class Replica {
   private void recover() {
     recovering = true;
     int log = context.log();
-    bulk.read(
-        files -> new Recovery(log, files),
-        recovery -> {
-          if (!closed && recovery.isOnlyCopyDamaged()) {
-            LOG.error("log {}: its only copy is damaged; leaving the files as they are", log);
-            damaged = true;
-            recovering = false;
-          } else if (!closed) {
-            damaged |= recovery.isDamaged() || recovery.remembersLoss();
-            noteAnyLoss();
-            recovery.tidy(bulk);
-            bulk.sync(() -> onRecovered(recovery));
-          }
-        });
+    shelf.bulk.read(files -> new Recovery(log, files), this::onRead);
   }
 
-  /** Once its files are tidied or refilled they look sound, though entries are still missing. */
+  private void onRead(Recovery recovery) {
+    if (closed) {
+      return;
+    }
+    if (recovery.isOnlyCopyDamaged()) {
+      LOG.error("log {}: its only copy is damaged; leaving the files as they are", context.log());
+      damaged = true;
+      recovering = false;
+    } else {
+      damaged |= recovery.isDamaged() || recovery.remembersLoss();
+      noteAnyLoss();
+      recovery.tidy(shelf.bulk);
+      shelf.bulk.sync(() -> onRecovered(recovery));
+    }
+  }
+
   private void noteAnyLoss() {
     if (damaged) {
-      SmallFile.replace(bulk, Recovery.LOSS_FILE, new byte[1]);
+      shelf.noteLoss();
     }
   }
 
@@ -210,22 +194,14 @@ public final class Replica {
     } else if (recovery.isTorn()) {
       context.marks().hit("log.torn_tail");
     }
-    recovery
-        .checkpoint()
-        .ifPresent(
-            checkpoint -> {
-              open =
-                  new OpenLog(
-                      context,
-                      new Tail(context, live, recovery),
-                      bulk,
-                      checkpoint,
-                      inquiry,
-                      machine,
-                      hooks);
-              recovery.broken().forEach(open.mender::suspect);
-              open.replay();
-            });
+    if (recovery.checkpoint().isPresent()) {
+      Tail tail = new Tail(context, shelf.live, recovery);
+      open =
+          new OpenLog(
+              context, tail, shelf.bulk, recovery.checkpoint().get(), inquiry, machine, hooks);
+      recovery.broken().forEach(open.mender::suspect);
+      open.replay();
+    }
     advance();
   }
 
@@ -234,8 +210,8 @@ public final class Replica {
     if (recovering || closed || isCaughtUp()) {
       return;
     }
-    inquiry.ask(views(), info.replicas());
-    boolean heard = inquiry.missing(views(), info, infoVersion).isEmpty();
+    inquiry.ask(views(), directive.info().replicas());
+    boolean heard = inquiry.missing(views(), directive).isEmpty();
     if (open == null) {
       fill(heard);
     } else if (!open.hasJoined()
@@ -254,8 +230,8 @@ public final class Replica {
     if (!sources.isEmpty()) {
       damaged = true; // Nobody may vouch for a disk that was empty.
       hooks.onGap(sources.get(context.host().random().nextInt(sources.size())));
-    } else if (heard && !damaged && info.term() == 0 && info.voters().contains(context.self())) {
-      install(Checkpoint.genesis(info.voters()));
+    } else if (heard && !damaged && directive.isFounder(context.self())) {
+      install(Checkpoint.genesis(directive.info().voters()));
     }
   }
 
@@ -275,21 +251,15 @@ public final class Replica {
   }
 
   private void install(Checkpoint checkpoint) {
-    shut(
-        () ->
-            bulk.read(
-                Files::list,
-                names -> {
-                  if (!closed) {
-                    noteAnyLoss();
-                    String first = Segment.logFile(checkpoint.nextSegment());
-                    names.reversed().stream()
-                        .filter(name -> name.endsWith(".log") && name.compareTo(first) >= 0)
-                        .forEach(bulk::delete);
-                    SmallFile.replace(bulk, Checkpoint.FILE, checkpoint.encode());
-                    bulk.sync(this::recover);
-                  }
-                }));
+    Consumer<List<String>> onListed =
+        names -> {
+          if (!closed) {
+            noteAnyLoss();
+            shelf.install(checkpoint, names);
+            shelf.bulk.sync(this::recover);
+          }
+        };
+    shut(() -> shelf.bulk.read(Files::list, onListed));
   }
 
   /** Stops taking part, and runs {@code then} once every write so far is on disk. */
@@ -302,10 +272,10 @@ public final class Replica {
       refill = null;
     }
     if (was == null) {
-      bulk.sync(then);
+      shelf.bulk.sync(then);
     } else {
       was.stop();
-      was.tail.whenDurable(() -> bulk.sync(then));
+      was.tail.whenDurable(() -> shelf.bulk.sync(then));
     }
   }
 
@@ -372,7 +342,7 @@ public final class Replica {
   }
 
   public List<ReplicaId> voters() {
-    return open == null ? info.replicas() : open.applier.members().voters();
+    return open == null ? directive.info().replicas() : open.applier.members().voters();
   }
 
   /** On a leader, the other replicas that have what it had a moment ago. */
@@ -394,7 +364,7 @@ public final class Replica {
 
   /** Reads segments and their indexes, off the loop. */
   public <T> void read(Function<Files, T> task, Consumer<T> done) {
-    bulk.read(task, done);
+    shelf.bulk.read(task, done);
   }
 
   public NodeReport.OfReplica report() {
@@ -406,7 +376,7 @@ public final class Replica {
       return open.report();
     }
     List<Integer> missing =
-        inquiry.missing(views(), info, infoVersion).stream().map(ReplicaId::node).toList();
+        inquiry.missing(views(), directive).stream().map(ReplicaId::node).toList();
     return report(
         NodeReport.Role.WAITING,
         (open == null ? "has no log" : "restarted") + ", and waits to hear from nodes " + missing);
@@ -421,18 +391,7 @@ public final class Replica {
   private final class Hooks implements OpenLog.Owner {
     @Override
     public List<ReplicaId> wanted() {
-      // A directory that has yet to hear of a member would have it replaced by the one it replaced.
-      boolean current =
-          open != null
-              && open.applier.members().all().stream()
-                  .allMatch(member -> member.generation() <= infoVersion);
-      // And one that has yet to hear of a removal might have that replica added back.
-      return current
-              && info.wanted().stream()
-                  .filter(info.voters()::contains)
-                  .allMatch(open.applier.members().all()::contains)
-          ? info.wanted()
-          : List.of();
+      return open == null ? List.of() : directive.wantedOf(open.applier.members().all());
     }
 
     @Override
@@ -447,7 +406,7 @@ public final class Replica {
         refill =
             new Refill(
                 context,
-                bulk,
+                shelf.bulk,
                 source,
                 held,
                 Replica.this::lacks,

@@ -1,0 +1,50 @@
+package dev.braid.log.replica;
+
+import dev.braid.log.disk.Disk;
+import dev.braid.log.disk.Folder;
+import dev.braid.log.store.Checkpoint;
+import dev.braid.log.store.Recovery;
+import dev.braid.log.store.Segment;
+import dev.braid.log.store.SmallFile;
+import java.util.List;
+
+/**
+ * A replica's folder, and the changes to it that are made while its log is shut. It is open twice,
+ * so that the log's own writes never wait behind reads and copies.
+ */
+final class Shelf {
+  final Folder live;
+  final Folder bulk;
+
+  Shelf(Disk disk, String folder) {
+    this.live = disk.open(folder);
+    this.bulk = disk.open(folder);
+  }
+
+  /** Once its files are tidied or refilled they look sound, though entries are still missing. */
+  void noteLoss() {
+    SmallFile.replace(bulk, Recovery.LOSS_FILE, new byte[1]);
+  }
+
+  void forgetLoss() {
+    bulk.delete(Recovery.LOSS_FILE);
+  }
+
+  /** Makes the log end at a checkpoint, given the names of the files that are here. */
+  void install(Checkpoint checkpoint, List<String> names) {
+    String first = Segment.logFile(checkpoint.nextSegment());
+    names.reversed().stream()
+        .filter(name -> name.endsWith(".log") && name.compareTo(first) >= 0)
+        .forEach(bulk::delete);
+    SmallFile.replace(bulk, Checkpoint.FILE, checkpoint.encode());
+  }
+
+  void close(boolean remove) {
+    Runnable closeBoth =
+        () -> {
+          live.close(false);
+          bulk.close(remove);
+        };
+    live.sync(() -> bulk.sync(closeBoth));
+  }
+}
