@@ -18,6 +18,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 **Speed and size**
 - [The baseline](baseline.md)
 - [The cost of a message](cost-of-a-message.md): where a flash sale's time goes
+- [One scan for all slices](backlogs.md) of a backlog
 - [What grows with the cluster](scale.md)
 
 **Evidence**

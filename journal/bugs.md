@@ -55,3 +55,5 @@
 | A loop that stalled took its own disk for slow, and handed over. | A test of something else: that stalls are not taken for a slow network. | `SlowNetworkTest.aNodeThatKeepsStalling…` |
 | A leader stepped down whenever both followers' disks stalled for 700 ms. | The same, once another change shifted its timing. | `SlowNetworkTest.aStallOfEveryDiskElectsNobody` |
 | A deaf leader's keys waited out two timeouts, up to 1.47 s of the 1.5 allowed. | A hunt for long waits in the simulator. | `NodesTest.aDeafLeaderIsReplacedSoonAfterItStepsDown` |
+| A follower's page could reach a worker before the news of its slice. The worker dropped it, and the slice waited a second. | Reading the code. | No test of its own |
+| A slice with a very slow worker was judged by the typical worker's pace, and so was not helped. | A scripted test. | `SweepTest.aSlowWorkerIsLeftBehindAndThenHelped` |
