@@ -28,6 +28,8 @@ A dead worker holds its pack for up to 250 ms, less what the others have in hand
 | before: 2.8 million, 125,000 a second arriving | 5.5 s | 927 ms |
 | after: 2.3 million, 80,000 a second arriving | 2.6 s (an earlier build, 5.5 s) | 862 ms, then 116 |
 | after: 1.3 million evicted from the page cache, 45,000 a second, no split | 3.8 s | 960 ms, then 680, 311, 207 |
+| after: `slow-drain` itself, with 8 cores taken | **6.4 s** | 1,183 ms, then 726, 409, 175 |
+| the same, with 12 taken: it had collapsed 13 s before the drain | **28 s** | 23,000 ms |
 
 **Live traffic is still hurt**, with or without a split. I guessed that the scans were the cause; they were not the only one.
 - In the drain's first second the nodes' optimising compilers take 5 to 11 cores, and syncs slow down. A backlog in the rehearsal,
