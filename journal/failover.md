@@ -57,14 +57,15 @@ time in the second run, and unaffected keys were at 25 to 130 ms with no fault i
 A follower that had been away was sent a megabyte at a time, as fast as it could take them. It now gets a quarter of that, at 25 MB/s (`CatchUp`), unless commits
 need it. A restart still shows, but there a new JVM shares the machine with all the rest.
 
-**Open.** The last row is not about catching up. A new leader starts with empty meters, and does not know that the lane was about to split. It split 0.5 s after
+The last row is not about catching up, and these runs came before any remedy for it. A new leader started with empty meters, and did not know that the lane was about to split. It split 0.5 s after
 its election in one run, and 1.2 s after the kill in the other, by when the sale had built a backlog that its children's neighbours felt.
 
-## Faults at splits and drains
+## Faults at splits, merges and drains
 
 Each workload ran once, on real processes, while other measurements had priority on the machine. `faults-at-splits` struck 13 times and was safe, but **not timely**: a write
 waited 12 s. In the two bad spells every log was slow at once, with no broker at fault, and a node took 15 s to get ready; so we blame the machine, but have not shown it.
-`faults-at-drains` was safe and brief (1.7 s at most), and missed promise 6 (1.5 s in its worst second). Both need a quiet machine.
+`faults-at-drains` was safe and brief (1.7 s at most), and missed promise 6 (1.5 s in its worst second).
+`faults-at-merges` was safe, and not timely: the struck keys waited 0.9 s at most, but others up to 6.0 s. All three need a quiet machine.
 
 ## The 51.6 s
 
