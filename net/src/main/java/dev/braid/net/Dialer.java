@@ -11,14 +11,18 @@ import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** Dials connections that live on the loop's own thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 final class Dialer implements Network {
   private static final int CONNECT_MILLIS = 3_000;
   private static final int LOOKUP_THREADS = 4;
@@ -29,8 +33,8 @@ final class Dialer implements Network {
 
   private final NettyLoop loop;
   private final Bootstrap sockets;
-
   private final Optional<Tls> tls;
+  private final Map<Address, Turnstile> turnstiles = new HashMap<>();
 
   Dialer(NettyLoop loop, Optional<Tls> tls) {
     this.tls = tls;
@@ -52,9 +56,7 @@ final class Dialer implements Network {
     Runnable lookUp =
         () -> {
           InetSocketAddress found = new InetSocketAddress(address.host(), address.port());
-          if (!loop.thread.isShuttingDown()) {
-            loop.execute(found.isUnresolved() ? link::onClosed : () -> dial(address, found, link));
-          }
+          later(found.isUnresolved() ? link::onClosed : () -> dial(address, found, link));
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       lookUp.run();
@@ -70,7 +72,10 @@ final class Dialer implements Network {
 
   private void dial(Address address, InetSocketAddress found, Link link) {
     if (tls.isPresent()) {
-      dialTls(address, found, link);
+      CompletableFuture<Boolean> shaken = link.awaitHandshake();
+      turnstiles
+          .computeIfAbsent(address, unused -> new Turnstile(this::later))
+          .enter(() -> dialTls(address, found, link, shaken), shaken);
       return;
     }
     ChannelFuture dialled = sockets.clone().handler(new FrameReader(link)).connect(found);
@@ -78,13 +83,13 @@ final class Dialer implements Network {
         done -> {
           if (done.isSuccess()) {
             link.attach(dialled.channel());
-          } else if (!loop.thread.isShuttingDown()) {
-            loop.execute(link::onClosed);
+          } else {
+            later(link::onClosed);
           }
         });
   }
 
-  private void dialTls(Address address, InetSocketAddress found, Link link) {
+  private void dialTls(Address address, InetSocketAddress found, Link link, CompletableFuture<Boolean> shaken) {
     ChannelInitializer<Channel> pipeline =
         new ChannelInitializer<>() {
           @Override
@@ -96,20 +101,26 @@ final class Dialer implements Network {
           }
         };
     ChannelFuture dialled = sockets.clone().handler(pipeline).connect(found);
-    Runnable lost =
-        () -> {
-          if (!loop.thread.isShuttingDown()) {
-            loop.execute(link::onClosed);
-          }
-        };
     dialled.addListener(
         done -> {
           if (done.isSuccess()) {
-            dialled.channel().closeFuture().addListener(closed -> lost.run());
+            dialled.channel().closeFuture().addListener(closed -> later(link::onClosed));
           } else {
-            lost.run();
+            later(link::onClosed);
           }
         });
+    shaken.thenAccept(
+        inTime -> {
+          if (!inTime && dialled.channel().isOpen()) {
+            dialled.channel().close();
+          }
+        });
+  }
+
+  private void later(Runnable task) {
+    if (!loop.thread.isShuttingDown()) {
+      loop.execute(task);
+    }
   }
 
   private static Executor lookups() {

@@ -9,6 +9,7 @@ import io.netty.channel.unix.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.Consumer;
@@ -40,6 +41,9 @@ final class Link implements Connection, FrameReader.Sink {
   private Channel socket;
   private Socket plainSocket;
   private IoThread ioThread;
+
+  /** Null unless it is dialled by TLS, and its handshake is still to end. */
+  private CompletableFuture<Boolean> handshake;
 
   /** Null if there is nothing to send. */
   private Parcel unsent;
@@ -112,11 +116,37 @@ final class Link implements Connection, FrameReader.Sink {
       closing = true;
       deaf = true;
       unsent().last = true;
+      abandonHandshake();
+    }
+  }
+
+  /** True once it is attached, or false if it closes first: nobody shakes hands to say goodbye. */
+  CompletableFuture<Boolean> awaitHandshake() {
+    CompletableFuture<Boolean> shaken = new CompletableFuture<>();
+    handshake = shaken;
+    if (closing) {
+      abandonHandshake();
+    }
+    return shaken;
+  }
+
+  private void abandonHandshake() {
+    if (handshake != null) {
+      endHandshake(false);
+      loop.atEndOfTurn(this::onClosed);
+    }
+  }
+
+  private void endHandshake(boolean shaken) {
+    if (handshake != null) {
+      handshake.complete(shaken);
+      handshake = null;
     }
   }
 
   /** The socket is now connected, and on the loop's own thread. */
   void attach(Channel socket) {
+    endHandshake(true);
     this.socket = socket;
     plainSocket = Shortcut.to(socket);
     socket.closeFuture().addListener(ended -> loop.execute(this::onClosed));
@@ -151,6 +181,7 @@ final class Link implements Connection, FrameReader.Sink {
     closing = true;
     deaf = true;
     unsent = null;
+    endHandshake(false);
     if (known) {
       listener.onClosed(this);
     }
