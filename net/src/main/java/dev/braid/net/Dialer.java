@@ -89,7 +89,8 @@ final class Dialer implements Network {
         });
   }
 
-  private void dialTls(Address address, InetSocketAddress found, Link link, CompletableFuture<Boolean> shaken) {
+  private void dialTls(
+      Address address, InetSocketAddress found, Link link, CompletableFuture<Boolean> shaken) {
     ChannelInitializer<Channel> pipeline =
         new ChannelInitializer<>() {
           @Override

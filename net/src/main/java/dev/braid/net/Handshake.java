@@ -46,6 +46,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     if (trusted) {
       context.fireChannelRead(bytes);
+      context.pipeline().remove(this); // The node has spoken, so it has taken our certificate.
     } else {
       ReferenceCountUtil.release(bytes);
     }

@@ -5,7 +5,6 @@ import dev.braid.protocol.port.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.unix.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +38,7 @@ final class Link implements Connection, FrameReader.Sink {
 
   private Optional<String> certifiedName = Optional.empty();
   private Channel socket;
-  private Socket plainSocket;
+  private Shortcut.Exit exit;
   private IoThread ioThread;
 
   /** Null unless it is dialled by TLS, and its handshake is still to end. */
@@ -72,7 +71,7 @@ final class Link implements Connection, FrameReader.Sink {
     Link link = new Link(loop, listener);
     link.certifiedName = Tls.peerName(socket);
     link.socket = socket;
-    link.plainSocket = Shortcut.to(socket);
+    link.exit = Shortcut.to(socket);
     link.ioThread = ioThread;
     return link;
   }
@@ -148,7 +147,7 @@ final class Link implements Connection, FrameReader.Sink {
   void attach(Channel socket) {
     endHandshake(true);
     this.socket = socket;
-    plainSocket = Shortcut.to(socket);
+    exit = Shortcut.to(socket);
     socket.closeFuture().addListener(ended -> loop.execute(this::onClosed));
     socket.flush();
     if (unsent != null) {
@@ -218,7 +217,7 @@ final class Link implements Connection, FrameReader.Sink {
     private int size;
     private boolean last;
     private Channel to;
-    private Socket plain;
+    private Shortcut.Exit by;
 
     Parcel(long bytesBefore) {
       this.bytesBefore = bytesBefore;
@@ -237,7 +236,7 @@ final class Link implements Connection, FrameReader.Sink {
       }
       unsent = null;
       to = socket;
-      plain = plainSocket;
+      by = exit;
       if (ioThread == null) {
         accept(loop.shortcut);
       } else {
@@ -248,10 +247,11 @@ final class Link implements Connection, FrameReader.Sink {
     /** Writes it, on the socket's thread. */
     @Override
     public void accept(Shortcut shortcut) {
-      boolean mayCut = plain != null && size > 0 && writtenBytes == bytesBefore;
-      int taken = mayCut ? shortcut.write(plain, frames, size) : 0;
-      WRITTEN_BYTES.addAndGet(Link.this, taken);
+      // The first goes the long way, since a Stranger waits to see it pass.
+      boolean mayCut = by != null && size > 0 && bytesBefore > 0 && writtenBytes == bytesBefore;
       try {
+        int taken = mayCut ? shortcut.write(by, frames, size) : 0;
+        WRITTEN_BYTES.addAndGet(Link.this, taken);
         if (taken < size) {
           writeThroughPipeline(taken);
         }

@@ -22,13 +22,13 @@ final class Lobby implements AutoCloseable {
 
   private final Places places = new Places(NodeThreads.STRANGERS, CHANCE, DEADLINE, door);
   private final SslContext tls;
-  private final List<SingleThreadIoEventLoop> threads = new ArrayList<>();
+  private final List<Usher> ushers = new ArrayList<>();
   private int turn;
 
   Lobby(Tls tls, int threadCount) {
     this.tls = tls.accepting();
     for (int i = 0; i < threadCount; i++) {
-      threads.add(Transport.newThread("braid-lobby-" + i));
+      ushers.add(new Usher("braid-lobby-" + i, places));
     }
   }
 
@@ -44,15 +44,16 @@ final class Lobby implements AutoCloseable {
             socket.deregister().addListener(left -> through.run());
           }
         };
-    socket.pipeline().addLast(new Stranger.Sniffer(tls), new Stranger(onHello));
-    turn = (turn + 1) % threads.size();
-    threads.get(turn).register(socket);
+    turn = (turn + 1) % ushers.size();
+    Usher usher = ushers.get(turn);
+    socket.pipeline().addLast(new Stranger.Sniffer(tls, usher), new Stranger(onHello));
+    usher.thread.register(socket);
     socket.closeFuture().addListener(closed -> places.leave(socket));
   }
 
   @Override
   public void close() {
     Transport.stop(door);
-    threads.forEach(Transport::stop);
+    ushers.forEach(usher -> Transport.stop(usher.thread));
   }
 }

@@ -80,6 +80,11 @@ public final class Places {
     return true;
   }
 
+  /** How many places its address holds. */
+  synchronized int heldLike(Channel socket) {
+    return seated.getOrDefault(addressOf(socket), Map.of()).size();
+  }
+
   private synchronized void sweep() {
     long now = System.nanoTime();
     List<Channel> overdue = new ArrayList<>();

@@ -1,45 +1,87 @@
 package dev.braid.net;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 
 /**
- * One thread's way of writing small frames straight to a plain socket. With thousands of sockets,
- * each of the dozen objects in a channel's pipeline is a cache miss.
+ * One thread's way of writing small frames straight to a socket. With thousands of sockets, each of
+ * the dozen objects in a channel's pipeline is a cache miss, and TLS adds a dozen more.
  */
 final class Shortcut {
   private static final int BYTES = 64 << 10;
 
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(BYTES);
+  /** Well within one TLS record. At worst, this much waits where {@link Hoards} cannot see it. */
+  private static final int TLS_BYTES = 4 << 10;
+
+  private final ByteBuffer clear = ByteBuffer.allocateDirect(BYTES);
+  private final ByteBuffer encrypted = ByteBuffer.allocateDirect(BYTES);
+
+  /** The far end of a shortcut. The last three are null without TLS. */
+  record Exit(
+      Socket socket, SSLEngine engine, ChannelHandlerContext tls, ChannelOutboundBuffer unsent) {}
 
   /** Null if the channel has no shortcut. */
-  static Socket to(Channel channel) {
-    return channel instanceof UnixChannel unix
-            && unix.fd() instanceof Socket socket
-            && channel.pipeline().get(SslHandler.class) == null
-        ? socket
-        : null;
+  static Exit to(Channel channel) {
+    if (!(channel instanceof UnixChannel unix && unix.fd() instanceof Socket socket)) {
+      return null;
+    }
+    ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+    if (tls == null) {
+      return new Exit(socket, null, null, null);
+    }
+    SSLEngine engine = ((SslHandler) tls.handler()).engine();
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return unsent == null ? null : new Exit(socket, engine, tls, unsent);
   }
 
   /**
-   * Returns how many bytes the kernel took, which may be none. Only on the channel's own thread,
-   * which alone closes the socket, and only while its pipeline holds no earlier write.
+   * Returns how many bytes it took, which may be none. Only on the channel's own thread, which
+   * alone closes the socket, and only while its pipeline holds no earlier frame.
    */
-  int write(Socket socket, List<byte[]> frames, int size) {
-    if (size > BYTES || !socket.isOpen()) {
+  int write(Exit exit, List<byte[]> frames, int size) {
+    boolean isPlain = exit.engine == null;
+    if (size > (isPlain ? BYTES : TLS_BYTES) || !exit.socket.isOpen()) {
       return 0;
     }
-    buffer.clear();
+    clear.clear();
     for (byte[] frame : frames) {
-      buffer.putInt(frame.length).put(frame);
+      clear.putInt(frame.length).put(frame);
+    }
+    clear.flip();
+    return isPlain ? send(exit.socket, clear) : encryptAndSend(exit);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure ends in a close, which is watched.
+  private int encryptAndSend(Exit exit) {
+    if (exit.unsent.totalPendingWriteBytes() > 0) {
+      return 0; // Records must leave in the order in which they were made.
     }
     try {
-      return socket.send(buffer, 0, size);
+      exit.engine.wrap(clear, encrypted.clear());
+    } catch (SSLException broken) {
+      return 0;
+    }
+    int sent = send(exit.socket, encrypted.flip());
+    if (sent < encrypted.limit()) {
+      ByteBuf rest = exit.tls.alloc().directBuffer(encrypted.limit() - sent);
+      exit.tls.writeAndFlush(rest.writeBytes(encrypted.position(sent)));
+    }
+    return clear.position();
+  }
+
+  private static int send(Socket socket, ByteBuffer bytes) {
+    try {
+      return socket.send(bytes, 0, bytes.limit());
     } catch (IOException broken) {
       return 0; // The pipeline will find it broken too, and close it.
     }

@@ -21,6 +21,9 @@ final class Stranger extends ChannelDuplexHandler {
   /** Each byte counts towards this, even if it is one of a handshake that never ends. */
   private static final int LOBBY_BYTES = 256 << 10;
 
+  /** Before it is answered, a client has only one handshake message to send. */
+  private static final int EARLY_BYTES = 32 << 10;
+
   private enum Stage {
     IN_LOBBY,
     LEAVING_LOBBY,
@@ -92,7 +95,9 @@ final class Stranger extends ChannelDuplexHandler {
     context.close();
   }
 
-  /** Starts TLS at the first byte, so that silence costs no engine, and plain text gets a reply. */
+  /**
+   * Asks for TLS at the first byte, so that silence costs no engine, and plain text gets a reply.
+   */
   static final class Sniffer extends ChannelInboundHandlerAdapter {
     private static final byte HANDSHAKE_RECORD = 22;
     private static final byte[] GOODBYE =
@@ -101,10 +106,15 @@ final class Stranger extends ChannelDuplexHandler {
                 new Problem(Problem.Code.DENIED, "this node needs TLS: give credentials")));
 
     private final SslContext tls;
+    private final Usher usher;
     private long seenBytes;
 
-    Sniffer(SslContext tls) {
+    /** What has come while it waits for the usher. Null after that. */
+    private ByteBuf early = Unpooled.buffer(0);
+
+    Sniffer(SslContext tls, Usher usher) {
       this.tls = tls;
+      this.usher = usher;
     }
 
     @Override
@@ -116,15 +126,25 @@ final class Stranger extends ChannelDuplexHandler {
         bytes.release();
         context.writeAndFlush(Unpooled.buffer().writeInt(GOODBYE.length).writeBytes(GOODBYE));
         context.close();
-      } else if (seenBytes > LOBBY_BYTES) {
+      } else if (seenBytes > (early == null ? LOBBY_BYTES : EARLY_BYTES)) {
         bytes.release();
         context.close();
-      } else {
-        if (first) {
-          context.pipeline().addAfter(context.name(), null, tls.newHandler(context.alloc()));
-        }
+      } else if (early == null) {
         context.fireChannelRead(bytes);
+      } else {
+        early.writeBytes(bytes);
+        bytes.release();
+        if (first) {
+          usher.queue(context.channel(), () -> beginTls(context));
+        }
       }
+    }
+
+    private void beginTls(ChannelHandlerContext context) {
+      ByteBuf opening = early;
+      early = null;
+      context.pipeline().addAfter(context.name(), null, tls.newHandler(context.alloc()));
+      context.fireChannelRead(opening).fireChannelReadComplete();
     }
   }
 }
