@@ -1,12 +1,14 @@
 package dev.braid.client;
 
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.Maps;
 import dev.braid.client.core.Rehearsal;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.net.Threads;
 import dev.braid.net.Tls;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.port.Host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +40,7 @@ public final class Braid implements AutoCloseable {
   private final Threads threads;
   private final Duration timeout;
   private final SecureRandom identities = new SecureRandom();
+  private final Map<Host, Maps> maps = new ConcurrentHashMap<>();
   private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
 
   static {
@@ -65,7 +69,9 @@ public final class Braid implements AutoCloseable {
 
   public Producer producer(String topic, ProducerOptions options) {
     Contact own = newContact();
-    return new BufferedProducer(threads.next(), own, topic, identityOf(own), options, closers);
+    Host host = threads.next();
+    Maps shared = maps.computeIfAbsent(host, it -> new Maps(it, contact));
+    return new BufferedProducer(host, shared, own, topic, identityOf(own), options, closers);
   }
 
   public Worker worker(String topic, String group, Handler handler) {

@@ -1,6 +1,7 @@
 package dev.braid.client;
 
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.Maps;
 import dev.braid.client.core.ProducerCore;
 import dev.braid.client.core.Send;
 import dev.braid.protocol.model.Message;
@@ -96,6 +97,7 @@ final class BufferedProducer implements Producer {
 
   BufferedProducer(
       Host host,
+      Maps maps,
       Contact contact,
       String topic,
       long id,
@@ -110,6 +112,7 @@ final class BufferedProducer implements Producer {
     loop.execute(
         () ->
             core.start(
+                maps,
                 options.deadline().toNanos(),
                 problem ->
                     problem.ifPresentOrElse(

@@ -3,6 +3,7 @@ package dev.braid.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.Maps;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.port.Connection;
@@ -63,7 +64,14 @@ class BufferedProducerTest {
     Host host = new Host(loop, (address, listener) -> loop, new Random(1));
     Contact contact = new Contact(Address.parseAll("nowhere:1"), "");
     Producer producer =
-        new BufferedProducer(host, contact, "t", 1, ProducerOptions.DEFAULT, new HashSet<>());
+        new BufferedProducer(
+            host,
+            new Maps(host, contact),
+            contact,
+            "t",
+            1,
+            ProducerOptions.DEFAULT,
+            new HashSet<>());
     var first = producer.send(Message.of("key", "order", new byte[0]));
     while (!loop.tasks.isEmpty()) {
       loop.tasks.remove().run();

@@ -6,7 +6,6 @@ import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
-import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
@@ -74,10 +73,13 @@ public final class ProducerCore implements Link.Listener {
    * Fetches the only map that this producer will ever ask for. Calls back with the problem, if any.
    */
   public void start(long timeoutNanos, Consumer<Optional<Problem>> done) {
-    Call.start(
-        host,
-        contact,
-        new Operation.FetchMap(topic),
+    start(new Maps(host, contact), timeoutNanos, done);
+  }
+
+  /** The same, sharing the fetch with the other producers of its loop. */
+  public void start(Maps maps, long timeoutNanos, Consumer<Optional<Problem>> done) {
+    maps.fetch(
+        topic,
         timeoutNanos,
         result -> {
           if (result instanceof Result.TopicMap fetched
