@@ -6,6 +6,7 @@ import dev.braid.bench.run.Setup;
 import dev.braid.bench.workload.Workload;
 import dev.braid.bench.workload.WorkloadFile;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,13 +18,16 @@ public final class DemoCommand implements Callable<Integer> {
   /** The sale is this many times what one worker can take, whatever the machine. */
   private static final int WORKERS_WORTH = 4;
 
+  /** On fewer, the optimising compilers of five JVMs would take most of the machine. */
+  private static final int ROOMY_CORES = 8;
+
   @Mixin Folders folders;
   @Mixin Outputs outputs;
 
   @Override
   public Integer call() throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
-    int peak = Math.clamp(cores * 1_000L, 2_400, 24_000);
+    int peak = Math.clamp(cores * 750L, 2_000, 24_000);
     Workload sale =
         WorkloadFile.parse(
             "demo",
@@ -41,19 +45,21 @@ public final class DemoCommand implements Callable<Integer> {
               events_per_order: [3, 8]
               order_span_ms: 2000
             surges:
-              - { key: brightmarrow, base_rate: 20, at_s: 3, ramp_s: 3, rate: %d, hold_s: 10, decay_s: 1 }
+              - { key: brightmarrow, base_rate: 20, at_s: 3, ramp_s: 5, rate: %d, hold_s: 8, decay_s: 1 }
             groups:
               - { name: ledger, workers: 12, cost_us: %d }
             """
-                .formatted(peak / 100, peak / 10, peak, WORKERS_WORTH * 1_000_000 / peak));
-    Report report =
-        new Run(
-                sale,
-                new Setup("braid", folders.data, folders.history, false, null),
-                new LaneBoard())
-            .execute()
-            .orElseThrow();
+                .formatted(peak / 20, peak / 10, peak, WORKERS_WORTH * 1_000_000 / peak));
+    List<String> jvmFlags = cores < ROOMY_CORES ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+    Setup setup = new Setup("braid", folders.data, folders.history, false, null, jvmFlags);
+    Report report = new Run(sale, setup, new LaneBoard()).execute().orElseThrow();
     outputs.publish(report);
+    if (cores < ROOMY_CORES) {
+      System.out.printf(
+          "Three brokers and all their clients shared %d cores, so expect to be safe, not"
+              + " timely.%n",
+          cores);
+    }
     return report.isSound() ? 0 : 1;
   }
 }

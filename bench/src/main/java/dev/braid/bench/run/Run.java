@@ -63,7 +63,7 @@ public final class Run {
   /** Returns the report on the first machine, and nothing on the others. */
   public Optional<Report> execute() throws IOException {
     Setup.Outside outside = setup.outside();
-    try (Workspace workspace = new Workspace(setup.data(), setup.history());
+    try (Workspace workspace = new Workspace(setup.data(), setup.history(), setup.jvmFlags());
         Peers peers =
             outside == null
                 ? new Peers(List.of(), 0)

@@ -11,8 +11,14 @@ import java.util.List;
  * @param history where to keep the history, or null to delete it
  * @param chaos whether faults are drawn at random, instead of taken from the workload
  * @param outside null unless the cluster was started by somebody else
+ * @param jvmFlags for every process that the run starts
  */
-public record Setup(String target, Path data, Path history, boolean chaos, Outside outside) {
+public record Setup(
+    String target, Path data, Path history, boolean chaos, Outside outside, List<String> jvmFlags) {
+
+  public Setup(String target, Path data, Path history, boolean chaos, Outside outside) {
+    this(target, data, history, chaos, outside, List.of());
+  }
 
   /**
    * A cluster that is already running, and the machines that load it.

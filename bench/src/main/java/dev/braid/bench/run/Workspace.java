@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 final class Workspace implements AutoCloseable {
   private final Path root;
   private final Path history;
+  private final List<String> jvmFlags;
 
   private final List<Child> children = new ArrayList<>();
   private final Thread hook = new Thread(this::destroy, "clean-up");
@@ -21,7 +22,8 @@ final class Workspace implements AutoCloseable {
   /**
    * The history and the processes' logs outlive the run only if {@code keptHistory} is not null.
    */
-  Workspace(Path parent, Path keptHistory) throws IOException {
+  Workspace(Path parent, Path keptHistory, List<String> jvmFlags) throws IOException {
+    this.jvmFlags = jvmFlags;
     if (keptHistory != null && Files.isDirectory(keptHistory)) {
       try (Stream<Path> files = Files.list(keptHistory)) {
         if (files.findAny().isPresent()) {
@@ -57,6 +59,7 @@ final class Workspace implements AutoCloseable {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:-UsePerfData"));
+    command.addAll(jvmFlags);
     command.addAll(arguments);
     return start(name, command, listener);
   }
