@@ -36,8 +36,35 @@ flooding may not reconnect for a second, and a connection that is being closed i
 Rules are a file on each node, not entries in the controller's log: they work when the controller does not, and operators already
 have ways to ship files. The price is that nodes can disagree for a while. The rest is listed in [security](../docs/security.md).
 
-## Open: 12,000 producers on two cores
-`mvn verify` was run in a fresh clone on two cores, with no Chromium, Prometheus or Spin. It took 44 minutes, and one test failed:
-`SiegeIT.twelveThousandHonestProducersMayComeAtOnce`, whose producers were not all in after 90 s. It failed again alone, on a quiet
-machine. We guessed that the lobby evicts handshakes half way when they take over its 1 s chance; with 5 s it still failed (on a busy
-machine). Not yet measured: whether two cores can do that many handshakes, both ends, in that time at all. The test is unchanged.
+## A crowd on two cores
+
+On two cores `SiegeIT.twelveThousandHonestProducersMayComeAtOnce` missed its 90 s. We guessed at the lobby's evictions, wrongly.
+Counting showed about 45,000 dials in 33 s and **no producer in**. All began at once, shared the processor, passed their 2 s of
+patience together and began again; and a link that had been given up on still finished its handshake, to say goodbye.
+No one handshake was at fault. It takes about 2 ms, both ends together, and the largest part is the post-quantum key exchange, which we keep.
+
+| change | 12,000 producers and their node on two cores, profiled, on a busy machine |
+| --- | --- |
+| `Turnstile`: 32 handshakes at a time with a node, the newest first; closing breaks one off | in after 47 s |
+| `Maps`: producers that start together share the fetch of their map, and so dial once and not twice | 33 s, with 12,300 dials; and back 58 s after the node was killed |
+
+That paces one process. With 300 threads on other cores standing for 300 machines, a node on one busy core let in 62 and then
+nobody. The `Usher` begins one handshake a turn, so that those begun are finished, and the same node let in a steady 40 a second.
+On two cores the crowd was in after 25 s without it and 32 s with it, one run each: we took the one that does not stop. Either way it
+dials some 200,000 times, since a client that is turned away is back within a second.
+
+## What TLS costs a message
+
+CPU by thread at 100,000 messages a second from 2,000 producers, in samples of 5 ms over 8 s. The host stole 4% of the plain run and 12 to 18% of the other.
+
+| threads | plain | TLS |
+| --- | --- | --- |
+| nodes' I/O | 5,068 | 8,096 |
+| producers' loops | 5,234 | 7,791 |
+| nodes' loops | 4,533 | 4,751 |
+
+So the cost falls on the threads that hold thousands of sockets, each touched for one small record. In `flash-sale` those take
+14 cores and leave 7 idle, and half as much again is those 7. We infer that the machine itself is what saturates.
+A quarter of the extra was Netty's pipeline on the way out. `Shortcut` now encrypts small writes itself, which took that part from 1,018 to 433
+samples in the nodes and from 670 to 165 in the producers: 7% of each. Much of what is left is in the TLS engine, at about
+4 µs a record however small. Four I/O threads a node, in place of two, spent twice as much on waking, so the default stands.
