@@ -45,7 +45,7 @@ public final class DemoCommand implements Callable<Integer> {
               events_per_order: [3, 8]
               order_span_ms: 2000
             surges:
-              - { key: brightmarrow, base_rate: 20, at_s: 3, ramp_s: 5, rate: %d, hold_s: 8, decay_s: 1 }
+              - { key: brightmarrow, base_rate: 20, at_s: 3, ramp_s: 3, rate: %d, hold_s: 10, decay_s: 1 }
             groups:
               - { name: ledger, workers: 12, cost_us: %d }
             """

@@ -61,7 +61,7 @@ class TlsNetworkTest {
                       IntStream.range(0, 100)
                           .mapToObj(n -> dial(address, n, (_, _) -> {}))
                           .toList(),
-                  client.loop()::execute)
+                  client.loop())
               .join();
       List<Socket> begun = acceptAll(mute);
       assertThat(begun).hasSize(HANDSHAKES);
@@ -104,7 +104,7 @@ class TlsNetworkTest {
       Connection connection = accepted.get();
       for (int i = 0; i < count; i++) {
         byte[] frame = frame(i);
-        CompletableFuture.runAsync(() -> connection.send(frame), node.host().loop()::execute).get();
+        CompletableFuture.runAsync(() -> connection.send(frame), node.host().loop()).get();
         Thread.sleep(0, 200_000);
       }
       allSent.complete(null);
