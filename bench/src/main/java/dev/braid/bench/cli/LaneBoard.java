@@ -7,14 +7,19 @@ import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.run.Watcher;
 import dev.braid.bench.workload.Workload;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 
 /**
- * The demo's view: a bar for each open lane, redrawn on a terminal and otherwise printed on change.
+ * The demo's view: a bar for each busy lane, redrawn on a terminal and otherwise printed on change.
  */
 final class LaneBoard implements Watcher {
   private static final int BAR = 40;
+
+  /** The board must fit in 24 rows, since what has scrolled away cannot be redrawn. */
+  private static final int LANES_SHOWN = 14;
+
   private static final int SEALS_SHOWN = 3;
   private static final long LOGGED_EVERY = 10 * Time.SECOND;
 
@@ -66,7 +71,8 @@ final class LaneBoard implements Watcher {
                 "lane",
                 "node",
                 "a second"));
-    for (Lane lane : cluster.lineage().open()) {
+    List<Lane> open = cluster.lineage().open();
+    for (Lane lane : busiest(open, cluster)) {
       double rate = cluster.activityOf(lane).rate();
       int filled = Math.clamp(Math.round(BAR * rate / capacity), 0, BAR);
       board.append(
@@ -80,6 +86,9 @@ final class LaneBoard implements Watcher {
               ".".repeat(BAR - filled),
               lane.range().overlaps(Span.ofKey(key)) ? key : ""));
     }
+    if (open.size() > LANES_SHOWN) {
+      board.append("  and %d quieter lanes%n".formatted(open.size() - LANES_SHOWN));
+    }
     List<Seal> seals = cluster.lineage().seals();
     for (Seal seal : seals.subList(Math.max(0, seals.size() - SEALS_SHOWN), seals.size())) {
       board.append(
@@ -91,6 +100,15 @@ final class LaneBoard implements Watcher {
                   seal.reason()));
     }
     return board.toString();
+  }
+
+  private static List<Lane> busiest(List<Lane> lanes, Snapshot cluster) {
+    List<Lane> busiest =
+        lanes.stream()
+            .sorted(Comparator.comparingDouble(lane -> -cluster.activityOf(lane).rate()))
+            .limit(LANES_SHOWN)
+            .toList();
+    return lanes.stream().filter(busiest::contains).toList();
   }
 
   private static String caption(Moment moment, String key) {
