@@ -34,7 +34,7 @@ public final class DemoCommand implements Callable<Integer> {
             """
             seed: 1
             warmup_s: 10
-            duration_s: 65
+            duration_s: 70
             cluster: { brokers: 3, lanes: 6, zones: 3 }
             producers: { count: %d }
             traffic:
