@@ -52,11 +52,12 @@ final class Dialer implements Network {
 
   @Override
   public Connection connect(Address address, Connection.Listener listener) {
-    Link link = Link.dialling(loop, listener);
+    NettyConnection connection = NettyConnection.dialling(loop, listener);
     Runnable lookUp =
         () -> {
           InetSocketAddress found = new InetSocketAddress(address.host(), address.port());
-          later(found.isUnresolved() ? link::onClosed : () -> dial(address, found, link));
+          later(
+              found.isUnresolved() ? connection::onClosed : () -> dial(address, found, connection));
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       lookUp.run();
@@ -64,33 +65,36 @@ final class Dialer implements Network {
       try {
         LOOKUPS.execute(lookUp);
       } catch (RejectedExecutionException tooMany) {
-        loop.execute(link::onClosed);
+        loop.execute(connection::onClosed);
       }
     }
-    return link;
+    return connection;
   }
 
-  private void dial(Address address, InetSocketAddress found, Link link) {
+  private void dial(Address address, InetSocketAddress found, NettyConnection connection) {
     if (tls.isPresent()) {
-      CompletableFuture<Boolean> shaken = link.awaitHandshake();
+      CompletableFuture<Boolean> shaken = connection.awaitHandshake();
       turnstiles
           .computeIfAbsent(address, unused -> new Turnstile(this::later))
-          .enter(() -> dialTls(address, found, link, shaken), shaken);
+          .enter(() -> dialTls(address, found, connection, shaken), shaken);
       return;
     }
-    ChannelFuture dialled = sockets.clone().handler(new FrameReader(link)).connect(found);
+    ChannelFuture dialled = sockets.clone().handler(new FrameReader(connection)).connect(found);
     dialled.addListener(
         done -> {
           if (done.isSuccess()) {
-            link.attach(dialled.channel());
+            connection.attach(dialled.channel());
           } else {
-            later(link::onClosed);
+            later(connection::onClosed);
           }
         });
   }
 
   private void dialTls(
-      Address address, InetSocketAddress found, Link link, CompletableFuture<Boolean> shaken) {
+      Address address,
+      InetSocketAddress found,
+      NettyConnection connection,
+      CompletableFuture<Boolean> shaken) {
     ChannelInitializer<Channel> pipeline =
         new ChannelInitializer<>() {
           @Override
@@ -98,16 +102,18 @@ final class Dialer implements Network {
             socket
                 .pipeline()
                 .addLast(
-                    tls.get().dial(address), new Handshake(address, link), new FrameReader(link));
+                    tls.get().dial(address),
+                    new Handshake(address, connection),
+                    new FrameReader(connection));
           }
         };
     ChannelFuture dialled = sockets.clone().handler(pipeline).connect(found);
     dialled.addListener(
         done -> {
           if (done.isSuccess()) {
-            dialled.channel().closeFuture().addListener(closed -> later(link::onClosed));
+            dialled.channel().closeFuture().addListener(closed -> later(connection::onClosed));
           } else {
-            later(link::onClosed);
+            later(connection::onClosed);
           }
         });
     shaken.thenAccept(

@@ -103,7 +103,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The link watches for the close.
+  @SuppressWarnings("FutureReturnValueIgnored") // The connection watches for the close.
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
       LOG.warn("closing the connection with {}: {}", context.channel().remoteAddress(), cause + "");

@@ -14,18 +14,19 @@ import javax.net.ssl.SSLException;
 
 /**
  * The dialling end of TLS. Nothing is sent, least of all a token, until the other end has proved to
- * be a node. If it does not, the link's listener is told why, as if the node had said goodbye.
+ * be a node. If it does not, the connection's listener is told why, as if the node had said
+ * goodbye.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The dialler watches for the close.
 final class Handshake extends ChannelInboundHandlerAdapter {
   private final Address address;
-  private final Link link;
+  private final NettyConnection connection;
   private boolean trusted;
   private boolean failed;
 
-  Handshake(Address address, Link link) {
+  Handshake(Address address, NettyConnection connection) {
     this.address = address;
-    this.link = link;
+    this.connection = connection;
   }
 
   @Override
@@ -36,7 +37,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       exceptionCaught(context, ended.cause());
     } else if (Tls.peerName(context.channel()).filter(Identities::isNode).isPresent()) {
       trusted = true;
-      link.attach(context.channel());
+      connection.attach(context.channel());
     } else {
       fail(context, "its certificate is not a node's");
     }
@@ -71,7 +72,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     if (!failed) {
       failed = true;
       String message = "TLS with " + address + " failed: " + why;
-      link.onFrame(
+      connection.onFrame(
           Reply.CODEC.encode(new Reply.Goodbye(new Problem(Problem.Code.UNAVAILABLE, message))));
     }
     context.close();

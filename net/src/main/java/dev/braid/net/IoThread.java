@@ -30,7 +30,7 @@ final class IoThread {
   final SingleThreadIoEventLoop thread;
 
   private final NettyLoop loop;
-  private final Inbox inbox;
+  private final Ferry ferry;
   private final AtomicLong outstandingBytes = new AtomicLong();
 
   // Owned by this thread.
@@ -41,21 +41,20 @@ final class IoThread {
   private final Runnable endTurn = this::endTurn;
   private List<Runnable> events = new ArrayList<>();
   private long eventBytes;
-  private boolean inTurn;
 
   // Owned by the loop.
   private List<Consumer<Shortcut>> posted = new ArrayList<>();
 
-  IoThread(String name, NettyLoop loop, Inbox inbox, Hoards hoards) {
+  IoThread(String name, NettyLoop loop, Ferry ferry, Hoards hoards) {
     this.hoards = hoards;
     this.thread = Transport.newThread(name);
     this.loop = loop;
-    this.inbox = inbox;
+    this.ferry = ferry;
   }
 
   /** From any thread. Takes on a socket that has just been accepted. */
   void adopt(Channel socket, Connection.Listener listener) {
-    Client client = new Client(socket, Link.accepted(loop, listener, socket, this));
+    Client client = new Client(socket, NettyConnection.accepted(loop, listener, socket, this));
     socket.attr(CLIENT).set(client);
     socket.pipeline().addLast(hoards.new Watch(client.reader), client.reader);
     thread.register(socket).addListener(registered -> client.watch());
@@ -86,9 +85,7 @@ final class IoThread {
   }
 
   private void beginTurn() {
-    if (!inTurn) {
-      inTurn = true;
-      pace.beginTurn();
+    if (pace.beginTurn()) {
       thread.executeAfterEventLoopIteration(endTurn);
     }
   }
@@ -100,7 +97,6 @@ final class IoThread {
   }
 
   private void endTurn() {
-    inTurn = false;
     handOver();
     pace.endTurn();
   }
@@ -119,7 +115,7 @@ final class IoThread {
       pace.count(events.size());
       events.add(() -> onHandled(bytes, anyPaused));
       outstandingBytes.addAndGet(bytes);
-      inbox.add(events);
+      ferry.add(events);
       events = new ArrayList<>();
       eventBytes = 0;
     }
@@ -143,25 +139,25 @@ final class IoThread {
     paused.clear();
   }
 
-  private record Read(Link link, byte[] frame) implements Runnable {
+  private record Read(NettyConnection connection, byte[] frame) implements Runnable {
     @Override
     public void run() {
-      link.onFrame(frame);
+      connection.onFrame(frame);
     }
   }
 
   /** An accepted socket, as this thread sees it. */
   private final class Client implements FrameReader.Sink {
     final Channel socket;
-    final Link link;
+    final NettyConnection connection;
     final FrameReader reader = new FrameReader(this);
     boolean isPaused;
     boolean isHalted;
     volatile boolean hasLeft;
 
-    Client(Channel socket, Link link) {
+    Client(Channel socket, NettyConnection connection) {
       this.socket = socket;
-      this.link = link;
+      this.connection = connection;
     }
 
     void watch() {
@@ -170,18 +166,18 @@ final class IoThread {
           .addListener(
               closed -> {
                 if (!hasLeft) {
-                  hand(link::onClosed, 0);
+                  hand(connection::onClosed, 0);
                 }
               });
     }
 
     @Override
     public void onFrame(byte[] frame) {
-      if (link.isDeaf()) {
+      if (connection.isDeaf()) {
         halt();
         return;
       }
-      hand(new Read(link, frame), frame.length);
+      hand(new Read(connection, frame), frame.length);
       if (!isPaused && outstandingBytes.get() + eventBytes > OUTSTANDING_BYTES) {
         isPaused = true;
         paused.add(this);
@@ -196,7 +192,7 @@ final class IoThread {
     @Override
     public void onLarge(long bytes) {
       halt();
-      hand(() -> link.onLarge(bytes), 0);
+      hand(() -> connection.onLarge(bytes), 0);
     }
 
     void leave() {
@@ -216,15 +212,15 @@ final class IoThread {
     /** On the loop. */
     private void arrive() {
       if (!socket.isOpen()) {
-        link.onClosed();
+        connection.onClosed();
         return;
       }
-      reader.redirect(link);
+      reader.redirect(connection);
       loop.thread
           .register(socket)
           .addListener(
               registered -> {
-                link.attach(socket);
+                connection.attach(socket);
                 socket.config().setAutoRead(true);
               });
     }

@@ -28,8 +28,6 @@ final class NettyLoop implements Loop {
   /** Null unless it should nap between turns when it is busy. */
   private Pace pace;
 
-  private boolean inTurn;
-
   private record Task(NettyLoop loop, Runnable task) implements Runnable {
     @Override
     public void run() {
@@ -79,10 +77,8 @@ final class NettyLoop implements Loop {
       return;
     }
     if (pace != null) {
-      if (!inTurn) {
-        inTurn = true;
-        pace.beginTurn();
-        atEndOfTurn(() -> {});
+      if (pace.beginTurn()) {
+        atEndOfTurn(() -> {}); // So that the turn has an end, even if it sends nothing.
       }
       pace.count(1);
     }
@@ -105,8 +101,7 @@ final class NettyLoop implements Loop {
       run(endOfTurn.peek()); // Left in the queue meanwhile, so that what it adds joins this round.
       endOfTurn.remove();
     }
-    if (inTurn) {
-      inTurn = false;
+    if (pace != null) {
       pace.endTurn();
     }
   }

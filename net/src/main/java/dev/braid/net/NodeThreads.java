@@ -49,10 +49,10 @@ public final class NodeThreads implements AutoCloseable {
     lobby = tls.map(it -> new Lobby(it, ioThreadCount));
     loop = new NettyLoop("braid-loop", onFailure);
     host = loop.newHost(tls);
-    Inbox inbox = new Inbox(loop);
+    Ferry ferry = new Ferry(loop);
     for (int i = 0; i < ioThreadCount; i++) {
       Hoards hoards = new Hoards(Hoards.NODE_BYTES / ioThreadCount);
-      ioThreads.add(new IoThread("braid-io-" + i, loop, inbox, hoards));
+      ioThreads.add(new IoThread("braid-io-" + i, loop, ferry, hoards));
     }
   }
 

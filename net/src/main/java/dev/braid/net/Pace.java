@@ -4,8 +4,9 @@ import dev.braid.protocol.port.Clock;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Keeps a busy I/O thread from waking for every packet: it naps out the rest of a short turn, and
- * then finds many sockets ready at once. A quiet thread does not, as a nap is a wake-up too.
+ * Keeps a busy I/O thread, or a client's loop, from waking for every packet: it naps out the rest
+ * of a short turn, and then finds many sockets ready at once. A quiet thread does not, as a nap is
+ * a wake-up too.
  */
 final class Pace {
   private static final long TURN_NANOS = Clock.MILLISECOND / 2;
@@ -21,8 +22,14 @@ final class Pace {
   private long windowBegan = System.nanoTime();
   private long events;
   private long turnNanos;
+  private boolean inTurn;
 
-  void beginTurn() {
+  /** False if one has begun already. Otherwise the caller must see that it is ended. */
+  boolean beginTurn() {
+    if (inTurn) {
+      return false;
+    }
+    inTurn = true;
     turnBegan = System.nanoTime();
     long window = turnBegan - windowBegan;
     if (window >= WINDOW_NANOS) {
@@ -31,6 +38,7 @@ final class Pace {
       windowBegan = turnBegan;
       events = 0;
     }
+    return true;
   }
 
   void count(int events) {
@@ -38,8 +46,9 @@ final class Pace {
   }
 
   void endTurn() {
-    if (turnNanos > 0) {
+    if (inTurn && turnNanos > 0) {
       LockSupport.parkNanos(turnBegan + turnNanos - System.nanoTime());
     }
+    inTurn = false;
   }
 }

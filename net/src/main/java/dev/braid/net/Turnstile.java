@@ -17,7 +17,7 @@ final class Turnstile {
 
   private final Executor loop;
 
-  /** In order of arrival. Each is of a link that its owner has yet to close. */
+  /** In order of arrival. Each is of a connection that its owner has yet to close. */
   private final TreeMap<Long, Runnable> waiting = new TreeMap<>();
 
   private long arrivals;

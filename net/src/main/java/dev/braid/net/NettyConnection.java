@@ -23,15 +23,15 @@ import java.util.function.Consumer;
  * </ul>
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
-final class Link implements Connection, FrameReader.Sink {
+final class NettyConnection implements Connection, FrameReader.Sink {
   static final long WRITABLE_BYTES = 4 << 20;
   static final long QUEUED_BYTES = 64 << 20;
 
   /** How long a close waits for the other end to take what is queued. */
   private static final long LINGER_SECONDS = 2;
 
-  private static final AtomicLongFieldUpdater<Link> WRITTEN_BYTES =
-      AtomicLongFieldUpdater.newUpdater(Link.class, "writtenBytes");
+  private static final AtomicLongFieldUpdater<NettyConnection> WRITTEN_BYTES =
+      AtomicLongFieldUpdater.newUpdater(NettyConnection.class, "writtenBytes");
 
   private final NettyLoop loop;
   private final Listener listener;
@@ -55,25 +55,26 @@ final class Link implements Connection, FrameReader.Sink {
   private boolean closing;
   private boolean closed;
 
-  private Link(NettyLoop loop, Listener listener) {
+  private NettyConnection(NettyLoop loop, Listener listener) {
     this.loop = loop;
     this.listener = listener;
   }
 
-  static Link dialling(NettyLoop loop, Listener listener) {
-    Link link = new Link(loop, listener);
-    link.expedited = true;
-    link.known = true;
-    return link;
+  static NettyConnection dialling(NettyLoop loop, Listener listener) {
+    NettyConnection connection = new NettyConnection(loop, listener);
+    connection.expedited = true;
+    connection.known = true;
+    return connection;
   }
 
-  static Link accepted(NettyLoop loop, Listener listener, Channel socket, IoThread ioThread) {
-    Link link = new Link(loop, listener);
-    link.certifiedName = Tls.peerName(socket);
-    link.socket = socket;
-    link.exit = Shortcut.to(socket);
-    link.ioThread = ioThread;
-    return link;
+  static NettyConnection accepted(
+      NettyLoop loop, Listener listener, Channel socket, IoThread ioThread) {
+    NettyConnection connection = new NettyConnection(loop, listener);
+    connection.certifiedName = Tls.peerName(socket);
+    connection.socket = socket;
+    connection.exit = Shortcut.to(socket);
+    connection.ioThread = ioThread;
+    return connection;
   }
 
   @Override
@@ -203,10 +204,11 @@ final class Link implements Connection, FrameReader.Sink {
     return unsent;
   }
 
-  private record Heard(Listener listener, Link link, byte[] frame) implements Runnable {
+  private record Heard(Listener listener, NettyConnection connection, byte[] frame)
+      implements Runnable {
     @Override
     public void run() {
-      listener.onFrame(link, frame);
+      listener.onFrame(connection, frame);
     }
   }
 
@@ -251,7 +253,7 @@ final class Link implements Connection, FrameReader.Sink {
       boolean mayCut = by != null && size > 0 && bytesBefore > 0 && writtenBytes == bytesBefore;
       try {
         int taken = mayCut ? shortcut.write(by, frames, size) : 0;
-        WRITTEN_BYTES.addAndGet(Link.this, taken);
+        WRITTEN_BYTES.addAndGet(NettyConnection.this, taken);
         if (taken < size) {
           writeThroughPipeline(taken);
         }
@@ -272,7 +274,7 @@ final class Link implements Connection, FrameReader.Sink {
       }
       frames.clear();
       to.writeAndFlush(bytes.skipBytes(from))
-          .addListener(done -> WRITTEN_BYTES.addAndGet(Link.this, size - from));
+          .addListener(done -> WRITTEN_BYTES.addAndGet(NettyConnection.this, size - from));
     }
   }
 
