@@ -89,6 +89,25 @@ class RelayTest {
     cluster.finish();
   }
 
+  @Test
+  void aSlowLeaderIsNoReasonToSendTwice() {
+    List<SimProducer> producers = startProducers(20);
+    cluster.nodes().forEach(node -> node.machine().disk().syncTime(60 * MILLISECOND));
+    List<Sent> sends = sendFor(3 * SECOND, producers);
+
+    assertThat(cluster.marks().getOrDefault("intake.duplicate", 0L)).isLessThan(sends.size() / 100);
+  }
+
+  @Test
+  void whenEveryRelayIsLateFewSendsGoTwice() {
+    List<SimProducer> producers = startProducers(20);
+    List<Machine> machines = producers.stream().map(SimProducer::machine).toList();
+    cluster.world().network().tap(frame -> machines.contains(frame.to()) ? 500 * MILLISECOND : 0);
+    List<Sent> sends = sendFor(5 * SECOND, producers);
+
+    assertThat(cluster.marks().getOrDefault("intake.duplicate", 0L)).isLessThan(sends.size() / 5);
+  }
+
   private List<SimProducer> startProducers(int count) {
     List<SimProducer> producers = new ArrayList<>();
     while (producers.size() < count) {

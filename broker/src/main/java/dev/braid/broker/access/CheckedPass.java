@@ -128,7 +128,7 @@ final class CheckedPass implements Pass {
           joined != null ? ALLOWED : deny(principal + " has not said which worker it is");
       case Request.Call call -> judgeCall(call.operation());
       case Request.Prove prove -> prove(prove.secret());
-      case Request.Hello _, Request.Locate _ -> ALLOWED;
+      case Request.Hello _, Request.Locate _, Request.Reach _ -> ALLOWED;
     };
   }
 

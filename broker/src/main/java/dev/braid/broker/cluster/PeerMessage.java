@@ -134,10 +134,17 @@ public sealed interface PeerMessage {
   @Tag(35)
   record Expired(int log, long lane) implements ToLeader {}
 
+  /** On a connection of its own, which a relay dials, and on which the answers come back. */
+  sealed interface OfRelay extends PeerMessage {}
+
   /** A request from one of the sender's clients. */
   @Tag(40)
-  record Relayed(long client, byte[] request) implements PeerMessage {}
+  record Relayed(long client, byte[] request) implements OfRelay {}
 
   @Tag(41)
-  record RelayedBack(long client, byte[] reply) implements PeerMessage {}
+  record RelayedBack(long client, byte[] reply) implements OfRelay {}
+
+  /** Requests of so much weight have been read since the last of these. */
+  @Tag(42)
+  record Taken(int weight) implements OfRelay {}
 }

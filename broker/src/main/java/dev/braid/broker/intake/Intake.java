@@ -47,6 +47,9 @@ public final class Intake {
   /** How long an append waits for a lane that is about to open. */
   private static final long EARLY_NANOS = 200 * Clock.MILLISECOND;
 
+  /** A producer is told of a save slower than this, or it would take the way here for crowded. */
+  private static final long SLOW_NANOS = 50 * Clock.MILLISECOND;
+
   /** A lone sub-key, which no split can help, may have this many times a lane's limit. */
   private static final int RUNAWAY_FACTOR = 2;
 
@@ -278,11 +281,11 @@ public final class Intake {
           meter.onSaved();
           saves.add(term.nanos() - arrivedAt);
           savedBytes.add(append.record().length);
-          client.send(new Reply.Saved(append.lane(), append.sequence()));
+          acknowledge();
         }
         case ALREADY_SAVED -> {
           term.mark("intake.duplicate");
-          client.send(new Reply.Saved(append.lane(), append.sequence()));
+          acknowledge();
         }
         case ENDED -> refuseEnded(this);
         case OUT_OF_ORDER -> {
@@ -294,6 +297,14 @@ public final class Intake {
           refuse(new Refusal.TooOld(term.logMillis()));
         }
       }
+    }
+
+    private void acknowledge() {
+      long took = term.nanos() - arrivedAt;
+      if (took > SLOW_NANOS) {
+        client.send(new Reply.Took(append.lane(), took / Clock.MILLISECOND));
+      }
+      client.send(new Reply.Saved(append.lane(), append.sequence()));
     }
 
     @Override

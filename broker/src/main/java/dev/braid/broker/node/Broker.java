@@ -66,8 +66,6 @@ public final class Broker implements Connection.Listener {
     follower = new Follower(node);
     replicas = new Replicas(node, roster, follower);
     dispatcher = new Dispatcher(node, replicas, roster, follower);
-    // Far from those of any earlier life, whose relayed replies may still be on their way.
-    lastSession = host.random().nextLong(1L << 48);
   }
 
   /** Holds clients to these rules, and to this many connections. Call it first before starting. */

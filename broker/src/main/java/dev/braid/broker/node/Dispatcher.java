@@ -5,17 +5,15 @@ import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.group.Roster;
+import dev.braid.broker.relay.Relays;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Records;
-import dev.braid.protocol.wire.Problem;
-import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /** Hands each request and each peer's message to the part of the node that it is for. */
 public final class Dispatcher {
@@ -28,9 +26,9 @@ public final class Dispatcher {
   private final Roster roster;
   private final Follower follower;
   private final Operations operations;
-
-  /** The sessions that this node relays for, to whom replies come back by ID. */
-  private final Long2ObjectHashMap<Session> relaying = new Long2ObjectHashMap<>();
+  private final Anteroom anteroom;
+  private final Lookout lookout;
+  private final Relays relays;
 
   public Dispatcher(NodeContext node, Replicas replicas, Roster roster, Follower follower) {
     this.node = node;
@@ -38,15 +36,16 @@ public final class Dispatcher {
     this.roster = roster;
     this.follower = follower;
     this.operations = new Operations(node, replicas, follower);
+    this.anteroom = new Anteroom(node, replicas);
+    this.lookout = new Lookout(node, replicas);
+    this.relays = new Relays(node);
   }
 
   void onRequest(Session session, Request request) {
     switch (request) {
       case Request.Append _, Request.Locate _ -> onRelayable(session, request);
-      case Request.Relay relay -> {
-        relaying.put(session.id(), session);
-        node.peers().send(relay.node(), new PeerMessage.Relayed(session.id(), relay.request()));
-      }
+      case Request.Relay relay -> relays.pass(session.id(), session::sendFrame, relay);
+      case Request.Reach reach -> session.send(relays.reach(reach.node()));
       case Request.Progress progress ->
           withLeader(
               progress.grant(), leader -> leader.feeds().onProgress(session.worker, progress));
@@ -63,7 +62,7 @@ public final class Dispatcher {
   }
 
   void onClosed(Session session) {
-    relaying.remove(session.id());
+    relays.forget(session.id());
   }
 
   private void withLeader(long grant, Consumer<Leader> action) {
@@ -73,10 +72,10 @@ public final class Dispatcher {
     }
   }
 
-  private void onRelayable(Client client, Request request) {
+  void onRelayable(Client client, Request request) {
     switch (request) {
       case Request.Append append -> onAppend(client, append);
-      case Request.Locate locate -> client.send(new Reply.Located(replicas.routeTo(locate.log())));
+      case Request.Locate locate -> lookout.onLocate(client, locate.log());
       default -> throw new MalformedException("only an append or a locate can be relayed");
     }
   }
@@ -90,17 +89,7 @@ public final class Dispatcher {
         || append.lane() <= 0) {
       throw new MalformedException("an append's producer, lane, sequence or floor is out of range");
     }
-    Leader leader = replicas.leaderOf(Ids.logOf(append.lane()));
-    if (leader == null) {
-      client.send(
-          new Reply.Refused(
-              append.lane(),
-              append.sequence(),
-              append.round(),
-              new Refusal.NotLeader(replicas.routeTo(Ids.logOf(append.lane())))));
-    } else {
-      leader.onAppend(client, append);
-    }
+    anteroom.onAppend(client, append);
   }
 
   private void onStatus(Session session, Request.Status status) {
@@ -152,29 +141,7 @@ public final class Dispatcher {
           replicas
               .laneLog(Ids.logOf(read.request().lane()))
               .ifPresent(log -> log.readFor(from, read));
-      case PeerMessage.Relayed relayed -> onRelayed(from, relayed);
-      case PeerMessage.RelayedBack back -> {
-        Session session = relaying.get(back.client());
-        if (session != null) {
-          session.sendFrame(back.reply());
-        }
-      }
-    }
-  }
-
-  private void onRelayed(int from, PeerMessage.Relayed relayed) {
-    Client client =
-        reply ->
-            node.peers()
-                .send(
-                    from, new PeerMessage.RelayedBack(relayed.client(), Reply.CODEC.encode(reply)));
-    try {
-      onRelayable(client, Request.CODEC.decode(relayed.request()));
-    } catch (MalformedException e) {
-      // The fault is the client's, and must not cost the relay its connection.
-      client.send(
-          new Reply.Goodbye(
-              new Problem(Problem.Code.MALFORMED, "a malformed frame: " + e.getMessage())));
+      case PeerMessage.OfRelay _ -> throw new MalformedException("only a relay hears that");
     }
   }
 }

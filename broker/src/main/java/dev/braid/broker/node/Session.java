@@ -4,6 +4,7 @@ import dev.braid.broker.access.Pass;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.relay.Inlet;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.MalformedException;
@@ -35,6 +36,9 @@ public final class Session implements Client {
 
   /** The node at the other end, if it is one. */
   private int peer = Ids.NO_NODE;
+
+  /** Null unless that node is relaying on this connection. */
+  private Inlet inlet;
 
   /** The worker at the other end, if it is one. */
   long worker;
@@ -71,8 +75,17 @@ public final class Session implements Client {
     }
   }
 
-  /** A ping has its own connection, so it must not pass for a sign of life on the peer's line. */
+  /**
+   * A relay's connection is never expedited: it carries clients' work, and waits as theirs do. And a
+   * ping has its own connection too, so it must not pass for a sign of life on the peer's line.
+   */
   private void onPeerMessage(PeerMessage message) {
+    if (message instanceof PeerMessage.Relayed relayed) {
+      inlet = inlet != null ? inlet : new Inlet(node.loop(), connection, dispatcher::onRelayable);
+      inlet.onRelayed(relayed);
+      return;
+    }
+    connection.expedite();
     if (message instanceof PeerMessage.Ping) {
       sendFrame(PeerMessage.CODEC.encode(new PeerMessage.Echo(node.stalls().hasStalled())));
     } else {
@@ -136,9 +149,6 @@ public final class Session implements Client {
     }
     greeted = true;
     peer = hello.node();
-    if (peer != Ids.NO_NODE) {
-      connection.expedite();
-    }
     send(new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), node.loop().wallMillis()));
   }
 

@@ -21,12 +21,16 @@ final class Courier {
   private static final long ANSWER_NANOS = Clock.SECOND;
   private static final long HEDGE_NANOS = Clock.SECOND;
   private static final int SAVED_HEDGES = 2;
+  private static final int FEW_NODES = 8;
 
   private static final class Home {
     int node;
 
     /** Until then its district is reached through other homes. */
     long suspectUntil;
+
+    /** Likewise, for each node that it could not reach. */
+    final Map<Integer, Long> bypassedUntil = new TreeMap<>();
   }
 
   private final Host host;
@@ -60,12 +64,26 @@ final class Courier {
     }
     Home home = homeFor(node);
     Link link = links.to(home.node);
-    return home.node == node || (link != null && !isSuspect(home)) ? link : detour();
+    if (home.node == node) {
+      return link;
+    }
+    boolean bypassed = host.loop().nanos() < home.bypassedUntil.getOrDefault(node, 0L);
+    Link other = link == null || bypassed || isSuspect(home) ? detour(link) : null;
+    return other != null ? other : link;
   }
 
-  /** Asks a node who leads a log, through the surest home; or with no node, asks that home. */
-  void locate(int log, int node) {
-    Link link = detour();
+  /**
+   * Asks who leads a log. Its replicas know first, but all of a large cluster's producers would
+   * swamp them; and any node knows, unless the controller is down.
+   */
+  void locate(int log, Leaders leaders) {
+    int question = leaders.question(log, host.loop().nanos());
+    if (question == 0) {
+      return;
+    }
+    boolean ofReplica = links.nodes().size() <= FEW_NODES ? question % 4 != 0 : question % 8 == 0;
+    int node = ofReplica ? leaders.another(log) : relays() ? Ids.NO_NODE : links.anyNode();
+    Link link = relays() ? detour(null) : links.to(node);
     if (link != null) {
       send(link, node == Ids.NO_NODE ? link.node() : node, new Request.Locate(log));
     }
@@ -77,8 +95,8 @@ final class Courier {
   }
 
   /**
-   * Whether a send may go again by another way, early. That is rationed: in a cluster that is only
-   * busy, sending everything twice would finish it off.
+   * Whether a send whose relay is silent may go again by another. That is rationed: in a cluster
+   * that is only busy, sending everything twice would finish it off.
    */
   boolean mayHedge(Link link) {
     long now = host.loop().nanos();
@@ -91,17 +109,21 @@ final class Courier {
     return true;
   }
 
-  /** The relay or the log's leader is slow. The relay is avoided, and asked which it is. */
-  void distrust(Link link, int log) {
+  /** The relay has not answered for itself. It is avoided, and replaced if it still does not. */
+  void distrust(Link link) {
     Home home = homeFor(link.node());
     if (!isSuspect(home)) {
-      link.send(new Request.Locate(log));
       expectAnswer(link);
     }
     home.suspectUntil = host.loop().nanos() + SUSPECT_NANOS;
   }
 
-  /** An acknowledgement has come this way. */
+  /** Its relay is alive but cannot reach the node, which is no reason to avoid it for the rest. */
+  void bypass(int node) {
+    homeFor(node).bypassedUntil.put(node, host.loop().nanos() + SUSPECT_NANOS);
+  }
+
+  /** It has relayed a send, and its answer, before any other did. */
   void trust(Link link) {
     if (relays()) {
       homeFor(link.node()).suspectUntil = 0;
@@ -143,10 +165,10 @@ final class Courier {
     return host.loop().nanos() < home.suspectUntil;
   }
 
-  /** Through the home that is likeliest to work. */
-  private Link detour() {
+  /** Through the home that is likeliest to work, other than by this link. Null if there is none. */
+  Link detour(Link avoided) {
     return homes.values().stream()
-        .filter(home -> links.to(home.node) != null)
+        .filter(home -> links.to(home.node) != null && links.to(home.node) != avoided)
         .min(
             Comparator.<Home, Boolean>comparing(home -> !links.to(home.node).wasWelcomed())
                 .thenComparingLong(home -> isSuspect(home) ? home.suspectUntil : 0)

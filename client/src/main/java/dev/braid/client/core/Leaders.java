@@ -2,16 +2,21 @@ package dev.braid.client.core;
 
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** A producer's guess at who leads each log, and at what the log's clock says. */
 final class Leaders {
+  static final long ASK_NANOS = 150 * Clock.MILLISECOND;
+
   private static final class Guess {
     Routes.ToLog route;
     int node;
     int asked;
+    int questions;
+    long questionedAt;
     long clockOffsetMillis;
   }
 
@@ -61,6 +66,25 @@ final class Leaders {
     List<Integer> others =
         guess.route.replicas().stream().filter(node -> node != guess.node).toList();
     return others.isEmpty() ? guess.node : others.get(Math.floorMod(guess.asked++, others.size()));
+  }
+
+  /**
+   * Which question of a run it would be to ask now who leads the log, from 1; or 0 if the last was
+   * too recent, whichever of its lanes that was for. Long runs slow down.
+   */
+  int question(int log, long now) {
+    Guess guess = guesses.get(log);
+    if (guess == null) {
+      return 1;
+    }
+    long since = now - guess.questionedAt;
+    long every = ASK_NANOS << Math.min(guess.questions / 8, 2);
+    if (since < every) {
+      return 0;
+    }
+    guess.questionedAt = now;
+    guess.questions = since > 2 * every ? 1 : guess.questions + 1;
+    return guess.questions;
   }
 
   long clockOffsetMillis(int log) {

@@ -11,15 +11,14 @@ import java.util.List;
  * in flight until the lane answers: a lane that is down is probed, not flooded.
  */
 final class Outbox {
-  private static final int WINDOW_SENDS = 1024;
   private static final int WINDOW_BYTES = 2 << 20;
 
   final long lane;
   private final ArrayDeque<Send> flying = new ArrayDeque<>();
   private final ArrayDeque<Send> waiting = new ArrayDeque<>();
+  private final Window window = new Window();
   private long nextSequence;
   private long flyingBytes;
-  private boolean probing;
 
   /** Where this round is going; null until its first send leaves. */
   Link link;
@@ -27,13 +26,20 @@ final class Outbox {
   int node;
   int round;
   int setbacks;
-  int questions;
+  int hedges;
   boolean paused;
 
   /** When this round began, or last had an answer. */
   long progressAt;
 
-  long askedAroundAt;
+  /** When the relay was last asked about this round's silence, and when it last vouched. */
+  long doubtedAt;
+
+  long vouchedAt;
+
+  /** How long the leader says that the next answer took it. */
+  long tookNanos;
+
   String trouble = "no answer";
 
   Outbox(long lane, long firstSequence) {
@@ -48,8 +54,12 @@ final class Outbox {
   void add(Send send) {
     send.sequence = nextSequence++;
     send.doubts = 0;
-    send.resent |= probing; // Held up by trouble, it will arrive in a burst that is not heat.
+    send.resent |= isHeldUp(); // It will arrive in a burst that is not heat.
     waiting.add(send);
+  }
+
+  private boolean isHeldUp() {
+    return window.isNarrowed() && (link == null || flying.size() >= window.sends());
   }
 
   /** Null if there is none. */
@@ -59,7 +69,7 @@ final class Outbox {
 
   /** The next send that the window lets out, now counted as in flight; or null. */
   Send launch() {
-    boolean full = probing || flying.size() >= WINDOW_SENDS || flyingBytes >= WINDOW_BYTES;
+    boolean full = flying.size() >= window.sends() || flyingBytes >= WINDOW_BYTES;
     if (waiting.isEmpty() || (full && !flying.isEmpty())) {
       return null;
     }
@@ -69,21 +79,26 @@ final class Outbox {
     return send;
   }
 
-  /** Completes the sends numbered below {@code next}, and says whether there were any. */
-  boolean saveBelow(long next) {
-    boolean any = false;
+  /** Completes the sends numbered below {@code next}. */
+  void saveBelow(long next) {
     while (first() != null && first().sequence < next) {
       Send send = flying.isEmpty() ? waiting.poll() : flying.poll();
       flyingBytes = flying.isEmpty() ? 0 : flyingBytes - send.record.length;
       send.saved();
-      any = true;
-    }
-    if (any) {
-      probing = false;
       setbacks = 0;
-      questions = 0;
+      hedges = 0;
     }
-    return any;
+  }
+
+  /** Sizes the window by the first send's round trip, which is ending. */
+  void measure(long now, RoundTrips trips) {
+    Send send = first();
+    long trip = Math.max(0, now - send.sentAt - tookNanos);
+    tookNanos = 0;
+    if (send.doubts == 1) {
+      trips.onTrip(now, trip);
+    }
+    window.onSaved(now, send.sentAt, trips.queuedNanos(now, trip), flying.size());
   }
 
   /** One attempt at this send is known not to have been written. */
@@ -103,7 +118,9 @@ final class Outbox {
       waiting.addFirst(flying.pollLast());
     }
     flyingBytes = 0;
-    probing = probe;
+    if (probe) {
+      window.restart();
+    }
     link = null;
     round++;
   }

@@ -1,6 +1,5 @@
 package dev.braid.client.core;
 
-import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
@@ -27,14 +26,16 @@ import java.util.function.Consumer;
 public final class ProducerCore implements Link.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long RELAY_TICK_NANOS = 5 * Clock.MILLISECOND;
-  private static final long RELAY_PATIENCE_NANOS = 20 * Clock.MILLISECOND;
+  private static final long RELAY_PATIENCE_NANOS = 12 * Clock.MILLISECOND;
   private static final long SLOW_RELAY_NANOS = 600 * Clock.MILLISECOND;
-  private static final long ASK_AROUND_NANOS = 150 * Clock.MILLISECOND;
   private static final long OVERDUE_NANOS = 25 * Clock.MILLISECOND;
   private static final long RESEND_NANOS = 2 * Clock.SECOND;
   private static final long DEAD_LINK_NANOS = 3 * Clock.SECOND;
   private static final long FIRST_PAUSE_NANOS = Clock.MILLISECOND;
   private static final int MAX_DOUBLINGS = 6;
+
+  /** A node that says it is busy is left alone for longer than one that is being looked for. */
+  private static final int BUSY_DOUBLINGS = 9;
 
   private final Host host;
   private final Loop loop;
@@ -43,6 +44,7 @@ public final class ProducerCore implements Link.Listener {
   private final Links links;
   private final Courier courier;
   private final Leaders leaders = new Leaders();
+  private final RoundTrips trips = new RoundTrips();
   private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
   private final List<Send> unrouted = new ArrayList<>();
   private LaneMap map;
@@ -53,7 +55,6 @@ public final class ProducerCore implements Link.Listener {
   /** Above every sequence number used so far, so that any lane can be started afresh. */
   private long sequences;
 
-  private long typicalAnswerNanos;
   private boolean ticking;
   private String stoppedBecause;
   private long mapFetches;
@@ -124,7 +125,7 @@ public final class ProducerCore implements Link.Listener {
    */
   private boolean isOverdue(Outbox outbox) {
     return outbox.link != null
-        && loop.nanos() - outbox.progressAt > Math.max(OVERDUE_NANOS, 2 * typicalAnswerNanos);
+        && loop.nanos() - outbox.progressAt > Math.max(OVERDUE_NANOS, 2 * trips.typicalNanos());
   }
 
   /** Fails whatever is unanswered, and every later send. */
@@ -173,6 +174,7 @@ public final class ProducerCore implements Link.Listener {
         send.stampMillis =
             loop.wallMillis() + clockOffsetMillis + leaders.clockOffsetMillis(outbox.log());
       }
+      send.sentAt = loop.nanos();
       Request append =
           new Request.Append(
               topicId,
@@ -195,10 +197,11 @@ public final class ProducerCore implements Link.Listener {
 
   private boolean aim(Outbox outbox) {
     outbox.node = leaders.of(outbox.log());
+    outbox.hedges = 0;
     outbox.link = courier.linkFor(outbox.node);
     outbox.progressAt = loop.nanos();
     if (outbox.link == null) {
-      askAround(outbox);
+      courier.locate(outbox.log(), leaders);
       retryLater(outbox, "cannot reach node " + outbox.node);
     }
     return outbox.link != null;
@@ -207,13 +210,16 @@ public final class ProducerCore implements Link.Listener {
   @Override
   public void onReply(Link link, Reply reply) {
     if (reply instanceof Reply.Saved saved) {
-      courier.trust(link);
-      onSaved(outboxes.get(saved.lane()), saved.sequence());
+      onSaved(link, outboxes.get(saved.lane()), saved.sequence());
     } else if (reply instanceof Reply.Refused refused) {
       onRefused(outboxes.get(refused.lane()), refused);
     } else if (reply instanceof Reply.Located located) {
       learn(located.routes());
       located.routes().logs().forEach(route -> followLeader(route.log()));
+    } else if (reply instanceof Reply.Took took && outboxes.containsKey(took.lane())) {
+      outboxes.get(took.lane()).tookNanos = took.millis() * Clock.MILLISECOND;
+    } else if (reply instanceof Reply.Reached reached) {
+      onReached(link, reached);
     } else if (reply instanceof Reply.Welcome welcome && !clockIsSet) {
       clockIsSet = true;
       clockOffsetMillis = welcome.wallMillis() - loop.wallMillis();
@@ -223,13 +229,17 @@ public final class ProducerCore implements Link.Listener {
     }
   }
 
-  private void onSaved(Outbox outbox, long sequence) {
-    if (outbox == null || !outbox.saveBelow(sequence + 1)) {
+  private void onSaved(Link link, Outbox outbox, long sequence) {
+    if (outbox == null || sequence < outbox.first().sequence) {
       return;
     }
+    if (link == outbox.link && link.node() != outbox.node) {
+      courier.trust(link);
+    }
     long now = loop.nanos();
-    typicalAnswerNanos +=
-        (Math.min(now - outbox.progressAt, ASK_AROUND_NANOS) - typicalAnswerNanos) / 16;
+    outbox.measure(now, trips);
+    outbox.saveBelow(sequence + 1);
+    trips.onAnswer(now - outbox.progressAt);
     outbox.progressAt = now;
     if (outbox.first() == null) {
       outboxes.remove(outbox.lane);
@@ -258,10 +268,10 @@ public final class ProducerCore implements Link.Listener {
       onTooOld(outbox, refused.sequence(), tooOld);
     } else if (refusal instanceof Refusal.Rejected rejected) {
       fail(outbox, rejected.problem().message());
+    } else if (refusal instanceof Refusal.Busy busy) {
+      retryLater(outbox, busy.reason(), BUSY_DOUBLINGS);
     } else {
-      retryLater(
-          outbox,
-          refusal instanceof Refusal.Busy busy ? busy.reason() : "an earlier send was lost");
+      retryLater(outbox, "an earlier send was lost");
     }
   }
 
@@ -321,7 +331,7 @@ public final class ProducerCore implements Link.Listener {
         Link old = outbox.link;
         if (old != null
             && old.node() == outbox.node
-            && loop.nanos() - Math.max(old.heardAt(), outbox.progressAt) >= ASK_AROUND_NANOS) {
+            && loop.nanos() - Math.max(old.heardAt(), outbox.progressAt) >= Leaders.ASK_NANOS) {
           old.abandon(); // TCP is backing off on it, and it would be slow to wake when its node
           // leads again.
         }
@@ -334,11 +344,15 @@ public final class ProducerCore implements Link.Listener {
   }
 
   private void retryLater(Outbox outbox, String trouble) {
+    retryLater(outbox, trouble, MAX_DOUBLINGS);
+  }
+
+  private void retryLater(Outbox outbox, String trouble, int maxDoublings) {
     outbox.trouble = trouble;
     outbox.rewind(true);
     outbox.paused = true;
     int round = outbox.round;
-    long pause = FIRST_PAUSE_NANOS << Math.min(outbox.setbacks++, MAX_DOUBLINGS);
+    long pause = FIRST_PAUSE_NANOS << Math.min(outbox.setbacks++, maxDoublings);
     loop.schedule(
         pause / 2 + host.random().nextLong(pause),
         () -> {
@@ -347,22 +361,6 @@ public final class ProducerCore implements Link.Listener {
             pump(outbox);
           }
         });
-  }
-
-  private void askAround(Outbox outbox) {
-    outbox.askedAroundAt = loop.nanos();
-    if (courier.relays()) {
-      // A large cluster's producers would swamp two followers, so they ask mostly their relays.
-      boolean ofReplica = ++outbox.questions % 4 == 0;
-      courier.locate(outbox.log(), ofReplica ? leaders.another(outbox.log()) : Ids.NO_NODE);
-      return;
-    }
-    // A log's replicas can all be replaced while a producer sleeps, so now and then ask any node.
-    Link link =
-        links.to(outbox.setbacks % 4 == 3 ? links.anyNode() : leaders.another(outbox.log()));
-    if (link != null) {
-      link.send(new Request.Locate(outbox.log()));
-    }
   }
 
   private void fail(Outbox outbox, String reason) {
@@ -396,24 +394,62 @@ public final class ProducerCore implements Link.Listener {
     long now = loop.nanos();
     long silence = now - outbox.progressAt;
     Link link = outbox.link;
-    long patience =
-        Math.max(RELAY_PATIENCE_NANOS, 3 * typicalAnswerNanos)
-            << Math.min(2 * outbox.setbacks, MAX_DOUBLINGS);
-    boolean heard = link.node() == outbox.node && now - link.heardAt() < ASK_AROUND_NANOS;
-    long askEvery = ASK_AROUND_NANOS << Math.min(outbox.questions / 8, 2);
-    if (!heard && silence >= ASK_AROUND_NANOS && now - outbox.askedAroundAt >= askEvery) {
-      askAround(outbox);
+    boolean heard = link.node() == outbox.node && now - link.heardAt() < Leaders.ASK_NANOS;
+    if (!heard && silence >= Leaders.ASK_NANOS) {
+      courier.locate(outbox.log(), leaders);
     }
     if (silence >= RESEND_NANOS && now - link.heardAt() >= DEAD_LINK_NANOS) {
       link.abandon();
     } else if (silence >= RESEND_NANOS) {
       retryLater(outbox, "no answer from node " + outbox.node);
-    } else if (link.node() != outbox.node
-        && silence >= patience
-        && (silence >= SLOW_RELAY_NANOS || courier.mayHedge(link))) {
-      courier.distrust(link, outbox.log());
-      outbox.rewind(outbox.setbacks++ > 0);
-      pump(outbox);
+    } else if (link.node() != outbox.node) {
+      doubtRelay(outbox, now);
     }
+  }
+
+  /** Another relay is no help if the leader is slow, so the relay is asked which of them is. */
+  private void doubtRelay(Outbox outbox, long now) {
+    long patience = Math.max(RELAY_PATIENCE_NANOS, 2 * trips.typicalNanos());
+    long unanswered = now - outbox.doubtedAt;
+    if (outbox.doubtedAt > Math.max(outbox.progressAt, outbox.vouchedAt)) {
+      if (unanswered >= SLOW_RELAY_NANOS
+          || (unanswered >= patience * 2 / 3 && courier.mayHedge(outbox.link))) {
+        courier.distrust(outbox.link);
+        hedge(outbox);
+      }
+    } else if (now - outbox.progressAt
+        >= Math.max(
+            patience << Math.min(2 * outbox.hedges, MAX_DOUBLINGS),
+            3 * (outbox.vouchedAt - outbox.progressAt))) {
+      outbox.doubtedAt = now;
+      outbox.link.send(new Request.Reach(outbox.node));
+    }
+  }
+
+  private void onReached(Link link, Reply.Reached reached) {
+    long now = loop.nanos();
+    for (Outbox outbox : List.copyOf(outboxes.values())) {
+      if (outbox.link == link
+          && outbox.node == reached.node()
+          && outbox.doubtedAt > outbox.progressAt) {
+        outbox.vouchedAt = now;
+        long silence = now - outbox.progressAt;
+        // When a second relay cannot reach it either, the node is the likelier cause.
+        if (reached.soundMillis() <= silence / Clock.MILLISECOND
+            && (outbox.hedges == 0 || silence >= SLOW_RELAY_NANOS)) {
+          courier.bypass(outbox.node);
+          hedge(outbox);
+        }
+      }
+    }
+  }
+
+  /** Sends again by another relay. */
+  private void hedge(Outbox outbox) {
+    Link other = courier.detour(outbox.link);
+    outbox.rewind(outbox.hedges++ > 0);
+    outbox.link = other;
+    outbox.progressAt = loop.nanos();
+    pump(outbox);
   }
 }

@@ -10,6 +10,7 @@ public abstract class Send {
 
   long sequence;
   long stampMillis;
+  long sentAt;
 
   /** Attempts at the present lane that may have been written. */
   int doubts;

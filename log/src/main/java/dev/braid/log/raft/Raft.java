@@ -80,6 +80,16 @@ public final class Raft {
     private long unfitAt = Long.MIN_VALUE;
     private boolean loading;
 
+    /** The term and flow number of the entries that it has been sent, until it answers. */
+    private int unansweredTerm;
+
+    private long unansweredFlow;
+
+    /** A connection keeps its order, so an answer to anything later settles them too. */
+    private void onAnswer(long flow) {
+      unansweredTerm = flow >= unansweredFlow ? 0 : unansweredTerm;
+    }
+
     public long heardAt() {
       return heardAt;
     }
@@ -317,6 +327,7 @@ public final class Raft {
       follower(from).heardAt = context.nanos();
       follower(from).standing = appended.standing();
       follower(from).unfitAt = appended.standing().fit() ? follower(from).unfitAt : context.nanos();
+      follower(from).onAnswer(appended.flow());
     }
     hand(from, appended, List.of());
     if (isLeader() && matchIndex(from) > 0 && matchIndex(from) < tail.last().index()) {
@@ -340,6 +351,7 @@ public final class Raft {
       progress.nextIndex(shared + 1);
       progress.responseReceived(mismatched.flow(), timekeeper.millis());
       follower(from).sentAt = 0;
+      follower(from).onAnswer(mismatched.flow());
       timekeeper.execute(() -> node.sendAppendEntriesRequest(new Member(from)));
     }
   }
@@ -456,12 +468,15 @@ public final class Raft {
                   new LogMessage.Append(
                       request.getTerm(), previous, request.getCommitIndex(), flow, false, frames));
       Entry first = tail.entry(previous.index() + 1);
-      if (count == 0 || follower.loading) {
+      // Guard: MicroRaft would send the same entries every 100 ms, and jam a slow link for good.
+      if (count == 0 || follower.loading || follower.unansweredTerm == request.getTerm()) {
         send.accept(List.of());
       } else if (first == null || (first.frame() == null && !archive.keeps(first.segment()))) {
         sendGap(to, request.getTerm(), archive.latest().point(), flow);
       } else {
         follower.loading = true;
+        follower.unansweredTerm = request.getTerm();
+        follower.unansweredFlow = flow;
         tail.load(
             first.index(),
             previous.index() + count,

@@ -58,4 +58,12 @@ public sealed interface Reply {
   /** The node does not know the group in a worker's status, or not yet. */
   @Tag(12)
   record NoSuchGroup() implements Reply {}
+
+  /** For so long the relay has lost nothing on its way to the node. 0 if the node is silent. */
+  @Tag(13)
+  record Reached(int node, long soundMillis) implements Reply {}
+
+  /** The lane's next {@link Saved} took the leader this long, for which the way is not to blame. */
+  @Tag(14)
+  record Took(long lane, long millis) implements Reply {}
 }

@@ -97,4 +97,8 @@ public sealed interface Request {
       return "Prove[]";
     }
   }
+
+  /** Asks a relay how its way to another node is. Answered by {@link Reply.Reached}. */
+  @Tag(10)
+  record Reach(int node) implements Request {}
 }

@@ -18,6 +18,7 @@ public final class Machine {
   private final Dice dice;
   private final SimDisk disk;
   private SimProcess process;
+  private Bottleneck bottleneck;
   private boolean powered = true;
   private long wallSkewMillis;
   private Consumer<Throwable> onPanic = this::failTheRun;
@@ -99,6 +100,11 @@ public final class Machine {
     wallSkewMillis = millis;
   }
 
+  /** Limits what it can send and receive, together. By default there is no limit. */
+  public void narrow(long packetsPerSecond, long bytesPerSecond) {
+    bottleneck = new Bottleneck(packetsPerSecond, bytesPerSecond);
+  }
+
   /** What follows once a throwable has ended the process. By default, the run fails. */
   public void onPanic(Consumer<Throwable> handler) {
     onPanic = handler;
@@ -111,6 +117,11 @@ public final class Machine {
 
   public int connections() {
     return isUp() ? process.connections().size() : 0;
+  }
+
+  /** How long a frame that is sent now, to or from here, queues here. */
+  long queue(int packets, int bytes) {
+    return bottleneck == null || !isUp() ? 0 : bottleneck.pass(world.now(), packets, bytes);
   }
 
   void run(Runnable task) {

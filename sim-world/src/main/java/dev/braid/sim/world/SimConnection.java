@@ -29,6 +29,7 @@ final class SimConnection implements Connection {
   private SimConnection peer;
   private int frameLimit;
   private long unreadBytes;
+  private long sentAt;
   private boolean pumping;
   private boolean swallowing;
   private boolean deaf;
@@ -82,8 +83,16 @@ final class SimConnection implements Connection {
       reset();
     } else if (!closed) {
       unreadBytes += frame.length;
-      launch(holdNanos + network.lagNanos(owner.machine()), frame);
+      launch(holdNanos + network.lagNanos(owner.machine()) + queue(frame.length), frame);
     }
+  }
+
+  /** Frames that are sent at one instant share a packet. */
+  private long queue(int bytes) {
+    int packets = sentAt == world.now() ? 0 : 1;
+    sentAt = world.now();
+    return owner.machine().queue(packets, bytes)
+        + (peer == null ? 0 : remote.queue(packets, bytes));
   }
 
   @Override

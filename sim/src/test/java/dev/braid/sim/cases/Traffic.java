@@ -40,6 +40,12 @@ final class Traffic {
     return this;
   }
 
+  /** With so many orders open, so that many producers are sending. */
+  Traffic ofOrdersAtOnce(int count) {
+    orders = () -> "order" + dice.nextInt(count);
+    return this;
+  }
+
   Traffic ofBytes(int bytes) {
     valueBytes = bytes;
     return this;

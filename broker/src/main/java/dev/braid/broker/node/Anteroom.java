@@ -1,0 +1,87 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Refusal;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Shows appends in to their log's leader, or says where it is. During an election they wait here:
+ * refused at once, thousands of producers would ask again and again, and crowd out the votes.
+ */
+final class Anteroom {
+  private static final long WAIT_NANOS = 400 * Clock.MILLISECOND;
+  private static final long LOOK_NANOS = 2 * Clock.MILLISECOND;
+  private static final long WAITING_BYTES = 16 << 20;
+
+  private record Caller(Client client, Request.Append append, long until) {
+    int bytes() {
+      return append.record().length + 128;
+    }
+  }
+
+  private final NodeContext node;
+  private final Replicas replicas;
+  private final Map<Integer, ArrayDeque<Caller>> waiting = new TreeMap<>();
+  private long waitingBytes;
+
+  Anteroom(NodeContext node, Replicas replicas) {
+    this.node = node;
+    this.replicas = replicas;
+  }
+
+  void onAppend(Client client, Request.Append append) {
+    int log = Ids.logOf(append.lane());
+    if (waitingBytes > WAITING_BYTES || !(waiting.containsKey(log) || isElecting(log))) {
+      answer(client, append);
+      return;
+    }
+    if (waiting.putIfAbsent(log, new ArrayDeque<>()) == null) {
+      node.loop().schedule(LOOK_NANOS, () -> look(log));
+    }
+    Caller caller = new Caller(client, append, node.nanos() + WAIT_NANOS);
+    waiting.get(log).add(caller);
+    waitingBytes += caller.bytes();
+  }
+
+  private void look(int log) {
+    ArrayDeque<Caller> callers = waiting.get(log);
+    boolean electing = isElecting(log);
+    while (!callers.isEmpty() && (!electing || node.nanos() >= callers.peek().until)) {
+      Caller caller = callers.poll();
+      waitingBytes -= caller.bytes();
+      answer(caller.client, caller.append);
+    }
+    if (callers.isEmpty()) {
+      waiting.remove(log);
+    } else {
+      node.loop().schedule(LOOK_NANOS, () -> look(log));
+    }
+  }
+
+  /** Whether it has a replica of the log, and can neither take an append nor say who would. */
+  private boolean isElecting(int log) {
+    if (replicas.leaderOf(log) != null || replicas.laneLog(log).isEmpty()) {
+      return false;
+    }
+    int leader = Lookout.leaderIn(replicas.routeTo(log));
+    return leader == Ids.NO_NODE || leader == node.id();
+  }
+
+  private void answer(Client client, Request.Append append) {
+    int log = Ids.logOf(append.lane());
+    Leader leader = replicas.leaderOf(log);
+    if (leader != null) {
+      leader.onAppend(client, append);
+    } else {
+      Refusal refusal = new Refusal.NotLeader(replicas.routeTo(log));
+      client.send(new Reply.Refused(append.lane(), append.sequence(), append.round(), refusal));
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Says who leads a log, and says it again if that soon changes: so nobody need ask often. */
+final class Lookout {
+  private static final long WATCH_NANOS = 400 * Clock.MILLISECOND;
+  private static final long LOOK_NANOS = 5 * Clock.MILLISECOND;
+  private static final int MOST_ASKERS = 32_768;
+
+  private record Asker(Client client, long until) {}
+
+  private final NodeContext node;
+  private final Replicas replicas;
+  private final Map<Integer, ArrayDeque<Asker>> askers = new TreeMap<>();
+  private int count;
+
+  Lookout(NodeContext node, Replicas replicas) {
+    this.node = node;
+    this.replicas = replicas;
+  }
+
+  void onLocate(Client client, int log) {
+    Routes routes = replicas.routeTo(log);
+    client.send(new Reply.Located(routes));
+    if (count < MOST_ASKERS && !routes.logs().isEmpty()) {
+      if (askers.putIfAbsent(log, new ArrayDeque<>()) == null) {
+        node.loop().schedule(LOOK_NANOS, () -> look(log, leaderIn(routes)));
+      }
+      askers.get(log).add(new Asker(client, node.nanos() + WATCH_NANOS));
+      count++;
+    }
+  }
+
+  private void look(int log, int known) {
+    Routes routes = replicas.routeTo(log);
+    boolean news = leaderIn(routes) != known && leaderIn(routes) != Ids.NO_NODE;
+    ArrayDeque<Asker> waiting = askers.get(log);
+    while (!waiting.isEmpty() && (news || node.nanos() >= waiting.peek().until)) {
+      Client client = waiting.poll().client;
+      count--;
+      if (news) {
+        client.send(new Reply.Located(routes));
+      }
+    }
+    if (waiting.isEmpty()) {
+      askers.remove(log);
+    } else {
+      node.loop().schedule(LOOK_NANOS, () -> look(log, known));
+    }
+  }
+
+  static int leaderIn(Routes routes) {
+    return routes.logs().isEmpty() ? Ids.NO_NODE : routes.logs().getFirst().leader();
+  }
+}

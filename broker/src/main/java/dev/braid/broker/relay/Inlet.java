@@ -1,0 +1,61 @@
+package dev.braid.broker.relay;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.function.BiConsumer;
+
+/** The other end of an {@link Outlet}. It keeps the window open, and shows that it is alive. */
+public final class Inlet {
+  /** It reports what it has read after this much, or when it has not spoken for so long. */
+  static final int REPORTED_WEIGHT = 32 << 10;
+
+  static final long QUIET_NANOS = 10 * Clock.MILLISECOND;
+
+  /** What a request costs beyond its bytes. */
+  private static final int REQUEST_WEIGHT = 256;
+
+  private final Clock clock;
+  private final Connection connection;
+  private final BiConsumer<Client, Request> handler;
+  private int takenWeight;
+  private long spokeAt;
+
+  public Inlet(Clock clock, Connection connection, BiConsumer<Client, Request> handler) {
+    this.clock = clock;
+    this.connection = connection;
+    this.handler = handler;
+  }
+
+  static int weigh(PeerMessage.Relayed relayed) {
+    return REQUEST_WEIGHT + relayed.request().length;
+  }
+
+  public void onRelayed(PeerMessage.Relayed relayed) {
+    takenWeight += weigh(relayed);
+    if (takenWeight >= REPORTED_WEIGHT || clock.nanos() - spokeAt >= QUIET_NANOS) {
+      send(new PeerMessage.Taken(takenWeight));
+      takenWeight = 0;
+    }
+    long id = relayed.client();
+    Client client = reply -> send(new PeerMessage.RelayedBack(id, Reply.CODEC.encode(reply)));
+    try {
+      handler.accept(client, Request.CODEC.decode(relayed.request()));
+    } catch (MalformedException e) {
+      // The fault is the client's, and must not cost the relay its connection.
+      client.send(
+          new Reply.Goodbye(
+              new Problem(Problem.Code.MALFORMED, "a malformed frame: " + e.getMessage())));
+    }
+  }
+
+  private void send(PeerMessage message) {
+    spokeAt = clock.nanos();
+    connection.send(PeerMessage.CODEC.encode(message));
+  }
+}

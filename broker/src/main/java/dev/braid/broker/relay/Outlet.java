@@ -1,0 +1,172 @@
+package dev.braid.broker.relay;
+
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * A relay's connection to one node. Only a window of requests is on its way at a time, so a crowd
+ * waits here, spread over the relays, and not in front of the node that it is crowding.
+ */
+final class Outlet implements Connection.Listener {
+  private static final int WINDOW_WEIGHT = 4 * Inlet.REPORTED_WEIGHT;
+  private static final int WAITING_WEIGHT = 2 << 20;
+  private static final long REDIAL_NANOS = 50 * Clock.MILLISECOND;
+
+  /** A request is refused if others have waited this long, well before it would be resent. */
+  private static final long WAITING_NANOS = 500 * Clock.MILLISECOND;
+
+  /** A node that owes a word for this long has lost the connection. */
+  private static final long LOST_NANOS = 2 * Clock.SECOND;
+
+  /** A long pause between its words is forgotten at a tenth of the speed of time. */
+  private static final int FORGETTING = 10;
+
+  private record Waiting(PeerMessage.Relayed request, long since) {}
+
+  private final NodeContext node;
+  private final int to;
+  private final Consumer<PeerMessage.RelayedBack> replies;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private Connection connection;
+  private boolean welcomed;
+  private long waitingWeight;
+  private long flyingWeight;
+  private boolean owed;
+  private long owedSince;
+  private long pauseNanos;
+  private long pausedAt;
+  private long lostAt;
+  private long redialAt;
+
+  Outlet(NodeContext node, int to, Consumer<PeerMessage.RelayedBack> replies) {
+    this.node = node;
+    this.to = to;
+    this.replies = replies;
+  }
+
+  boolean hasRoom() {
+    return waiting.isEmpty()
+        || (waitingWeight < WAITING_WEIGHT && node.nanos() - waiting.peek().since < WAITING_NANOS)
+        || owesFor(LOST_NANOS);
+  }
+
+  /** It may be lost, as it may on any connection. */
+  void send(PeerMessage.Relayed request) {
+    if (owesFor(LOST_NANOS)) {
+      hangUp();
+    }
+    if (connection == null && node.nanos() >= redialAt) {
+      dial();
+    }
+    if (connection == null) {
+      lostAt = node.nanos();
+    } else {
+      waiting.add(new Waiting(request, node.nanos()));
+      waitingWeight += Inlet.weigh(request);
+      pump();
+    }
+  }
+
+  /** 0 if the node is silent, and for longer than a busy one has been lately. */
+  long soundMillis() {
+    return connection == null || owesFor(Math.max(Inlet.QUIET_NANOS, 2 * latelyPausedNanos()))
+        ? 0
+        : (node.nanos() - lostAt) / Clock.MILLISECOND;
+  }
+
+  private long latelyPausedNanos() {
+    return pauseNanos - (node.nanos() - pausedAt) / FORGETTING;
+  }
+
+  private void onWord() {
+    if (owesFor(latelyPausedNanos())) {
+      pausedAt = node.nanos();
+      pauseNanos = pausedAt - owedSince;
+    }
+    owed = false;
+  }
+
+  private boolean owesFor(long nanos) {
+    return owed && node.nanos() - owedSince > nanos;
+  }
+
+  private void pump() {
+    while (flyingWeight < WINDOW_WEIGHT && !waiting.isEmpty()) {
+      PeerMessage.Relayed request = waiting.poll().request;
+      waitingWeight -= Inlet.weigh(request);
+      flyingWeight += Inlet.weigh(request);
+      connection.send(PeerMessage.CODEC.encode(request));
+      expectWord();
+    }
+    if (!waiting.isEmpty()) {
+      expectWord();
+    }
+  }
+
+  private void expectWord() {
+    owedSince = owed ? owedSince : node.nanos();
+    owed = true;
+  }
+
+  private void dial() {
+    node.directory()
+        .node(to)
+        .ifPresent(
+            status -> {
+              connection = node.host().network().connect(status.info().address(), this);
+              connection.send(
+                  Request.CODEC.encode(
+                      new Request.Hello(
+                          Limits.PROTOCOL_VERSION, node.id(), node.directory().clusterId(), "")));
+            });
+  }
+
+  private void hangUp() {
+    connection.close();
+    connection = null;
+    welcomed = false;
+    owed = false;
+    waiting.clear();
+    waitingWeight = 0;
+    flyingWeight = 0;
+    lostAt = node.nanos();
+  }
+
+  @Override
+  public void onFrame(Connection from, byte[] frame) {
+    try {
+      if (from == connection) {
+        onWord();
+        read(frame);
+        pump();
+      }
+    } catch (MalformedException e) {
+      onClosed(from);
+    }
+  }
+
+  private void read(byte[] frame) {
+    switch (welcomed ? PeerMessage.CODEC.decode(frame) : Reply.CODEC.decode(frame)) {
+      case Reply.Welcome welcome when welcome.node() == to -> welcomed = true;
+      case PeerMessage.RelayedBack back -> replies.accept(back);
+      case PeerMessage.Taken taken -> flyingWeight -= taken.weight();
+      default -> throw new MalformedException("it does not answer as node " + to);
+    }
+  }
+
+  @Override
+  public void onClosed(Connection closed) {
+    if (closed == connection) {
+      hangUp();
+      redialAt = node.nanos() + REDIAL_NANOS;
+    }
+  }
+}

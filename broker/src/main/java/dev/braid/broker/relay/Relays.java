@@ -1,0 +1,70 @@
+package dev.braid.broker.relay;
+
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.wire.Refusal;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Passes this node's clients' requests on to other nodes, and the answers back. */
+public final class Relays {
+  /** The most that being passed on adds to a request's size. */
+  private static final int WRAPPING_BYTES = 32;
+
+  private final NodeContext node;
+  private final Int2ObjectHashMap<Outlet> outlets = new Int2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Consumer<byte[]>> clients = new Long2ObjectHashMap<>();
+
+  public Relays(NodeContext node) {
+    this.node = node;
+  }
+
+  /** The answers will go to {@code replies}, until the client is forgotten. */
+  public void pass(long client, Consumer<byte[]> replies, Request.Relay relay) {
+    if (relay.request().length > Limits.REQUEST_BYTES - WRAPPING_BYTES) {
+      throw new MalformedException("a request is too large to relay");
+    }
+    Outlet outlet = outletTo(relay.node());
+    if (outlet == null) {
+      return;
+    } else if (outlet.hasRoom()) {
+      clients.put(client, replies);
+      outlet.send(new PeerMessage.Relayed(client, relay.request()));
+    } else if (Request.CODEC.decode(relay.request()) instanceof Request.Append append) {
+      node.marks().hit("relay.pushed_back");
+      Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
+      replies.accept(
+          Reply.CODEC.encode(
+              new Reply.Refused(append.lane(), append.sequence(), append.round(), busy)));
+    }
+  }
+
+  public Reply.Reached reach(int to) {
+    Outlet outlet = outlets.get(to);
+    return new Reply.Reached(to, outlet == null ? 0 : outlet.soundMillis());
+  }
+
+  public void forget(long client) {
+    clients.remove(client);
+  }
+
+  /** Null if no such node is known. */
+  private Outlet outletTo(int to) {
+    if (!outlets.containsKey(to) && node.directory().node(to).isPresent()) {
+      outlets.put(to, new Outlet(node, to, this::onReply));
+    }
+    return outlets.get(to);
+  }
+
+  private void onReply(PeerMessage.RelayedBack back) {
+    Consumer<byte[]> replies = clients.get(back.client());
+    if (replies != null) {
+      replies.accept(back.reply());
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.braid.client.core;
+
+import dev.braid.protocol.port.Clock;
+
+/**
+ * How many of a lane's sends may be in flight. It narrows while they queue on the way, so that a
+ * backlog waits in the producers, where it delays nobody else, and not ahead of Raft's heartbeats.
+ */
+final class Window {
+  private static final int WIDEST = 1024;
+
+  /** Well short of an election's timeout, since a window that is doubling overshoots. */
+  private static final long CROWDED_NANOS = 100 * Clock.MILLISECOND;
+
+  private int sends = WIDEST;
+  private long narrowedAt;
+
+  int sends() {
+    return sends;
+  }
+
+  boolean isNarrowed() {
+    return sends < WIDEST;
+  }
+
+  /** After trouble, a lane is probed with one send, and not flooded. */
+  void restart() {
+    sends = 1;
+  }
+
+  /** It doubles in each round trip that is prompt, and halves in each that is not. */
+  void onSaved(long now, long sentAt, long queuedNanos, int flying) {
+    if (queuedNanos < CROWDED_NANOS) {
+      sends = Math.min(sends + 1, WIDEST);
+    } else if (sentAt >= narrowedAt) {
+      sends = Math.max(1, Math.min(sends, flying) / 2);
+      narrowedAt = now;
+    }
+  }
+}
