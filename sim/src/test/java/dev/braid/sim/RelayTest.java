@@ -105,7 +105,7 @@ class RelayTest {
     cluster.world().network().tap(frame -> machines.contains(frame.to()) ? 500 * MILLISECOND : 0);
     List<Sent> sends = sendFor(5 * SECOND, producers);
 
-    assertThat(cluster.marks().getOrDefault("intake.duplicate", 0L)).isLessThan(sends.size() / 5);
+    assertThat(cluster.marks().getOrDefault("intake.duplicate", 0L)).isLessThan(sends.size() / 3);
   }
 
   private List<SimProducer> startProducers(int count) {

@@ -29,12 +29,14 @@ public final class Echoes {
   private static final long LOSSY_NANOS = 2 * Clock.SECOND;
 
   private final NodeContext node;
+  private final Crowd crowd;
   private final Map<Integer, Sounding> soundings = new TreeMap<>();
   private long activeUntil = Long.MIN_VALUE;
   private long entries;
   private long clearAt;
 
-  public Echoes(NodeContext node) {
+  public Echoes(NodeContext node, Crowd crowd) {
+    this.crowd = crowd;
     this.node = node;
   }
 
@@ -53,7 +55,9 @@ public final class Echoes {
     if (now < activeUntil) {
       chosen.forEach(peer -> soundings.computeIfAbsent(peer, _ -> new Sounding(node, peer)).ping());
     }
-    return judge(now);
+    Reach reach = judge(now);
+    crowd.tick(reach == Reach.CLEAR);
+    return reach;
   }
 
   private boolean isUp(int peer) {
@@ -73,6 +77,7 @@ public final class Echoes {
       return Reach.CLEAR;
     }
     return !cleared
+            && !crowd.hasGathered()
             && late.size() > 1
             && late.stream().mapToInt(Sounding::lateEchoes).sum() >= LATE_ECHOES
             && late.stream().anyMatch(Sounding::wasJustLate)

@@ -141,10 +141,11 @@ public sealed interface PeerMessage {
   @Tag(40)
   record Relayed(long client, byte[] request) implements OfRelay {}
 
+  /** An answer for one of them, with what a {@link Taken} would say. */
   @Tag(41)
-  record RelayedBack(long client, byte[] reply) implements OfRelay {}
+  record RelayedBack(long client, byte[] reply, int weight) implements OfRelay {}
 
-  /** Requests of so much weight have been read since the last of these. */
+  /** Requests of so much weight have been read since that was last said. */
   @Tag(42)
   record Taken(int weight) implements OfRelay {}
 }

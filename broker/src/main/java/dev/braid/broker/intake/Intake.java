@@ -278,7 +278,7 @@ public final class Intake {
       }
       switch (verdict) {
         case SAVED -> {
-          meter.onSaved();
+          meter.onSaved(append.resent() || term.nanos() - arrivedAt > 2 * SLOW_NANOS);
           saves.add(term.nanos() - arrivedAt);
           savedBytes.add(append.record().length);
           acknowledge();

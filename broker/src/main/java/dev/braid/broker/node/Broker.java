@@ -3,6 +3,7 @@ package dev.braid.broker.node;
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.access.Guard;
 import dev.braid.broker.access.Rules;
+import dev.braid.broker.cluster.Crowd;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Echoes;
 import dev.braid.broker.cluster.NodeContext;
@@ -43,6 +44,7 @@ public final class Broker implements Connection.Listener {
 
   private final NodeContext node;
   private final Guard guard;
+  private final Crowd crowd = new Crowd();
   private final Echoes echoes;
   private final Roster roster;
   private final Follower follower;
@@ -60,12 +62,12 @@ public final class Broker implements Connection.Listener {
     node =
         new NodeContext(
             host, settings, disk, new Marks(), directory, peers, new Stalls(host.loop()));
-    echoes = new Echoes(node);
+    echoes = new Echoes(node, crowd);
     guard = new Guard(node);
     roster = new Roster(node);
     follower = new Follower(node);
     replicas = new Replicas(node, roster, follower);
-    dispatcher = new Dispatcher(node, replicas, roster, follower);
+    dispatcher = new Dispatcher(node, replicas, roster, follower, crowd);
   }
 
   /** Holds clients to these rules, and to this many connections. Call it first before starting. */
@@ -149,6 +151,7 @@ public final class Broker implements Connection.Listener {
   @Override
   public void onFrame(Connection connection, byte[] frame) {
     if (started) {
+      crowd.onFrame(frame);
       sessionOf(connection).onFrame(frame);
     } else {
       connection.close();

@@ -1,6 +1,7 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.Crowd;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -26,11 +27,14 @@ public final class Dispatcher {
   private final Roster roster;
   private final Follower follower;
   private final Operations operations;
+  private final Crowd crowd;
   private final Anteroom anteroom;
   private final Lookout lookout;
   private final Relays relays;
 
-  public Dispatcher(NodeContext node, Replicas replicas, Roster roster, Follower follower) {
+  public Dispatcher(
+      NodeContext node, Replicas replicas, Roster roster, Follower follower, Crowd crowd) {
+    this.crowd = crowd;
     this.node = node;
     this.replicas = replicas;
     this.roster = roster;
@@ -59,6 +63,11 @@ public final class Dispatcher {
       case Request.Prove _ -> {} // It is for the session's pass.
       case Request.Hello _ -> throw new MalformedException("a second hello");
     }
+  }
+
+  /** With an excuse, if it may be late for no fault of the network's. */
+  PeerMessage.Echo echo() {
+    return new PeerMessage.Echo(node.stalls().hasStalled() || crowd.hasGathered());
   }
 
   void onClosed(Session session) {

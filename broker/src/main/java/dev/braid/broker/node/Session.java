@@ -76,8 +76,8 @@ public final class Session implements Client {
   }
 
   /**
-   * A relay's connection is never expedited: it carries clients' work, and waits as theirs do. And a
-   * ping has its own connection too, so it must not pass for a sign of life on the peer's line.
+   * A relay's connection is never expedited: it carries clients' work, and waits as theirs do. And
+   * a ping has its own connection too, so it must not pass for a sign of life on the peer's line.
    */
   private void onPeerMessage(PeerMessage message) {
     if (message instanceof PeerMessage.Relayed relayed) {
@@ -87,7 +87,7 @@ public final class Session implements Client {
     }
     connection.expedite();
     if (message instanceof PeerMessage.Ping) {
-      sendFrame(PeerMessage.CODEC.encode(new PeerMessage.Echo(node.stalls().hasStalled())));
+      sendFrame(PeerMessage.CODEC.encode(dispatcher.echo()));
     } else {
       dispatcher.onPeerMessage(peer, message);
     }

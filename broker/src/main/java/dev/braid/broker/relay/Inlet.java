@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -12,22 +13,23 @@ import java.util.function.BiConsumer;
 
 /** The other end of an {@link Outlet}. It keeps the window open, and shows that it is alive. */
 public final class Inlet {
-  /** It reports what it has read after this much, or when it has not spoken for so long. */
+  /** It reports what it has read after this much, or after so long with no answer to send. */
   static final int REPORTED_WEIGHT = 32 << 10;
 
-  static final long QUIET_NANOS = 10 * Clock.MILLISECOND;
+  private static final long QUIET_NANOS = 4 * Clock.MILLISECOND;
 
   /** What a request costs beyond its bytes. */
   private static final int REQUEST_WEIGHT = 256;
 
-  private final Clock clock;
+  private final Loop loop;
   private final Connection connection;
   private final BiConsumer<Client, Request> handler;
   private int takenWeight;
   private long spokeAt;
+  private boolean reportDue;
 
-  public Inlet(Clock clock, Connection connection, BiConsumer<Client, Request> handler) {
-    this.clock = clock;
+  public Inlet(Loop loop, Connection connection, BiConsumer<Client, Request> handler) {
+    this.loop = loop;
     this.connection = connection;
     this.handler = handler;
   }
@@ -38,12 +40,15 @@ public final class Inlet {
 
   public void onRelayed(PeerMessage.Relayed relayed) {
     takenWeight += weigh(relayed);
-    if (takenWeight >= REPORTED_WEIGHT || clock.nanos() - spokeAt >= QUIET_NANOS) {
+    if (takenWeight >= REPORTED_WEIGHT) {
       send(new PeerMessage.Taken(takenWeight));
-      takenWeight = 0;
+    } else if (!reportDue) {
+      reportDue = true;
+      loop.schedule(QUIET_NANOS, this::report);
     }
     long id = relayed.client();
-    Client client = reply -> send(new PeerMessage.RelayedBack(id, Reply.CODEC.encode(reply)));
+    Client client =
+        reply -> send(new PeerMessage.RelayedBack(id, Reply.CODEC.encode(reply), takenWeight));
     try {
       handler.accept(client, Request.CODEC.decode(relayed.request()));
     } catch (MalformedException e) {
@@ -54,8 +59,19 @@ public final class Inlet {
     }
   }
 
+  private void report() {
+    long quiet = loop.nanos() - spokeAt;
+    reportDue = takenWeight > 0 && quiet < QUIET_NANOS;
+    if (reportDue) {
+      loop.schedule(QUIET_NANOS - quiet, this::report);
+    } else if (takenWeight > 0) {
+      send(new PeerMessage.Taken(takenWeight));
+    }
+  }
+
   private void send(PeerMessage message) {
-    spokeAt = clock.nanos();
+    spokeAt = loop.nanos();
+    takenWeight = 0;
     connection.send(PeerMessage.CODEC.encode(message));
   }
 }

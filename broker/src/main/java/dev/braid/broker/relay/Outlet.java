@@ -23,11 +23,8 @@ final class Outlet implements Connection.Listener {
   /** A request is refused if others have waited this long, well before it would be resent. */
   private static final long WAITING_NANOS = 500 * Clock.MILLISECOND;
 
-  /** A node that owes a word for this long has lost the connection. */
+  /** A node that is silent for this long has lost the connection. */
   private static final long LOST_NANOS = 2 * Clock.SECOND;
-
-  /** A long pause between its words is forgotten at a tenth of the speed of time. */
-  private static final int FORGETTING = 10;
 
   private record Waiting(PeerMessage.Relayed request, long since) {}
 
@@ -39,10 +36,8 @@ final class Outlet implements Connection.Listener {
   private boolean welcomed;
   private long waitingWeight;
   private long flyingWeight;
-  private boolean owed;
-  private long owedSince;
-  private long pauseNanos;
-  private long pausedAt;
+  private long silentSince;
+  private boolean crowded;
   private long lostAt;
   private long redialAt;
 
@@ -55,12 +50,12 @@ final class Outlet implements Connection.Listener {
   boolean hasRoom() {
     return waiting.isEmpty()
         || (waitingWeight < WAITING_WEIGHT && node.nanos() - waiting.peek().since < WAITING_NANOS)
-        || owesFor(LOST_NANOS);
+        || silentNanos() > LOST_NANOS;
   }
 
   /** It may be lost, as it may on any connection. */
   void send(PeerMessage.Relayed request) {
-    if (owesFor(LOST_NANOS)) {
+    if (silentNanos() > LOST_NANOS) {
       hangUp();
     }
     if (connection == null && node.nanos() >= redialAt) {
@@ -75,45 +70,25 @@ final class Outlet implements Connection.Listener {
     }
   }
 
-  /** 0 if the node is silent, and for longer than a busy one has been lately. */
-  long soundMillis() {
-    return connection == null || owesFor(Math.max(Inlet.QUIET_NANOS, 2 * latelyPausedNanos()))
-        ? 0
-        : (node.nanos() - lostAt) / Clock.MILLISECOND;
+  /** A node that was behind when it last spoke is expected to be slow in speaking again. */
+  Reply.Reached reach() {
+    long silent = crowded && silentNanos() < WAITING_NANOS ? 0 : silentNanos();
+    return new Reply.Reached(
+        to, (node.nanos() - lostAt) / Clock.MILLISECOND, silent / Clock.MILLISECOND);
   }
 
-  private long latelyPausedNanos() {
-    return pauseNanos - (node.nanos() - pausedAt) / FORGETTING;
-  }
-
-  private void onWord() {
-    if (owesFor(latelyPausedNanos())) {
-      pausedAt = node.nanos();
-      pauseNanos = pausedAt - owedSince;
-    }
-    owed = false;
-  }
-
-  private boolean owesFor(long nanos) {
-    return owed && node.nanos() - owedSince > nanos;
+  private long silentNanos() {
+    return flyingWeight == 0 ? 0 : node.nanos() - silentSince;
   }
 
   private void pump() {
     while (flyingWeight < WINDOW_WEIGHT && !waiting.isEmpty()) {
       PeerMessage.Relayed request = waiting.poll().request;
+      silentSince = flyingWeight == 0 ? node.nanos() : silentSince;
       waitingWeight -= Inlet.weigh(request);
       flyingWeight += Inlet.weigh(request);
       connection.send(PeerMessage.CODEC.encode(request));
-      expectWord();
     }
-    if (!waiting.isEmpty()) {
-      expectWord();
-    }
-  }
-
-  private void expectWord() {
-    owedSince = owed ? owedSince : node.nanos();
-    owed = true;
   }
 
   private void dial() {
@@ -133,7 +108,7 @@ final class Outlet implements Connection.Listener {
     connection.close();
     connection = null;
     welcomed = false;
-    owed = false;
+    crowded = false;
     waiting.clear();
     waitingWeight = 0;
     flyingWeight = 0;
@@ -144,7 +119,8 @@ final class Outlet implements Connection.Listener {
   public void onFrame(Connection from, byte[] frame) {
     try {
       if (from == connection) {
-        onWord();
+        silentSince = node.nanos();
+        crowded = flyingWeight > WINDOW_WEIGHT / 2;
         read(frame);
         pump();
       }
@@ -156,7 +132,10 @@ final class Outlet implements Connection.Listener {
   private void read(byte[] frame) {
     switch (welcomed ? PeerMessage.CODEC.decode(frame) : Reply.CODEC.decode(frame)) {
       case Reply.Welcome welcome when welcome.node() == to -> welcomed = true;
-      case PeerMessage.RelayedBack back -> replies.accept(back);
+      case PeerMessage.RelayedBack back -> {
+        flyingWeight -= back.weight();
+        replies.accept(back);
+      }
       case PeerMessage.Taken taken -> flyingWeight -= taken.weight();
       default -> throw new MalformedException("it does not answer as node " + to);
     }

@@ -46,7 +46,7 @@ public final class Relays {
 
   public Reply.Reached reach(int to) {
     Outlet outlet = outlets.get(to);
-    return new Reply.Reached(to, outlet == null ? 0 : outlet.soundMillis());
+    return outlet == null ? new Reply.Reached(to, 0, 0) : outlet.reach();
   }
 
   public void forget(long client) {

@@ -25,6 +25,8 @@ public final class Meter {
   /** Fewer messages than this, in the last step or two, are no flood however slow the workers. */
   private static final int BUSY_MESSAGES = 24;
 
+  private static final int SECOND_STEPS = 100;
+
   private static final int SAMPLE = 512;
   private static final int LEAST_SAMPLE = 48;
   private static final int RECENT = 16;
@@ -61,12 +63,14 @@ public final class Meter {
   private final Series offeredBytes = new Series();
   private final Series saved = new Series();
   private final long[] savedInFactMarks = new long[STEPS];
+  private final long[] lateMarks = new long[STEPS];
   private final long[] sample = new long[SAMPLE];
   private final String[] keys = new String[KEYS];
   private final long firstStep;
   private long step;
   private long sampled;
   private long savedInFact;
+  private long savedLate;
   private long floodMessages = Long.MAX_VALUE;
 
   Meter(long now) {
@@ -86,7 +90,9 @@ public final class Meter {
     }
   }
 
-  public void onSaved() {
+  /** It is late if it was held up, in its producer or in this log. */
+  public void onSaved(boolean late) {
+    savedLate += late ? 1 : 0;
     saved.total++;
     savedInFact++;
   }
@@ -99,6 +105,7 @@ public final class Meter {
       offeredBytes.endStep(slot);
       saved.endStep(slot);
       savedInFactMarks[slot] = savedInFact;
+      lateMarks[slot] = savedLate;
     }
   }
 
@@ -123,6 +130,20 @@ public final class Meter {
   /** In the last whole steps, with no burst left out: a load that comes and goes is not quiet. */
   long savedInFact(int steps) {
     return markOf(savedInFactMarks, 0) - markOf(savedInFactMarks, steps);
+  }
+
+  /**
+   * Whether most saves were late in each of the last three seconds. A backlog that stands so long
+   * is more than this broker can clear, whatever its limit says.
+   */
+  boolean isStrained() {
+    for (int ago = 0; ago < 3 * SECOND_STEPS; ago += SECOND_STEPS) {
+      long late = markOf(lateMarks, ago) - markOf(lateMarks, ago + SECOND_STEPS);
+      if (2 * late <= savedInFact(ago + SECOND_STEPS) - savedInFact(ago)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Those of the step that is not yet whole, and the one before. */
@@ -183,7 +204,9 @@ public final class Meter {
   /** Over the last second, or its life if that is shorter. */
   double messagesPerSecond() {
     int steps = Math.clamp(age(), 1, 100);
-    return Math.max(messages(0, steps), saved(0, steps)) * 100.0 / steps;
+    // A full broker saves in bursts. Were they left out, it would pass for a quiet one.
+    long saves = isStrained() ? savedInFact(steps) : saved(0, steps);
+    return Math.max(messages(0, steps), saves) * 100.0 / steps;
   }
 
   double bytesPerSecond() {

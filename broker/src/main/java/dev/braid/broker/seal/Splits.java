@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -27,6 +28,12 @@ final class Splits {
 
   private static final long SETTLING_MILLIS = 5_000;
   private static final int SETTLING_WAYS = 4;
+  private static final int LARGE_WAYS = 8;
+  private static final int RELIEF_WAYS = 4;
+
+  /** A lane with less than this share of its limit is not what fills a broker. */
+  private static final double LEAST_RELIEF = 0.05;
+
   private static final int MAX_DEPTH = 16;
   private static final int MAX_EXTRA_LANES = 2_048;
 
@@ -36,8 +43,15 @@ final class Splits {
   private final Meters meters;
   private final Feeds feeds;
   private final Supplier<List<PeerMessage.Load>> quietestLogs;
+  private final DoubleSupplier logMessagesPerSecond;
 
-  Splits(Term term, Meters meters, Feeds feeds, Supplier<List<PeerMessage.Load>> quietestLogs) {
+  Splits(
+      Term term,
+      Meters meters,
+      Feeds feeds,
+      Supplier<List<PeerMessage.Load>> quietestLogs,
+      DoubleSupplier logMessagesPerSecond) {
+    this.logMessagesPerSecond = logMessagesPerSecond;
     this.term = term;
     this.meters = meters;
     this.feeds = feeds;
@@ -69,7 +83,10 @@ final class Splits {
     boolean shared = !lane.info().range().isWithinOneKey();
     boolean young = term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
     meter.floodAt(shared ? heat.floodMessages() : Long.MAX_VALUE);
-    if (meter.latestMessages() == 0) {
+    Optional<Plan> relief = meter.isStrained() ? toQuieterLogs(lane, meter) : Optional.empty();
+    if (relief.isPresent()) {
+      return relief;
+    } else if (meter.latestMessages() == 0) {
       return Optional.empty();
     }
     return heat.alarm(shared, !young)
@@ -82,7 +99,7 @@ final class Splits {
                       feeds.readersOf(lane, true).spareWorkers() + 1L,
                       Math.round(rate / term.tuning().laneMessagesPerSecond() / CHILD_HEAT));
               int ways =
-                  evenOverLogs(
+                  fitToLogs(
                       Math.clamp(
                           Math.min((long) Math.ceil(alarm.heat() / CHILD_HEAT), useful),
                           2,
@@ -98,9 +115,32 @@ final class Splits {
             });
   }
 
-  /** With more children than logs, a few more give every log the same number. */
-  private int evenOverLogs(int ways) {
+  /** A lane that is much of a full broker's load goes, in pieces, to those that have far less. */
+  private Optional<Plan> toQuieterLogs(Lane lane, Meter meter) {
+    double rate = meters.messagesPerSecond(lane);
+    double load = logMessagesPerSecond.getAsDouble();
+    if (rate < Math.max(load / RELIEF_WAYS, LEAST_RELIEF * term.tuning().laneMessagesPerSecond())
+        || quietestLogs.get().stream().noneMatch(log -> log.messagesPerSecond() < load / 2)) {
+      return Optional.empty();
+    }
+    return plan(
+        lane,
+        Cuts.levelled(Cuts.of(lane.info().range(), meter.sample(), RELIEF_WAYS, List.of())),
+        rate,
+        1.0 / RELIEF_WAYS,
+        false,
+        Math.round(rate) + " messages a second, and its broker is not keeping up");
+  }
+
+  /**
+   * With more children than logs, a few more give every log the same number. With logs to spare, a
+   * large split takes more of them, since nobody knows how much room a broker has left.
+   */
+  private int fitToLogs(int ways) {
     int logs = Math.max(1, term.directory().logsOfLanes().size());
+    if (ways >= LARGE_WAYS && ways < logs) {
+      return Math.clamp(Math.min(2 * ways, logs - logs / 6), ways, MAX_WAYS);
+    }
     int even = Math.ceilDiv(ways, logs) * logs;
     return ways > logs && even <= MAX_WAYS ? even : ways;
   }

@@ -50,7 +50,7 @@ public final class Weaver {
     this.term = term;
     this.meters = meters;
     this.feeds = feeds;
-    this.splits = new Splits(term, meters, feeds, quietestLogs);
+    this.splits = new Splits(term, meters, feeds, quietestLogs, this::messagesPerSecond);
     this.merges = new Merges(term, meters, feeds);
     this.sealer = new Sealer(term, feeds, meters::messagesPerSecond, this::messagesPerSecond);
     this.onSealed = onSealed;

@@ -100,7 +100,10 @@ final class Courier {
    */
   boolean mayHedge(Link link) {
     long now = host.loop().nanos();
-    if (isSuspect(homeFor(link.node()))) {
+    Link other = detour(link);
+    if (other == null || isSuspect(homeFor(other.node()))) {
+      return false;
+    } else if (isSuspect(homeFor(link.node()))) {
       return true;
     } else if (now < hedgeAt) {
       return false;

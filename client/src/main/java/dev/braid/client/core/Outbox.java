@@ -98,7 +98,7 @@ final class Outbox {
     if (send.doubts == 1) {
       trips.onTrip(now, trip);
     }
-    window.onSaved(now, send.sentAt, trips.queuedNanos(now, trip), flying.size());
+    window.onSaved(now, send.sentAt, trips.queuedNanos(trip), flying.size());
   }
 
   /** One attempt at this send is known not to have been written. */

@@ -434,9 +434,10 @@ public final class ProducerCore implements Link.Listener {
           && outbox.doubtedAt > outbox.progressAt) {
         outbox.vouchedAt = now;
         long silence = now - outbox.progressAt;
+        long millis = silence / Clock.MILLISECOND;
+        boolean broken = reached.soundMillis() <= millis || reached.silentMillis() >= millis / 2;
         // When a second relay cannot reach it either, the node is the likelier cause.
-        if (reached.soundMillis() <= silence / Clock.MILLISECOND
-            && (outbox.hedges == 0 || silence >= SLOW_RELAY_NANOS)) {
+        if (broken && (outbox.hedges == 0 || silence >= SLOW_RELAY_NANOS)) {
           courier.bypass(outbox.node);
           hedge(outbox);
         }

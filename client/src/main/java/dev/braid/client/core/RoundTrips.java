@@ -6,12 +6,13 @@ import dev.braid.protocol.port.Clock;
 final class RoundTrips {
   private static final long SLOWEST_TYPICAL_NANOS = 150 * Clock.MILLISECOND;
 
-  /** The quickest is forgotten by a millisecond a second, since the way may have grown longer. */
-  private static final int FORGETTING = 1_000;
+  /** The quickest is that of the last two such spans, since the way may have grown longer. */
+  private static final long SPAN_NANOS = Clock.SECOND;
 
   private long typical = 8 * Clock.MILLISECOND;
   private long quickest = Long.MAX_VALUE / 2;
-  private long quickestAt;
+  private long quickestBefore = quickest;
+  private long spanBegan;
 
   long typicalNanos() {
     return typical;
@@ -25,13 +26,15 @@ final class RoundTrips {
 
   /** Only of a send that went once, or the answer might be to an earlier attempt. */
   void onTrip(long now, long nanos) {
-    if (queuedNanos(now, nanos) < 0) {
+    if (now - spanBegan >= SPAN_NANOS) {
+      spanBegan = now;
+      quickestBefore = quickest;
       quickest = nanos;
-      quickestAt = now;
     }
+    quickest = Math.min(quickest, nanos);
   }
 
-  long queuedNanos(long now, long tripNanos) {
-    return tripNanos - quickest - (now - quickestAt) / FORGETTING;
+  long queuedNanos(long tripNanos) {
+    return tripNanos - Math.min(quickest, quickestBefore);
   }
 }

@@ -59,9 +59,14 @@ public sealed interface Reply {
   @Tag(12)
   record NoSuchGroup() implements Reply {}
 
-  /** For so long the relay has lost nothing on its way to the node. 0 if the node is silent. */
+  /**
+   * How a relay's way to a node is.
+   *
+   * @param soundMillis for so long it has lost nothing
+   * @param silentMillis for so long the node has had requests to read, and has said nothing
+   */
   @Tag(13)
-  record Reached(int node, long soundMillis) implements Reply {}
+  record Reached(int node, long soundMillis, long silentMillis) implements Reply {}
 
   /** The lane's next {@link Saved} took the leader this long, for which the way is not to blame. */
   @Tag(14)

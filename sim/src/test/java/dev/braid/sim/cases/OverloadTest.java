@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
@@ -116,6 +117,19 @@ class OverloadTest {
     shop.run(1);
 
     assertThat(frames.stream().filter(it -> it.bytes().length > 100_000).count()).isOne();
+  }
+
+  @Test
+  void aWayThatHasOnlyGrownLongerIsNotTakenForACrowdedOne() {
+    SimProducer producer = shop.producers.getFirst();
+    hot = shop.merchant("hot").from(List.of(producer)).at(500);
+    shop.run(2);
+    shop.world.network().impair(producer.machine(), 200 * MILLISECOND, 0);
+    shop.run(10);
+    shop.close();
+
+    assertThat(hot.acknowledgements().longest()).isLessThan(5_000);
+    assertThat(hot.acknowledgements().lastSecond().longest()).isLessThan(250);
   }
 
   private void start(Way way) {

@@ -2,8 +2,10 @@ package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
+import static dev.braid.sim.cases.Shop.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.client.ProducerOptions;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.sim.cluster.SimNode;
@@ -11,6 +13,7 @@ import dev.braid.sim.cluster.SimProducer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -66,6 +69,22 @@ class SlowNetworkTest {
     shop.close();
     assertThat(victim.leads(itsLanes.getFirst().log())).isTrue();
     traffic.keySet().forEach(lane -> assertQuiet(lane, itsLanes.contains(lane) ? goneAt : 0));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void relayingThroughItStallsNobody(Trouble trouble) {
+    ProducerOptions relaying = ProducerOptions.DEFAULT.withDirectConnections(2);
+    List<SimProducer> producers =
+        Stream.generate(() -> shop.cluster.startProducer(TOPIC, relaying)).limit(8).toList();
+    shop.run(1);
+    startTraffic(producers);
+    impair(victim, trouble);
+    shop.run(15);
+    shop.close();
+    traffic.keySet().stream()
+        .filter(lane -> !itsLanes.contains(lane))
+        .forEach(lane -> assertQuiet(lane, 0));
   }
 
   @ParameterizedTest
