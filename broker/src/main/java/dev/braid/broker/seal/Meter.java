@@ -51,6 +51,8 @@ public final class Meter {
       long count = total - lastMark;
       long repaid = (long) Math.max(0, Math.min(count - usual, owed));
       owed += Math.max(0, usual - count) - repaid - owed / MEMORY_STEPS;
+      // A warm lane's chance lulls would add up, and hide the start of a flood.
+      owed = Math.max(0, owed - Math.max(0, Math.sqrt(usual) - 1) / 2);
       steps = Math.min(steps + 1, MEMORY_STEPS);
       usual += (count - usual) / steps;
       total -= repaid;
