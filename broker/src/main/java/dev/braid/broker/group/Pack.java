@@ -95,6 +95,7 @@ record Pack(List<Flow> flows, double messageBytes) {
       left = full;
     } else if (movingPacks < MOST_PACKS
         && nextLevel() == Long.MAX_VALUE
+        && flows.stream().noneMatch(this::hasJustRejoined)
         && those(dry, Pack::hasIdleWorker).size() >= MANY * flows.size()) {
       left = those(flows, flow -> !flow.hasRoom() || flow.credit.used() >= KEEPING_PACE);
     }
@@ -103,6 +104,12 @@ record Pack(List<Flow> flows, double messageBytes) {
     long until = Math.max(front.sent() + apart, party(front)) + 1;
     left.forEach(flow -> flow.apartUntil = until);
     return !left.isEmpty();
+  }
+
+  /** The others' workers were idle while it drew level, which says nothing of their pace. */
+  private boolean hasJustRejoined(Flow flow) {
+    return flow.apartUntil > 0
+        && flow.sent() < flow.apartUntil + APART * offsetsInCredit(flow, messageBytes);
   }
 
   private static boolean hasIdleWorker(Flow flow) {
