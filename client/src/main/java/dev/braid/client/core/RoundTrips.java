@@ -9,13 +9,16 @@ final class RoundTrips {
   /** The quickest is that of the last two such spans, since the way may have grown longer. */
   private static final long SPAN_NANOS = Clock.SECOND;
 
+  private static final long UNKNOWN = Long.MAX_VALUE / 2;
+
   private long typical = 8 * Clock.MILLISECOND;
-  private long quickest = Long.MAX_VALUE / 2;
+  private long quickest = UNKNOWN;
   private long quickestBefore = quickest;
   private long spanBegan;
 
+  /** On a long way, answers that follow each other closely still take a whole trip to begin. */
   long typicalNanos() {
-    return typical;
+    return quickest == UNKNOWN ? typical : Math.max(typical, Math.min(quickest, quickestBefore));
   }
 
   /** Steps towards the median, which one slow node does not move. */

@@ -100,12 +100,13 @@ class OverloadTest {
   void producersDoNotPesterALogThatHasNoLeader() {
     start(Way.DIRECT);
     List<Machine> replicas = replicas();
-    replicas.stream().limit(2).forEach(Machine::kill);
+    shop.world.network().partition(replicas.subList(0, 1), replicas.subList(1, 3));
+    shop.world.network().partition(replicas.subList(1, 2), replicas.subList(2, 3));
     shop.run(2);
     List<SimNetwork.Frame> frames = framesTo(replicas.getLast());
     shop.run(1);
 
-    assertThat(frames.size()).as("frames for the last replica").isLessThan(2 * HALF_LOAD);
+    assertThat(frames.size()).as("frames for one replica").isLessThan(3 * PRODUCERS);
   }
 
   @Test
