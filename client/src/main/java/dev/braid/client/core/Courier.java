@@ -121,6 +121,10 @@ final class Courier {
     home.suspectUntil = host.loop().nanos() + SUSPECT_NANOS;
   }
 
+  boolean isUsualWay(Link link, int node) {
+    return homeFor(node).node == link.node();
+  }
+
   /** Its relay is alive but cannot reach the node, which is no reason to avoid it for the rest. */
   void bypass(int node) {
     homeFor(node).bypassedUntil.put(node, host.loop().nanos() + SUSPECT_NANOS);

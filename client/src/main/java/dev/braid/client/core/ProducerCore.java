@@ -437,7 +437,7 @@ public final class ProducerCore implements Link.Listener {
         long millis = silence / Clock.MILLISECOND;
         boolean broken = reached.soundMillis() <= millis || reached.silentMillis() >= millis / 2;
         // When a second relay cannot reach it either, the node is the likelier cause.
-        if (broken && (outbox.hedges == 0 || silence >= SLOW_RELAY_NANOS)) {
+        if (broken && (courier.isUsualWay(link, outbox.node) || silence >= SLOW_RELAY_NANOS)) {
           courier.bypass(outbox.node);
           hedge(outbox);
         }
