@@ -15,6 +15,9 @@ final class Window {
   private int sends = WIDEST;
   private long narrowedAt;
 
+  /** The delay that last narrowed it; 0 once an answer has been prompt. */
+  private long narrowedForNanos;
+
   int sends() {
     return sends;
   }
@@ -28,11 +31,16 @@ final class Window {
     sends = 1;
   }
 
-  /** It doubles in each round trip that is prompt, and halves in each that is not. */
+  /**
+   * It doubles in each round trip that is prompt, and halves in each whose delay has grown. A delay
+   * that stays as it is may be a slow node's, which sending less would not help.
+   */
   void onSaved(long now, long sentAt, long queuedNanos, int flying) {
     if (queuedNanos < CROWDED_NANOS) {
       sends = Math.min(sends + 1, WIDEST);
-    } else if (sentAt >= narrowedAt) {
+      narrowedForNanos = 0;
+    } else if (sentAt >= narrowedAt && queuedNanos > narrowedForNanos + CROWDED_NANOS / 2) {
+      narrowedForNanos = queuedNanos;
       sends = Math.max(1, Math.min(sends, flying) / 2);
       narrowedAt = now;
     }
