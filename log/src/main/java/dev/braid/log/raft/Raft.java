@@ -12,8 +12,6 @@ import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.Tail;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.ReplicaId;
-import dev.braid.protocol.port.Clock;
-import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
@@ -23,36 +21,21 @@ import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.LeadershipTransferState;
 import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
-import io.microraft.model.message.AppendEntriesFailureResponse;
-import io.microraft.model.message.AppendEntriesRequest;
-import io.microraft.model.message.AppendEntriesSuccessResponse;
-import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
-import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.report.RaftNodeReport;
-import io.microraft.transport.Transport;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 
 /**
  * One MicroRaft node, behind a narrow interface and its guards.
  *
- * <p>Two gates let entries share syncs. Every outgoing reply and vote request waits until all that
- * was written before it is synced. And a leader's own copy counts towards a commit only once it is
- * synced, so any two disks commit: a leader's slow disk delays nothing.
+ * <p>Two gates let entries share syncs. Every {@link Outgoing} reply and vote request waits until
+ * all that was written before it is synced. And a leader's own copy counts towards a commit only
+ * once it is synced, so any two disks commit: a leader's slow disk delays nothing.
  */
 public final class Raft {
-  /**
-   * A commit is not worth a message of its own: followers learn of it with the next entry or
-   * heartbeat.
-   */
-  private static final long QUIET_NANOS = 40 * Clock.MILLISECOND;
-
   /** What Raft asks of, and tells, its replica. */
   public interface Owner {
     /** Whether a candidate whose log ends there may have this replica's vote, or stand. */
@@ -72,40 +55,9 @@ public final class Raft {
     void onUnreadable(Entry entry);
   }
 
-  /** What a leader knows of a follower. */
-  public static final class Follower {
-    private long sentAt;
-    private long heardAt;
-    private Standing standing = Standing.UNFIT;
-    private long unfitAt = Long.MIN_VALUE;
-    private boolean loading;
-
-    /** The term and flow number of the entries that it has been sent, until it answers. */
-    private int unansweredTerm;
-
-    private long unansweredFlow;
-
-    /** A connection keeps its order, so an answer to anything later settles them too. */
-    private void onAnswer(long flow) {
-      unansweredTerm = flow >= unansweredFlow ? 0 : unansweredTerm;
-    }
-
-    public long heardAt() {
-      return heardAt;
-    }
-
-    public boolean hasBeenFitSince(long nanos) {
-      return standing.fit() && unfitAt < nanos;
-    }
-
-    public Standing standing() {
-      return standing;
-    }
-  }
-
   private final ReplicaContext context;
   private final Tail tail;
-  private final Archive archive;
+
   private final Owner owner;
   private final Timekeeper timekeeper;
   private final Handles handles;
@@ -113,19 +65,21 @@ public final class Raft {
   private final RaftState state;
   private final RingGuard ringGuard;
   private final Succession succession;
-  private final Map<ReplicaId, Follower> followers = new HashMap<>();
+  private final Followers followers;
+  private final Outgoing outgoing;
   private long syncAskedUpTo;
-  private boolean probedByGap;
-  private Point canvassed = Point.START;
+
   private boolean stopped;
 
   public Raft(ReplicaContext context, Tail tail, Archive archive, Owner owner) {
     this.context = context;
     this.tail = tail;
-    this.archive = archive;
+
     this.owner = owner;
+    this.followers = new Followers(context, tail, archive, this::onUnreadable);
     this.timekeeper = new Timekeeper(context, this::afterTasks, this::transfer);
     this.handles = new Handles(tail, this::commitIndex);
+    this.outgoing = new Outgoing(context, this, owner, tail, handles, followers);
     long restored = tail.last().index() - archive.latest().point().index();
     check(
         restored <= context.settings().tailEntries() + Timekeeper.PENDING_ENTRIES,
@@ -141,7 +95,7 @@ public final class Raft {
                 .setRandom(context.host().random())
                 .setStore(handles)
                 .setStateMachine(handles)
-                .setTransport(new Outlet())
+                .setTransport(outgoing)
                 .setRaftNodeReportListener(this::onReport)
                 .build();
     this.state = node.state();
@@ -153,6 +107,12 @@ public final class Raft {
   private void onReport(RaftNodeReport report) {
     if (report.getReason() == RaftNodeReport.RaftNodeReportReason.TAKE_SNAPSHOT) {
       ringGuard.afterSnapshot();
+    }
+  }
+
+  private void onUnreadable(Entry entry) {
+    if (!stopped) {
+      owner.onUnreadable(entry);
     }
   }
 
@@ -185,6 +145,11 @@ public final class Raft {
         .filter(id -> !id.equals(context.self()));
   }
 
+  /** Whether it has voted for another in an election that may yet be won. */
+  boolean awaitsItsCandidate() {
+    return votedFor().isPresent() && timekeeper.isElecting();
+  }
+
   public long commitIndex() {
     return Math.max(state.commitIndex(), owner.appliedIndex());
   }
@@ -196,7 +161,7 @@ public final class Raft {
   }
 
   public Follower follower(ReplicaId id) {
-    return followers.computeIfAbsent(id, _ -> new Follower());
+    return followers.of(id);
   }
 
   /** Whether it leads, with nothing uncommitted and no hand-over under way. */
@@ -290,11 +255,7 @@ public final class Raft {
     timekeeper.execute(
         () -> {
           handles.arriving = entries;
-          probedByGap =
-              message instanceof LogMessage.Append append
-                  && append.gap()
-                  && append.term() >= state.term();
-          canvassed = message instanceof LogMessage.Canvass canvass ? canvass.last() : canvassed;
+          outgoing.inAnswerTo(message, state.term());
           node.handle(translated);
           timekeeper.execute(() -> handles.arriving = List.of());
         });
@@ -308,7 +269,7 @@ public final class Raft {
         throw new MalformedException("an append's entries are not in order");
       }
     }
-    if (tail.syncDelayNanos() > QUIET_NANOS) {
+    if (tail.syncDelayNanos() > Followers.QUIET_NANOS) {
       context.send(from, new LogMessage.Syncing(state.term()));
     }
     hand(from, append, entries);
@@ -380,119 +341,6 @@ public final class Raft {
     if (leader != null && tail.durableIndex() > leader.flushedLogIndex()) {
       leader.flushedLogIndex(tail.durableIndex());
       node.tryAdvanceCommitIndex();
-    }
-  }
-
-  /** Where MicroRaft's messages leave. */
-  private final class Outlet implements Transport {
-    @Override
-    public boolean isReachable(RaftEndpoint endpoint) {
-      return true;
-    }
-
-    @Override
-    public void send(RaftEndpoint target, RaftMessage message) {
-      handles.guarded(() -> route(Member.idOf(target), message));
-    }
-
-    private void route(ReplicaId to, RaftMessage message) {
-      int term = message.getTerm();
-      switch (message) {
-        case AppendEntriesRequest request -> sendEntries(to, request);
-        case InstallSnapshotRequest request ->
-            sendGap(
-                to,
-                term,
-                new Point(request.getSnapshotTerm(), request.getSnapshotIndex()),
-                request.getFlowControlSequenceNumber());
-        case AppendEntriesSuccessResponse success ->
-            sendOnceDurable(
-                to,
-                new LogMessage.Appended(
-                    term,
-                    success.getLastLogIndex(),
-                    success.getFlowControlSequenceNumber(),
-                    owner.standing()));
-        case AppendEntriesFailureResponse _ when probedByGap -> owner.onGap(to);
-        case AppendEntriesFailureResponse failure ->
-            sendOnceDurable(
-                to,
-                new LogMessage.Mismatched(
-                    term, failure.getFlowControlSequenceNumber(), tail.last(), commitIndex()));
-        // It promises nothing, and a leader with a slow disk must be able to leave.
-        case TriggerLeaderElectionRequest _ ->
-            context.send(to, Translation.outgoing(message, canvassed));
-        default -> {
-          LogMessage.OfRaft translated = Translation.outgoing(message, canvassed);
-          if (!(translated instanceof LogMessage.Canvass canvass)
-              || (owner.mayElect(context.self(), canvass.last())
-                  && !(canvass.trial() && votedFor().isPresent() && timekeeper.isElecting()))) {
-            sendOnceDurable(to, translated);
-          }
-        }
-      }
-    }
-
-    private void sendOnceDurable(ReplicaId to, LogMessage message) {
-      tail.whenDurable(() -> context.send(to, message));
-    }
-
-    /**
-     * Guard: MicroRaft is never handed a snapshot. The follower fetches a checkpoint's files, syncs
-     * them, and restarts from them.
-     */
-    private void sendGap(ReplicaId to, int term, Point upTo, long flow) {
-      context.send(to, new LogMessage.Append(term, upTo, upTo.index(), flow, true, List.of()));
-    }
-
-    /** Whether it is answering, and so is another, with which entries can commit. */
-    private boolean canSpare(Follower follower) {
-      long lately = context.nanos() - QUIET_NANOS;
-      return follower.heardAt > lately
-          && followers.values().stream().anyMatch(it -> it != follower && it.heardAt > lately);
-    }
-
-    private void sendEntries(ReplicaId to, AppendEntriesRequest request) {
-      Follower follower = follower(to);
-      Point previous = new Point(request.getPreviousLogTerm(), request.getPreviousLogIndex());
-      long flow = request.getFlowControlSequenceNumber();
-      int count = request.getLogEntries().size();
-      if (count == 0 && flow == 0 && context.nanos() - follower.sentAt < QUIET_NANOS) {
-        return;
-      }
-      follower.sentAt = context.nanos();
-      Consumer<List<byte[]>> send =
-          frames ->
-              context.send(
-                  to,
-                  new LogMessage.Append(
-                      request.getTerm(), previous, request.getCommitIndex(), flow, false, frames));
-      Entry first = tail.entry(previous.index() + 1);
-      // Guard: MicroRaft would send the same entries every 100 ms, and jam a slow link for good.
-      if (count == 0 || follower.loading || follower.unansweredTerm == request.getTerm()) {
-        send.accept(List.of());
-      } else if (first == null || (first.frame() == null && !archive.keeps(first.segment()))) {
-        sendGap(to, request.getTerm(), archive.latest().point(), flow);
-      } else {
-        follower.loading = true;
-        follower.unansweredTerm = request.getTerm();
-        follower.unansweredFlow = flow;
-        tail.load(
-            first.index(),
-            previous.index() + count,
-            frames -> {
-              follower.loading = false;
-              if (!frames.isEmpty() && first.frame() == null && canSpare(follower)) {
-                context
-                    .loop()
-                    .schedule(CatchUp.pauseNanos(context, frames), () -> send.accept(frames));
-              } else if (!frames.isEmpty()) {
-                send.accept(frames);
-              } else if (!stopped && tail.holds(first.point())) {
-                owner.onUnreadable(first);
-              }
-            });
-      }
     }
   }
 }

@@ -1,0 +1,34 @@
+package dev.braid.log.raft;
+
+import dev.braid.log.Standing;
+
+/** What a leader knows of a follower. */
+public final class Follower {
+  long sentAt;
+  long heardAt;
+  Standing standing = Standing.UNFIT;
+  long unfitAt = Long.MIN_VALUE;
+  boolean loading;
+
+  /** The term and flow number of the entries that it has been sent, until it answers. */
+  int unansweredTerm;
+
+  long unansweredFlow;
+
+  /** A connection keeps its order, so an answer to anything later settles them too. */
+  void onAnswer(long flow) {
+    unansweredTerm = flow >= unansweredFlow ? 0 : unansweredTerm;
+  }
+
+  public long heardAt() {
+    return heardAt;
+  }
+
+  public boolean hasBeenFitSince(long nanos) {
+    return standing.fit() && unfitAt < nanos;
+  }
+
+  public Standing standing() {
+    return standing;
+  }
+}

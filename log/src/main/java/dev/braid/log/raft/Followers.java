@@ -1,0 +1,102 @@
+package dev.braid.log.raft;
+
+import dev.braid.log.LogMessage;
+import dev.braid.log.Point;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.store.Archive;
+import dev.braid.log.store.Entry;
+import dev.braid.log.store.Tail;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import io.microraft.model.message.AppendEntriesRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * A leader's followers, and the sending of entries to them. MicroRaft says which; the bytes are
+ * ours.
+ */
+final class Followers {
+  /**
+   * A commit is not worth a message of its own: followers learn of it with the next entry or
+   * heartbeat.
+   */
+  static final long QUIET_NANOS = 40 * Clock.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final Tail tail;
+  private final Archive archive;
+  private final Consumer<Entry> onUnreadable;
+  private final Map<ReplicaId, Follower> followers = new HashMap<>();
+
+  Followers(ReplicaContext context, Tail tail, Archive archive, Consumer<Entry> onUnreadable) {
+    this.context = context;
+    this.tail = tail;
+    this.archive = archive;
+    this.onUnreadable = onUnreadable;
+  }
+
+  Follower of(ReplicaId id) {
+    return followers.computeIfAbsent(id, _ -> new Follower());
+  }
+
+  void sendEntries(ReplicaId to, AppendEntriesRequest request) {
+    Follower follower = of(to);
+    Point previous = new Point(request.getPreviousLogTerm(), request.getPreviousLogIndex());
+    long flow = request.getFlowControlSequenceNumber();
+    int count = request.getLogEntries().size();
+    if (count == 0 && flow == 0 && context.nanos() - follower.sentAt < QUIET_NANOS) {
+      return;
+    }
+    follower.sentAt = context.nanos();
+    Consumer<List<byte[]>> send =
+        frames ->
+            context.send(
+                to,
+                new LogMessage.Append(
+                    request.getTerm(), previous, request.getCommitIndex(), flow, false, frames));
+    Entry first = tail.entry(previous.index() + 1);
+    // Guard: MicroRaft would send the same entries every 100 ms, and jam a slow link for good.
+    if (count == 0 || follower.loading || follower.unansweredTerm == request.getTerm()) {
+      send.accept(List.of());
+    } else if (first == null || (first.frame() == null && !archive.keeps(first.segment()))) {
+      sendGap(to, request.getTerm(), archive.latest().point(), flow);
+    } else {
+      follower.loading = true;
+      follower.unansweredTerm = request.getTerm();
+      follower.unansweredFlow = flow;
+      tail.load(
+          first.index(),
+          previous.index() + count,
+          frames -> {
+            follower.loading = false;
+            if (!frames.isEmpty() && first.frame() == null && canSpare(follower)) {
+              context
+                  .loop()
+                  .schedule(CatchUp.pauseNanos(context, frames), () -> send.accept(frames));
+            } else if (!frames.isEmpty()) {
+              send.accept(frames);
+            } else if (tail.holds(first.point())) {
+              onUnreadable.accept(first);
+            }
+          });
+    }
+  }
+
+  /** Whether it is answering, and so is another, with which entries can commit. */
+  private boolean canSpare(Follower follower) {
+    long lately = context.nanos() - QUIET_NANOS;
+    return follower.heardAt > lately
+        && followers.values().stream().anyMatch(it -> it != follower && it.heardAt > lately);
+  }
+
+  /**
+   * Guard: MicroRaft is never handed a snapshot. The follower fetches a checkpoint's files, syncs
+   * them, and restarts from them.
+   */
+  void sendGap(ReplicaId to, int term, Point upTo, long flow) {
+    context.send(to, new LogMessage.Append(term, upTo, upTo.index(), flow, true, List.of()));
+  }
+}

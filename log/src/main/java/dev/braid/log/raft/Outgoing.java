@@ -1,0 +1,104 @@
+package dev.braid.log.raft;
+
+import dev.braid.log.LogMessage;
+import dev.braid.log.Point;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.store.Tail;
+import dev.braid.protocol.model.ReplicaId;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.transport.Transport;
+
+/** Where MicroRaft's messages leave. One that promises anything waits until the disk has it. */
+final class Outgoing implements Transport {
+  private final ReplicaContext context;
+  private final Raft raft;
+  private final Raft.Owner owner;
+  private final Tail tail;
+  private final Handles handles;
+  private final Followers followers;
+  private boolean probedByGap;
+  private Point canvassed = Point.START;
+
+  Outgoing(
+      ReplicaContext context,
+      Raft raft,
+      Raft.Owner owner,
+      Tail tail,
+      Handles handles,
+      Followers followers) {
+    this.context = context;
+    this.raft = raft;
+    this.owner = owner;
+    this.tail = tail;
+    this.handles = handles;
+    this.followers = followers;
+  }
+
+  /** Notes what MicroRaft is about to be handed, since its answer will not say. */
+  void inAnswerTo(LogMessage.OfRaft message, int term) {
+    probedByGap =
+        message instanceof LogMessage.Append append && append.gap() && append.term() >= term;
+    canvassed = message instanceof LogMessage.Canvass canvass ? canvass.last() : canvassed;
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+
+  @Override
+  public void send(RaftEndpoint target, RaftMessage message) {
+    handles.guarded(() -> route(Member.idOf(target), message));
+  }
+
+  private void route(ReplicaId to, RaftMessage message) {
+    int term = message.getTerm();
+    switch (message) {
+      case AppendEntriesRequest request -> followers.sendEntries(to, request);
+      case InstallSnapshotRequest request ->
+          followers.sendGap(
+              to,
+              term,
+              new Point(request.getSnapshotTerm(), request.getSnapshotIndex()),
+              request.getFlowControlSequenceNumber());
+      case AppendEntriesSuccessResponse success ->
+          sendOnceDurable(
+              to,
+              new LogMessage.Appended(
+                  term,
+                  success.getLastLogIndex(),
+                  success.getFlowControlSequenceNumber(),
+                  owner.standing()));
+      case AppendEntriesFailureResponse _ when probedByGap -> owner.onGap(to);
+      case AppendEntriesFailureResponse failure ->
+          sendOnceDurable(
+              to,
+              new LogMessage.Mismatched(
+                  term, failure.getFlowControlSequenceNumber(), tail.last(), raft.commitIndex()));
+      // It promises nothing, and a leader with a slow disk must be able to leave.
+      case TriggerLeaderElectionRequest _ ->
+          context.send(to, Translation.outgoing(message, canvassed));
+      default -> {
+        LogMessage.OfRaft translated = Translation.outgoing(message, canvassed);
+        if (!(translated instanceof LogMessage.Canvass canvass) || mayStand(canvass)) {
+          sendOnceDurable(to, translated);
+        }
+      }
+    }
+  }
+
+  private boolean mayStand(LogMessage.Canvass canvass) {
+    return owner.mayElect(context.self(), canvass.last())
+        && !(canvass.trial() && raft.awaitsItsCandidate());
+  }
+
+  private void sendOnceDurable(ReplicaId to, LogMessage message) {
+    tail.whenDurable(() -> context.send(to, message));
+  }
+}
