@@ -218,7 +218,12 @@ final class CheckedPass implements Pass {
       return ALLOWED;
     }
     Optional<TopicInfo> topic =
-        guard.directory().lane(lane).map(LaneInfo::topic).flatMap(guard.directory()::topic);
+        guard
+            .directory()
+            .lineage()
+            .lane(lane)
+            .map(LaneInfo::topic)
+            .flatMap(guard.directory()::topic);
     return topic.isPresent()
         ? need(action, topic.get().name())
         : defer("this node knows of no lane " + lane);

@@ -1,7 +1,5 @@
 package dev.braid.broker.cluster;
 
-import static dev.braid.protocol.Invariant.check;
-
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
@@ -10,28 +8,20 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
-import dev.braid.protocol.model.Routes;
-import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
-import dev.braid.protocol.wire.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Nodes, logs, topics, groups and lineage. It is the controller's state, and each node has a copy
- * that follows behind. It hears of seals after the fact and in lineage order, so its open lanes
- * always cover each topic exactly, though they may be out of date.
+ * that follows behind.
  */
 public final class Directory {
   /** A copy that is further behind than this many changes is sent the whole directory. */
@@ -60,15 +50,10 @@ public final class Directory {
   private final Map<Integer, LogInfo> logs = new TreeMap<>();
   private final Map<Integer, TopicInfo> topics = new TreeMap<>();
   private final Map<Integer, GroupInfo> groups = new TreeMap<>();
-  private final Map<Long, LaneInfo> lanes = new LinkedHashMap<>();
-  private final Map<Long, Seal> seals = new LinkedHashMap<>();
+  private final Lineage lineage = new Lineage();
+  private final Routing routing = new Routing(this);
 
-  /** By topic, then by the start of their ranges. */
-  private final Map<Integer, TreeMap<Long, LaneInfo>> open = new TreeMap<>();
-
-  /**
-   * The last that was taken of each log. An earlier one can still arrive, by another connection.
-   */
+  /** Each log's latest account of itself. An earlier one may yet arrive, by another connection. */
   private final Map<Integer, Change.LogLed> accounts = new TreeMap<>();
 
   private final List<Departure> departures = new ArrayList<>();
@@ -81,7 +66,7 @@ public final class Directory {
   private long lastLaneNumber = -1;
 
   public void restore(Image image) {
-    Stream.of(nodes, logs, topics, groups, lanes, seals, open, accounts).forEach(Map::clear);
+    Stream.of(nodes, logs, topics, groups, accounts).forEach(Map::clear);
     recent.clear();
     image.accounts.forEach(led -> accounts.put(led.log(), led));
     departures.clear();
@@ -91,14 +76,7 @@ public final class Directory {
     view.logs().forEach(log -> logs.put(log.id(), log));
     view.topics().forEach(topic -> topics.put(topic.id(), topic));
     view.groups().forEach(group -> groups.put(group.id(), group));
-    Set<Long> listed = view.lanes().stream().map(LaneInfo::id).collect(Collectors.toSet());
-    view.seals()
-        .forEach(
-            seal ->
-                seal.parents().stream()
-                    .filter(listed::contains)
-                    .forEach(parent -> seals.put(parent, seal)));
-    view.lanes().forEach(this::add);
+    lineage.restore(view);
     founding = image.founding;
     version = view.version();
     nodesVersion = version;
@@ -126,8 +104,8 @@ public final class Directory {
         List.copyOf(logs()),
         List.copyOf(topics()),
         List.copyOf(groups()),
-        List.copyOf(lanes.values()),
-        seals.values().stream().distinct().toList());
+        List.copyOf(lineage.lanes()),
+        lineage.seals());
   }
 
   /**
@@ -136,20 +114,21 @@ public final class Directory {
    */
   public boolean isNews(Change change) {
     return switch (change) {
-      case Change.LogLed led ->
-          log(led.log())
-              .filter(log -> !Collections.disjoint(log.replicas(), led.voters())) // Not refounded.
-              .filter(
-                  log ->
-                      led.term() > log.term()
-                          || (led.term() == log.term()
-                              && led.since() >= accounts.get(led.log()).since()
-                              && !led.voters().equals(log.voters())))
-              .isPresent();
-      case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(this::isOpen);
-      case Change.LaneRetired retired -> seals.containsKey(retired.lane());
+      case Change.LogLed led -> log(led.log()).filter(log -> isNews(led, log)).isPresent();
+      case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(lineage::isOpen);
+      case Change.LaneRetired retired -> lineage.sealOf(retired.lane()).isPresent();
       default -> false;
     };
+  }
+
+  private boolean isNews(Change.LogLed led, LogInfo log) {
+    if (Collections.disjoint(log.replicas(), led.voters())) {
+      return false; // The log has since been founded afresh.
+    }
+    return led.term() > log.term()
+        || (led.term() == log.term()
+            && led.since() >= accounts.get(led.log()).since()
+            && !led.voters().equals(log.voters()));
   }
 
   public void apply(Change change) {
@@ -177,11 +156,8 @@ public final class Directory {
         logs.put(led.log(), asLed(logs.get(led.log()), led));
         accounts.put(led.log(), led);
       }
-      case Change.LanesSealed sealed when isNews(sealed) -> seal(sealed.seal());
-      case Change.LaneRetired retired when isNews(retired) -> {
-        seals.remove(retired.lane());
-        lanes.remove(retired.lane());
-      }
+      case Change.LanesSealed sealed when isNews(sealed) -> lineage.seal(sealed.seal());
+      case Change.LaneRetired retired when isNews(retired) -> lineage.retire(retired.lane());
       case Change.LeasesEnded ended -> departures.remove(ended.departure());
       case Change.LogLed _, Change.LanesSealed _, Change.LaneRetired _ -> {}
       default -> changeCatalog(change);
@@ -213,17 +189,16 @@ public final class Directory {
     switch (change) {
       case Change.TopicChanged(TopicInfo topic, List<LaneInfo> starting) -> {
         topics.put(topic.id(), topic);
-        starting.forEach(this::add);
+        starting.forEach(lineage::add);
         starting.forEach(
             lane -> lastLaneNumber = Math.max(lastLaneNumber, Ids.numberOf(lane.id())));
         lastId = Math.max(lastId, topic.id());
       }
       case Change.TopicDeleted(int topic) -> {
         topics.remove(topic);
-        open.remove(topic);
+
         groups.values().removeIf(group -> group.topic() == topic);
-        lanes.values().removeIf(lane -> lane.topic() == topic);
-        seals.keySet().retainAll(lanes.keySet());
+        lineage.deleteTopic(topic);
       }
       case Change.GroupCreated(GroupInfo group) -> {
         groups.put(group.id(), group);
@@ -238,83 +213,12 @@ public final class Directory {
     }
   }
 
-  private void seal(Seal seal) {
-    for (long parent : seal.parents()) {
-      LaneInfo lane = lanes.get(parent);
-      seals.put(parent, seal);
-      open.get(lane.topic()).remove(lane.range().start());
-    }
-    seal.children().forEach(this::add);
-  }
-
-  private void add(LaneInfo lane) {
-    lanes.put(lane.id(), lane);
-    if (!seals.containsKey(lane.id())) {
-      check(
-          open.computeIfAbsent(lane.topic(), topic -> new TreeMap<>())
-                  .put(lane.range().start(), lane)
-              == null,
-          "open lanes do not overlap");
-    }
-  }
-
   /** The changes since an earlier version, if they are still remembered. */
   public Optional<List<Change>> changesSince(long earlier) {
     long count = version - earlier;
     return count > recent.size()
         ? Optional.empty()
         : Optional.of(recent.reversed().stream().limit(count).toList().reversed());
-  }
-
-  /** How to reach a log, as far as the controller has heard. */
-  public Optional<Routes.ToLog> routeTo(int id) {
-    return log(id)
-        .map(
-            log ->
-                new Routes.ToLog(
-                    id,
-                    log.term(),
-                    log.leader(),
-                    log.voters().stream().map(ReplicaId::node).toList()));
-  }
-
-  public Stream<Routes.ToNode> routesTo(Stream<Integer> ids) {
-    return ids.distinct()
-        .map(nodes::get)
-        .filter(Objects::nonNull)
-        .map(node -> new Routes.ToNode(node.id(), node.info().address()));
-  }
-
-  public List<Routes.ToNode> routesToAllNodes() {
-    return routesTo(nodes.keySet().stream()).toList();
-  }
-
-  public Routes routesTo(List<Routes.ToLane> toLanes, List<Routes.ToLog> toLogs) {
-    Stream<Integer> involved =
-        toLogs.stream()
-            .flatMap(log -> Stream.concat(Stream.of(log.leader()), log.replicas().stream()));
-    return new Routes(toLanes, toLogs, routesTo(involved).toList());
-  }
-
-  /** To all of a topic's open lanes, and to every node. */
-  public Routes mapOf(int topic) {
-    List<Routes.ToLane> toLanes =
-        openLanes(topic).stream()
-            .map(lane -> new Routes.ToLane(lane.id(), lane.epoch(), lane.range()))
-            .toList();
-    return new Routes(
-        toLanes,
-        logs.keySet().stream().flatMap(log -> routeTo(log).stream()).toList(),
-        routesToAllNodes());
-  }
-
-  public Result.TopicMap topicMap(TopicInfo topic) {
-    List<String> names =
-        groups.values().stream()
-            .filter(group -> group.topic() == topic.id())
-            .map(GroupInfo::name)
-            .toList();
-    return new Result.TopicMap(topic.id(), names, mapOf(topic.id()));
   }
 
   public long version() {
@@ -400,32 +304,11 @@ public final class Directory {
     return groups.containsKey(group.id()) && departures.stream().noneMatch(it -> it.isOf(group));
   }
 
-  public Collection<LaneInfo> lanes() {
-    return lanes.values();
+  public Lineage lineage() {
+    return lineage;
   }
 
-  public Optional<LaneInfo> lane(long id) {
-    return Optional.ofNullable(lanes.get(id));
-  }
-
-  public boolean hasLane(long id) {
-    return lanes.containsKey(id);
-  }
-
-  public boolean isOpen(long lane) {
-    return lanes.containsKey(lane) && !seals.containsKey(lane);
-  }
-
-  public Optional<Seal> sealOf(long lane) {
-    return Optional.ofNullable(seals.get(lane));
-  }
-
-  public Collection<Long> sealedLanes() {
-    return seals.keySet();
-  }
-
-  /** In range order. */
-  public Collection<LaneInfo> openLanes(int topic) {
-    return open.containsKey(topic) ? open.get(topic).values() : List.of();
+  public Routing routing() {
+    return routing;
   }
 }

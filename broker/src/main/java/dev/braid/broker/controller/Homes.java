@@ -58,6 +58,7 @@ final class Homes {
   }
 
   private static Stream<LaneInfo> openLanes(Directory directory) {
-    return directory.topics().stream().flatMap(topic -> directory.openLanes(topic.id()).stream());
+    return directory.topics().stream()
+        .flatMap(topic -> directory.lineage().openLanes(topic.id()).stream());
   }
 }

@@ -238,7 +238,7 @@ public final class Feeds {
   /** How many more open lanes its topic has than it started with. */
   private int extraLanes(Lane lane) {
     int topic = lane.info().topic();
-    return term.directory().openLanes(topic).size()
+    return term.directory().lineage().openLanes(topic).size()
         - term.directory().topic(topic).map(TopicInfo::startingLanes).orElse(0);
   }
 

@@ -220,7 +220,7 @@ public final class Intake {
     } else if (term.lanes().isDeleted(append.topic())) {
       return new Refusal.Rejected(new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic was deleted"));
     } else if (term.directory().topic(append.topic()).isEmpty()
-        || term.directory().isOpen(append.lane())) {
+        || term.directory().lineage().isOpen(append.lane())) {
       return new Refusal.Busy(
           "node " + term.node().id() + " has yet to hear what follows lane " + append.lane());
     }
@@ -228,7 +228,7 @@ public final class Intake {
     return new Refusal.Sealed(
         Refusal.Sealed.RETIRED,
         term.lanes().forgottenBeforeMillis(),
-        term.directory().mapOf(append.topic()));
+        term.directory().routing().toTopic(append.topic()));
   }
 
   /** An append, and whom to answer. */

@@ -68,7 +68,7 @@ final class Successors {
           term.lanes()
               .find(next.lane())
               .flatMap(Lane::seal)
-              .or(() -> term.directory().sealOf(next.lane()));
+              .or(() -> term.directory().lineage().sealOf(next.lane()));
       if (seal.isEmpty() || steps > MAX_STEPS) {
         found.add(next);
         continue;
@@ -82,7 +82,7 @@ final class Successors {
     }
     List<Routes.ToLog> logs =
         found.stream().map(lane -> Ids.logOf(lane.lane())).distinct().map(this::routeTo).toList();
-    return term.directory().routesTo(found, logs);
+    return term.directory().routing().to(found, logs);
   }
 
   private Routes.ToLog routeTo(int log) {
@@ -93,7 +93,8 @@ final class Successors {
             term.node().id(),
             term.replica().voters().stream().map(ReplicaId::node).toList())
         : term.directory()
-            .routeTo(log)
+            .routing()
+            .toLog(log)
             .orElse(new Routes.ToLog(log, 0, Ids.NO_NODE, List.of(term.node().id())));
   }
 }

@@ -1,6 +1,6 @@
 package dev.braid.broker.lead;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
 import dev.braid.protocol.model.Ids;
@@ -44,10 +44,10 @@ public final class Expiry {
 
   /** The directory learns of a parent before its child, so one that it lacks has been retired. */
   private List<Long> unexpiredParents(Lane lane) {
-    Directory directory = term.directory();
+    Lineage lineage = term.directory().lineage();
     return lane.info().parents().stream()
         .filter(parent -> !expired.contains(parent))
-        .filter(parent -> directory.hasLane(parent) || !directory.hasLane(lane.id()))
+        .filter(parent -> lineage.hasLane(parent) || !lineage.hasLane(lane.id()))
         .toList();
   }
 
@@ -72,6 +72,6 @@ public final class Expiry {
   /** Forgets the lanes that are gone. */
   void prune() {
     doomed.removeIf(lane -> term.lanes().get(lane) == null);
-    expired.removeIf(lane -> !term.directory().hasLane(lane));
+    expired.removeIf(lane -> !term.directory().lineage().hasLane(lane));
   }
 }

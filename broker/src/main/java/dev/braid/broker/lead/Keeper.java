@@ -2,6 +2,7 @@ package dev.braid.broker.lead;
 
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.lane.Command;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -32,7 +33,7 @@ public final class Keeper {
     if (directory.catalogVersion() > Math.max(adopting, adopted.version())) {
       adopting = directory.catalogVersion();
       List<LaneInfo> starting =
-          directory.lanes().stream()
+          directory.lineage().lanes().stream()
               .filter(
                   lane ->
                       lane.log() == term.log()
@@ -69,13 +70,13 @@ public final class Keeper {
 
   /** What this log knows that the directory does not. */
   public Stream<Change> news() {
-    Directory directory = term.directory();
+    Lineage lineage = term.directory().lineage();
     Stream<Change> sealed =
         term.lanes().all().stream()
-            .filter(lane -> lane.isSealed() && directory.isOpen(lane.id()))
+            .filter(lane -> lane.isSealed() && lineage.isOpen(lane.id()))
             .map(lane -> new Change.LanesSealed(lane.seal().orElseThrow()));
     Stream<Change> retired =
-        directory.sealedLanes().stream()
+        lineage.sealedLanes().stream()
             .filter(lane -> Ids.logOf(lane) == term.log() && term.lanes().isGone(lane))
             .map(Change.LaneRetired::new);
     return Stream.concat(sealed, retired);

@@ -1,6 +1,6 @@
 package dev.braid.broker.lead;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Run;
@@ -108,11 +108,11 @@ final class Retention {
    * know its successors, and no producer may still be in doubt about it.
    */
   private boolean mayRetire(Lane lane, TopicSettings settings, long now) {
-    Directory directory = term.directory();
+    Lineage lineage = term.directory().lineage();
     return lane.isSpent()
         && lane.sequences().isEmpty()
-        && directory.sealOf(lane.id()).isPresent()
-        && lane.info().parents().stream().noneMatch(directory::hasLane)
+        && lineage.sealOf(lane.id()).isPresent()
+        && lane.info().parents().stream().noneMatch(lineage::hasLane)
         && lane.seal().orElseThrow().timeMillis()
             < Math.min(
                 term.lanes().forgottenBeforeMillis(),

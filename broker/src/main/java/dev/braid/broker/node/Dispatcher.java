@@ -115,7 +115,7 @@ public final class Dispatcher {
     if (!roster.hear(session, status)) {
       session.send(new Reply.NoSuchGroup());
     } else if (shouldListNodes(session)) {
-      session.send(new Reply.Nodes(directory.version(), directory.routesToAllNodes()));
+      session.send(new Reply.Nodes(directory.version(), directory.routing().toAllNodes()));
     } else if (node.nanos() - session.answeredAt > Limits.LEASE_NANOS) {
       // So that a worker with nothing to do here can tell a live connection from a dead one.
       session.answeredAt = node.nanos();

@@ -140,7 +140,8 @@ final class Leader {
   private void read(Operation.ReadLane read, Consumer<Result> done) {
     Lane lane = term.lanes().get(read.lane());
     if (lane == null) {
-      boolean soon = !term.lanes().isGone(read.lane()) && term.directory().hasLane(read.lane());
+      boolean soon =
+          !term.lanes().isGone(read.lane()) && term.directory().lineage().hasLane(read.lane());
       done.accept(
           Result.Failed.of(
               soon ? Problem.Code.UNAVAILABLE : Problem.Code.INVALID,

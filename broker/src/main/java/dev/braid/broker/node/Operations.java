@@ -44,7 +44,7 @@ final class Operations {
           done.accept(new Result.Cluster(directory.view()));
       case Operation.FetchMap fetch when directory.topic(fetch.topic()).isPresent() -> {
         node.marks().hit("node.map_served");
-        done.accept(directory.topicMap(directory.topic(fetch.topic()).orElseThrow()));
+        done.accept(directory.routing().mapOf(directory.topic(fetch.topic()).orElseThrow()));
       }
       case Operation.OnLane onLane -> onLane(onLane, done);
       case Operation.OnController _, Operation.DescribeCluster _, Operation.FetchMap _ ->

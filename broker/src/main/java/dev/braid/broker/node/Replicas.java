@@ -181,7 +181,7 @@ public final class Replicas {
 
   /** A replica's own word on who leads, unless the directory's is newer. */
   static Routes routeTo(NodeContext node, int log, Optional<Replica> replica) {
-    Optional<Routes.ToLog> listed = node.directory().routeTo(log);
+    Optional<Routes.ToLog> listed = node.directory().routing().toLog(log);
     Optional<Routes.ToLog> own =
         replica
             .filter(it -> it.isOpen() && it.term() >= listed.map(Routes.ToLog::term).orElse(0))
@@ -192,7 +192,7 @@ public final class Replicas {
                         it.term(),
                         it.leader(),
                         it.voters().stream().map(ReplicaId::node).toList()));
-    return node.directory().routesTo(List.of(), own.or(() -> listed).stream().toList());
+    return node.directory().routing().to(List.of(), own.or(() -> listed).stream().toList());
   }
 
   /** What the logs led here know that the directory does not. */

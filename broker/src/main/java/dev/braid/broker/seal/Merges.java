@@ -118,7 +118,7 @@ final class Merges {
       return false;
     }
     List<LaneInfo> family =
-        term.directory().openLanes(info.topic()).stream()
+        term.directory().lineage().openLanes(info.topic()).stream()
             .filter(other -> other.origin().root().equals(info.origin().root()))
             .toList();
     return family.size() <= FEW_LANES

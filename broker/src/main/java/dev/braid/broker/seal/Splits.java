@@ -68,7 +68,7 @@ final class Splits {
             .filter(
                 topic ->
                     topic.settings().splitting()
-                        && term.directory().openLanes(topic.id()).size()
+                        && term.directory().lineage().openLanes(topic.id()).size()
                             < topic.startingLanes() + MAX_EXTRA_LANES)
             .isPresent();
   }

@@ -1,0 +1,103 @@
+package dev.braid.broker.cluster;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Seal;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The directory's lanes and seals. It hears of seals after the fact, and of parents before their
+ * children, so its open lanes always cover each topic exactly, though they may be out of date.
+ */
+public final class Lineage {
+  private final Map<Long, LaneInfo> lanes = new LinkedHashMap<>();
+  private final Map<Long, Seal> seals = new LinkedHashMap<>();
+
+  /** By topic, then by the start of their ranges. */
+  private final Map<Integer, TreeMap<Long, LaneInfo>> open = new TreeMap<>();
+
+  Lineage() {}
+
+  void restore(ClusterView view) {
+    Stream.of(lanes, seals, open).forEach(Map::clear);
+    Set<Long> listed = view.lanes().stream().map(LaneInfo::id).collect(Collectors.toSet());
+    for (Seal seal : view.seals()) {
+      seal.parents().stream().filter(listed::contains).forEach(parent -> seals.put(parent, seal));
+    }
+    view.lanes().forEach(this::add);
+  }
+
+  void add(LaneInfo lane) {
+    lanes.put(lane.id(), lane);
+    if (!seals.containsKey(lane.id())) {
+      check(
+          open.computeIfAbsent(lane.topic(), topic -> new TreeMap<>())
+                  .put(lane.range().start(), lane)
+              == null,
+          "open lanes do not overlap");
+    }
+  }
+
+  void seal(Seal seal) {
+    for (long parent : seal.parents()) {
+      LaneInfo lane = lanes.get(parent);
+      seals.put(parent, seal);
+      open.get(lane.topic()).remove(lane.range().start());
+    }
+    seal.children().forEach(this::add);
+  }
+
+  void retire(long lane) {
+    seals.remove(lane);
+    lanes.remove(lane);
+  }
+
+  void deleteTopic(int topic) {
+    open.remove(topic);
+    lanes.values().removeIf(lane -> lane.topic() == topic);
+    seals.keySet().retainAll(lanes.keySet());
+  }
+
+  List<Seal> seals() {
+    return seals.values().stream().distinct().toList();
+  }
+
+  public Collection<LaneInfo> lanes() {
+    return lanes.values();
+  }
+
+  public Optional<LaneInfo> lane(long id) {
+    return Optional.ofNullable(lanes.get(id));
+  }
+
+  public boolean hasLane(long id) {
+    return lanes.containsKey(id);
+  }
+
+  public boolean isOpen(long lane) {
+    return lanes.containsKey(lane) && !seals.containsKey(lane);
+  }
+
+  public Optional<Seal> sealOf(long lane) {
+    return Optional.ofNullable(seals.get(lane));
+  }
+
+  public Collection<Long> sealedLanes() {
+    return seals.keySet();
+  }
+
+  /** In range order. */
+  public Collection<LaneInfo> openLanes(int topic) {
+    return open.containsKey(topic) ? open.get(topic).values() : List.of();
+  }
+}

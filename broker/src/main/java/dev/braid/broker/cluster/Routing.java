@@ -1,0 +1,69 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.wire.Result;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What the directory can tell a client about where to send. */
+public final class Routing {
+  private final Directory directory;
+
+  Routing(Directory directory) {
+    this.directory = directory;
+  }
+
+  /** As far as the controller has heard. */
+  public Optional<Routes.ToLog> toLog(int id) {
+    return directory.log(id).map(Routing::toLog);
+  }
+
+  private static Routes.ToLog toLog(LogInfo log) {
+    return new Routes.ToLog(
+        log.id(), log.term(), log.leader(), log.voters().stream().map(ReplicaId::node).toList());
+  }
+
+  public List<Routes.ToNode> toAllNodes() {
+    return directory.nodes().stream().map(Routing::toNode).toList();
+  }
+
+  private static Routes.ToNode toNode(NodeStatus node) {
+    return new Routes.ToNode(node.id(), node.info().address());
+  }
+
+  /** To these lanes and logs, and to every node that they name. */
+  public Routes to(List<Routes.ToLane> lanes, List<Routes.ToLog> logs) {
+    List<Routes.ToNode> nodes =
+        logs.stream()
+            .flatMap(log -> Stream.concat(Stream.of(log.leader()), log.replicas().stream()))
+            .distinct()
+            .flatMap(id -> directory.node(id).stream())
+            .map(Routing::toNode)
+            .toList();
+    return new Routes(lanes, logs, nodes);
+  }
+
+  /** To all of a topic's open lanes, and to every log and node. */
+  public Routes toTopic(int topic) {
+    List<Routes.ToLane> lanes =
+        directory.lineage().openLanes(topic).stream()
+            .map(lane -> new Routes.ToLane(lane.id(), lane.epoch(), lane.range()))
+            .toList();
+    return new Routes(lanes, directory.logs().stream().map(Routing::toLog).toList(), toAllNodes());
+  }
+
+  public Result.TopicMap mapOf(TopicInfo topic) {
+    List<String> groups =
+        directory.groups().stream()
+            .filter(group -> group.topic() == topic.id())
+            .map(GroupInfo::name)
+            .toList();
+    return new Result.TopicMap(topic.id(), groups, toTopic(topic.id()));
+  }
+}
