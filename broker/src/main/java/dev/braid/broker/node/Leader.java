@@ -116,9 +116,9 @@ final class Leader {
 
   void onPeerMessage(int from, PeerMessage.ToLeader message) {
     switch (message) {
-      case PeerMessage.Reserve reserve -> weaver.sealer().onReserve(reserve);
+      case PeerMessage.Reserve reserve -> weaver.nursery().onReserve(reserve);
       case PeerMessage.Reserved reserved -> weaver.sealer().onReserved(reserved);
-      case PeerMessage.Open open -> weaver.sealer().onOpen(from, open);
+      case PeerMessage.Open open -> weaver.nursery().onOpen(from, open);
       case PeerMessage.Opened opened -> weaver.sealer().onOpened(opened);
       case PeerMessage.Rehome rehome -> weaver.rehome(rehome.lane(), rehome.toLog());
       case PeerMessage.Await await -> feeds.onAwait(from, await);
@@ -133,7 +133,7 @@ final class Leader {
     if (operation instanceof Operation.ReadLane read) {
       read(read, done);
     } else {
-      weaver.perform(operation, done);
+      weaver.byHand().perform(operation, done);
     }
   }
 

@@ -41,7 +41,6 @@ public final class Sealer {
   private static final long DIALLED_NANOS = 30 * Clock.MILLISECOND;
   private static final long PATIENT_NANOS = 150 * Clock.MILLISECOND;
   private static final long RESEND_NANOS = 100 * Clock.MILLISECOND;
-  private static final long REMIND_NANOS = Clock.SECOND;
 
   /** A log that takes this share of what one lane may is too busy to take in a move. */
   private static final double BUSY_LOG = 0.4;
@@ -66,21 +65,23 @@ public final class Sealer {
   private final Feeds feeds;
   private final ToDoubleFunction<Lane> laneMessagesPerSecond;
   private final DoubleSupplier logMessagesPerSecond;
+  private final Runnable onSealed;
   private final Map<Long, Attempt> attempts = new TreeMap<>();
   private final Map<Long, Attempt> byParent = new HashMap<>();
   private long lastAttempt;
   private long resendAt;
-  private long remindAt;
 
   Sealer(
       Term term,
       Feeds feeds,
       ToDoubleFunction<Lane> laneMessagesPerSecond,
-      DoubleSupplier logMessagesPerSecond) {
-    this.laneMessagesPerSecond = laneMessagesPerSecond;
+      DoubleSupplier logMessagesPerSecond,
+      Runnable onSealed) {
     this.term = term;
     this.feeds = feeds;
+    this.laneMessagesPerSecond = laneMessagesPerSecond;
     this.logMessagesPerSecond = logMessagesPerSecond;
+    this.onSealed = onSealed;
   }
 
   public boolean isSealing(Lane lane) {
@@ -203,6 +204,7 @@ public final class Sealer {
           attempt.plan.parentIds(),
           children);
     }
+    onSealed.run();
     attempt.done.accept(firstChild);
   }
 
@@ -240,48 +242,10 @@ public final class Sealer {
     }
   }
 
-  public void onReserve(PeerMessage.Reserve reserve) {
-    // Until the controller knows that a log has formed, it may found it afresh.
-    boolean known = term.directory().log(term.log()).filter(log -> log.term() > 0).isPresent();
-    if (known && !term.node().isDiskFull()) {
-      term.proposals()
-          .hurry(
-              reserve.command(),
-              reservation -> tellClaimant(reserve.command().claim(), reservation));
-    }
-  }
-
-  public void onOpen(int from, PeerMessage.Open open) {
-    term.proposals()
-        .hurry(
-            open.command(),
-            result ->
-                term.node()
-                    .peers()
-                    .send(
-                        from,
-                        new PeerMessage.Opened(open.fromLog(), open.command().reservation())));
-  }
-
-  private void tellClaimant(Command.Claim claim, long reservation) {
-    term.node()
-        .peers()
-        .sendToLeader(
-            new PeerMessage.Reserved(
-                claim.log(), claim, reservation, logMessagesPerSecond.getAsDouble()));
-  }
-
-  void tick() {
-    long now = term.nanos();
+  void tick(long now) {
     if (now >= resendAt) {
       resendAt = now + RESEND_NANOS;
       term.lanes().openings().keySet().forEach(this::resolve);
-    }
-    if (now >= remindAt) {
-      remindAt = now + REMIND_NANOS;
-      term.lanes()
-          .reservations()
-          .forEach(reservation -> tellClaimant(reservation.claim(), reservation.id()));
     }
   }
 }

@@ -1,0 +1,89 @@
+package dev.braid.broker.seal;
+
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The splits, moves and merges that an operator asks for. */
+public final class ByHand {
+  private static final String RULES =
+      "a split is 2 to "
+          + Splits.MAX_WAYS
+          + " ways, of more than one position; a move is to another log; a"
+          + " merge is of adjacent lanes from one starting lane";
+
+  private final Term term;
+  private final Splits splits;
+  private final Merges merges;
+  private final Sealer sealer;
+
+  ByHand(Term term, Splits splits, Merges merges, Sealer sealer) {
+    this.term = term;
+    this.splits = splits;
+    this.merges = merges;
+    this.sealer = sealer;
+  }
+
+  public void perform(Operation.OnLane operation, Consumer<Result> done) {
+    List<Long> ids = new ArrayList<>(List.of(operation.lane()));
+    if (operation instanceof Operation.MergeLanes merge) {
+      ids.addAll(merge.others());
+    }
+    List<Lane> lanes = ids.stream().map(term.lanes()::get).toList();
+    if (lanes.stream().anyMatch(lane -> lane == null || lane.isSealed())) {
+      done.accept(notOpen(ids));
+    } else if (lanes.stream().anyMatch(sealer::isSealing)) {
+      done.accept(
+          Result.Failed.of(Problem.Code.UNAVAILABLE, "a seal is already under way among " + ids));
+    } else {
+      planFor(operation, lanes)
+          .ifPresentOrElse(
+              plan -> sealer.begin(plan, child -> done.accept(resultOf(operation, child))),
+              () -> done.accept(Result.Failed.of(Problem.Code.INVALID, RULES)));
+    }
+  }
+
+  private Optional<Plan> planFor(Operation.OnLane operation, List<Lane> lanes) {
+    String reason = "asked for by an operator";
+    return switch (operation) {
+      case Operation.SplitLane split when split.ways() >= 2 && split.ways() <= Splits.MAX_WAYS ->
+          splits.byHand(lanes.getFirst(), split.ways(), reason);
+      case Operation.MoveLane move
+          when move.log() != term.log()
+              && move.log() != Ids.CONTROLLER_LOG
+              && term.directory().log(move.log()).isPresent() ->
+          Optional.of(merges.move(lanes.getFirst(), move.log(), reason));
+      case Operation.MergeLanes _
+          when lanes.size() > 1
+              && IntStream.range(1, lanes.size())
+                  .allMatch(i -> Merges.adjoins(lanes.get(i - 1), lanes.get(i))) ->
+          Optional.of(merges.merge(lanes, reason));
+      default -> Optional.empty();
+    };
+  }
+
+  private Result notOpen(List<Long> ids) {
+    boolean soon =
+        ids.stream().anyMatch(id -> Ids.logOf(id) == term.log() && term.lanes().mayCome(id));
+    return Result.Failed.of(
+        soon ? Problem.Code.UNAVAILABLE : Problem.Code.INVALID,
+        "not an open lane of log " + term.log() + " among " + ids);
+  }
+
+  private static Result resultOf(Operation.OnLane operation, long firstChild) {
+    if (firstChild == 0) {
+      return Result.Failed.of(Problem.Code.UNAVAILABLE, "the other log is down or too busy");
+    }
+    return operation instanceof Operation.MoveLane
+        ? new Result.Moved(firstChild)
+        : new Result.Done();
+  }
+}
