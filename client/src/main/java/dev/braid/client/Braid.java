@@ -2,7 +2,7 @@ package dev.braid.client;
 
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Maps;
-import dev.braid.client.core.Rehearsal;
+import dev.braid.client.core.SealRehearsal;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.net.Threads;
 import dev.braid.net.Tls;
@@ -44,7 +44,7 @@ public final class Braid implements AutoCloseable {
   private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
 
   static {
-    Rehearsal.play();
+    SealRehearsal.play();
   }
 
   private Braid(Builder builder) {

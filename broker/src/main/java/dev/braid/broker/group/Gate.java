@@ -21,17 +21,17 @@ final class Gate {
   private static final long ASK_FOR_STOPPED_GROUP_NANOS = Clock.SECOND;
 
   /** Finds a lane's feed for a group; or null. */
-  interface Feeds {
+  interface Lookup {
     Feed of(long lane, int group);
   }
 
   private final Term term;
-  private final Feeds feeds;
+  private final Lookup feeds;
 
   /** Unanswered questions, and the node that asked each. */
   private final Map<PeerMessage.Await, Integer> questions = new LinkedHashMap<>();
 
-  Gate(Term term, Feeds feeds) {
+  Gate(Term term, Lookup feeds) {
     this.term = term;
     this.feeds = feeds;
   }
@@ -59,28 +59,24 @@ final class Gate {
 
   /** Answers each question that now can be. */
   void answer() {
-    questions
-        .entrySet()
-        .removeIf(
-            entry -> {
-              PeerMessage.Await question = entry.getKey();
-              Feed parent = feeds.of(question.parent(), question.group());
-              if (parent == null
-                  ? !term.lanes().isGone(question.parent())
-                  : !parent.hasFinished(question.range())) {
-                return parent == null; // The log has yet to adopt the group, or has dropped it.
-              }
-              term.node()
-                  .peers()
-                  .send(
-                      entry.getValue(),
-                      new PeerMessage.Finished(
-                          Ids.logOf(question.child()),
-                          question.parent(),
-                          question.group(),
-                          question.child()));
-              return true;
-            });
+    questions.entrySet().removeIf(asked -> settle(asked.getKey(), asked.getValue()));
+  }
+
+  /** Answers if it can, and says whether the question may be forgotten. */
+  private boolean settle(PeerMessage.Await question, int from) {
+    Feed parent = feeds.of(question.parent(), question.group());
+    boolean finished =
+        parent == null
+            ? term.lanes().isGone(question.parent())
+            : parent.hasFinished(question.range());
+    if (finished) {
+      long child = question.child();
+      var answer =
+          new PeerMessage.Finished(Ids.logOf(child), question.parent(), question.group(), child);
+      term.node().peers().send(from, answer);
+    }
+    // With no feed, the log has yet to adopt the group, or has dropped it.
+    return finished || parent == null;
   }
 
   /**

@@ -40,14 +40,14 @@ public final class Broker implements Connection.Listener {
   private static final long REDIAL_NANOS = 1_500 * Clock.MILLISECOND;
 
   /** How long a node that has handed over stays, to tell clients where to go. */
-  private static final long LINGER_NANOS = 300 * Clock.MILLISECOND;
+  private static final long FAREWELL_NANOS = 300 * Clock.MILLISECOND;
 
   private final NodeContext node;
   private final Guard guard;
   private final Crowd crowd = new Crowd();
   private final Echoes echoes;
   private final Roster roster;
-  private final Follower follower;
+  private final DirectoryCopy directoryCopy;
   private final Replicas replicas;
   private final Dispatcher dispatcher;
   private final Map<Connection, Session> sessions = new HashMap<>();
@@ -65,9 +65,9 @@ public final class Broker implements Connection.Listener {
     echoes = new Echoes(node, crowd);
     guard = new Guard(node);
     roster = new Roster(node);
-    follower = new Follower(node);
-    replicas = new Replicas(node, roster, follower);
-    dispatcher = new Dispatcher(node, replicas, roster, follower, crowd);
+    directoryCopy = new DirectoryCopy(node);
+    replicas = new Replicas(node, roster, directoryCopy);
+    dispatcher = new Dispatcher(node, replicas, roster, directoryCopy, crowd);
   }
 
   /** Holds clients to these rules, and to this many connections. Call it first before starting. */
@@ -77,7 +77,7 @@ public final class Broker implements Connection.Listener {
 
   public void start() {
     foundAt = node.nanos() + (node.settings().formatNodes() > 0 ? 0 : REDIAL_NANOS);
-    follower.start(
+    directoryCopy.start(
         replicas,
         () -> {
           started = true;
@@ -96,7 +96,7 @@ public final class Broker implements Connection.Listener {
         && replicas.all().anyMatch(replica -> replica.isServing() && replica.voters().size() > 1)) {
       node.loop().schedule(TICK_NANOS, () -> awaitHandOver(deadline, done));
     } else {
-      node.loop().schedule(LINGER_NANOS, done);
+      node.loop().schedule(FAREWELL_NANOS, done);
     }
   }
 
@@ -133,7 +133,7 @@ public final class Broker implements Connection.Listener {
             replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
     Standing standing = new Standing(willing, reach);
     replicas.all().forEach(replica -> replica.setStanding(standing));
-    follower.tick();
+    directoryCopy.tick();
     roster.prune();
     long untilNext = node.loop().untilNext(TICK_NANOS);
     node.stalls().onTick(untilNext);

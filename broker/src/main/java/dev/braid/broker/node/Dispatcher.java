@@ -25,7 +25,7 @@ public final class Dispatcher {
   private final NodeContext node;
   private final Replicas replicas;
   private final Roster roster;
-  private final Follower follower;
+  private final DirectoryCopy directoryCopy;
   private final Operations operations;
   private final Crowd crowd;
   private final Anteroom anteroom;
@@ -33,13 +33,17 @@ public final class Dispatcher {
   private final Relays relays;
 
   public Dispatcher(
-      NodeContext node, Replicas replicas, Roster roster, Follower follower, Crowd crowd) {
+      NodeContext node,
+      Replicas replicas,
+      Roster roster,
+      DirectoryCopy directoryCopy,
+      Crowd crowd) {
     this.crowd = crowd;
     this.node = node;
     this.replicas = replicas;
     this.roster = roster;
-    this.follower = follower;
-    this.operations = new Operations(node, replicas, follower);
+    this.directoryCopy = directoryCopy;
+    this.operations = new Operations(node, replicas, directoryCopy);
     this.anteroom = new Anteroom(node, replicas);
     this.lookout = new Lookout(node, replicas);
     this.relays = new Relays(node);
@@ -144,8 +148,8 @@ public final class Dispatcher {
       }
       case PeerMessage.Introduce introduce -> node.peers().onIntroduced(introduce.node());
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
-      case PeerMessage.Heartbeat heartbeat -> follower.onHeartbeat(from, heartbeat);
-      case PeerMessage.Update update -> follower.onUpdate(from, update);
+      case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
+      case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);
       case PeerMessage.ReadFor read ->
           replicas
               .laneLog(Ids.logOf(read.request().lane()))

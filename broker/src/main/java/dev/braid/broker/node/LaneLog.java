@@ -21,7 +21,7 @@ final class LaneLog implements StateMachine {
   private final int id;
   private final Replica replica;
   private final Roster roster;
-  private final Follower follower;
+  private final DirectoryCopy directoryCopy;
   private final Evictions evictions = new Evictions();
   private Lanes lanes;
   private Leader leader;
@@ -31,11 +31,11 @@ final class LaneLog implements StateMachine {
       int id,
       Function<StateMachine, Replica> replicas,
       Roster roster,
-      Follower follower) {
+      DirectoryCopy directoryCopy) {
     this.node = node;
     this.id = id;
     this.roster = roster;
-    this.follower = follower;
+    this.directoryCopy = directoryCopy;
     this.lanes = new Lanes(id, new byte[0]);
     this.replica = replicas.apply(this);
   }
@@ -92,9 +92,10 @@ final class LaneLog implements StateMachine {
   public void onLeading() {
     Term term = new Term(node, id, replica.term(), replica, lanes, new Proposals(node, replica));
     leader =
-        new Leader(term, roster, follower, () -> Replicas.routeTo(node, id, Optional.of(replica)));
+        new Leader(
+            term, roster, directoryCopy, () -> Replicas.routeTo(node, id, Optional.of(replica)));
     leader.start();
-    follower.beatSoon();
+    directoryCopy.beatSoon();
   }
 
   @Override

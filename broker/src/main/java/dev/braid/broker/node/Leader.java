@@ -42,11 +42,12 @@ final class Leader {
   private boolean offered;
   private boolean watching;
 
-  Leader(Term term, Roster roster, Follower follower, Supplier<Routes> leaderHint) {
+  Leader(Term term, Roster roster, DirectoryCopy directoryCopy, Supplier<Routes> leaderHint) {
     Meters meters = new Meters(term.node().loop());
     this.term = term;
     this.feeds = new Feeds(term, roster, meters::messagesPerSecond);
-    this.weaver = new Weaver(term, meters, feeds, follower::quietestLogs, follower::beatSoon);
+    this.weaver =
+        new Weaver(term, meters, feeds, directoryCopy::quietestLogs, directoryCopy::beatSoon);
     this.intake = new Intake(term, meters, weaver, leaderHint);
     this.keeper = new Keeper(term);
   }

@@ -20,12 +20,12 @@ final class Operations {
 
   private final NodeContext node;
   private final Replicas replicas;
-  private final Follower follower;
+  private final DirectoryCopy directoryCopy;
 
-  Operations(NodeContext node, Replicas replicas, Follower follower) {
+  Operations(NodeContext node, Replicas replicas, DirectoryCopy directoryCopy) {
     this.node = node;
     this.replicas = replicas;
-    this.follower = follower;
+    this.directoryCopy = directoryCopy;
   }
 
   void perform(Operation operation, Consumer<Result> done) {
@@ -53,7 +53,7 @@ final class Operations {
               .filter(Controller::isLeading)
               .ifPresentOrElse(
                   controller -> controller.perform(operation, done),
-                  () -> done.accept(redirect(follower.controller(), "the controller")));
+                  () -> done.accept(redirect(directoryCopy.controller(), "the controller")));
     }
   }
 

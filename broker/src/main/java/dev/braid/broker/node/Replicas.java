@@ -37,15 +37,15 @@ public final class Replicas {
 
   private final NodeContext node;
   private final Roster roster;
-  private final Follower follower;
+  private final DirectoryCopy directoryCopy;
   private final Map<Integer, Hosted> hosted = new TreeMap<>();
   private final Map<Integer, LaneLog> laneLogs = new TreeMap<>();
   private Controller controller;
 
-  public Replicas(NodeContext node, Roster roster, Follower follower) {
+  public Replicas(NodeContext node, Roster roster, DirectoryCopy directoryCopy) {
     this.node = node;
     this.roster = roster;
-    this.follower = follower;
+    this.directoryCopy = directoryCopy;
   }
 
   /**
@@ -120,10 +120,10 @@ public final class Replicas {
         machine -> new Replica(context, node.disk(), "log-" + log + "-" + generation, machine);
     Replica replica;
     if (log == Ids.CONTROLLER_LOG) {
-      controller = new Controller(node, replicas, follower::beatSoon);
+      controller = new Controller(node, replicas, directoryCopy::beatSoon);
       replica = controller.replica();
     } else {
-      laneLogs.put(log, new LaneLog(node, log, replicas, roster, follower));
+      laneLogs.put(log, new LaneLog(node, log, replicas, roster, directoryCopy));
       replica = laneLogs.get(log).replica();
     }
     hosted.put(log, new Hosted(id, replica));
@@ -142,10 +142,8 @@ public final class Replicas {
     if (message.log() == Ids.CONTROLLER_LOG
         && node.directory().version() == 0
         && message.message() instanceof LogMessage.Inquire) {
-      host(
-          Ids.CONTROLLER_LOG,
-          message
-              .toGeneration()); // With no controller yet, only its peers can say that this is one.
+      // With no controller yet, only its peers can say that this is one.
+      host(Ids.CONTROLLER_LOG, message.toGeneration());
     }
     Hosted here = hosted.get(message.log());
     if (here != null && here.id.generation() == message.toGeneration()) {

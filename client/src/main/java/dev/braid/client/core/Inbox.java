@@ -37,13 +37,13 @@ public final class Inbox {
 
   private final Clock clock;
   private final Reports reports;
-  private final Map<Long, Slice> slices = new LinkedHashMap<>();
+  private final Map<Long, HeldSlice> slices = new LinkedHashMap<>();
 
   /** A grant is never taken up again: its return may still be on its way to a later leader. */
   private final Map<Long, Returned> returned = new LinkedHashMap<>();
 
   private final Stopwatch stopwatch = new Stopwatch();
-  private Slice running;
+  private HeldSlice running;
   private boolean closed;
   private long turnStartedAt;
 
@@ -59,7 +59,7 @@ public final class Inbox {
    * @param threadClock the time as that thread sees it, which the simulator advances in the handler
    */
   public boolean takeTurn(Predicate<Delivery> handler, Clock threadClock) {
-    Slice slice;
+    HeldSlice slice;
     Page page;
     synchronized (this) {
       slice = closed ? null : nextRunnable(threadClock.nanos());
@@ -97,8 +97,8 @@ public final class Inbox {
     return true;
   }
 
-  private Slice nextRunnable(long now) {
-    for (Slice slice : slices.values()) {
+  private HeldSlice nextRunnable(long now) {
+    for (HeldSlice slice : slices.values()) {
       if (slice.isRunnable(now)) {
         slices.put(slice.grant, slices.remove(slice.grant)); // To the back of the queue.
         turnStartedAt = now;
@@ -110,7 +110,7 @@ public final class Inbox {
   }
 
   private synchronized void endTurn(
-      Slice slice, long now, long nanos, int handled, boolean failed) {
+      HeldSlice slice, long now, long nanos, int handled, boolean failed) {
     running = null;
     stopwatch.add(nanos, failed ? 0 : handled);
     slice.failures = handled > 0 ? 0 : slice.failures;
@@ -137,16 +137,16 @@ public final class Inbox {
       giveUp(node, assign.grant(), 0);
       return;
     }
-    Slice slice =
+    HeldSlice slice =
         slices.computeIfAbsent(
-            assign.grant(), grant -> new Slice(grant, assign.offset(), clock.nanos()));
+            assign.grant(), grant -> new HeldSlice(grant, assign.offset(), clock.nanos()));
     slice.node = node;
     reports.send(node, slice.report());
   }
 
   synchronized void lease(int node, Reply.Lease lease) {
     for (long grant : lease.grants()) {
-      Slice slice = slices.get(grant);
+      HeldSlice slice = slices.get(grant);
       if (slice == null) {
         giveUp(node, grant, 0);
       } else {
@@ -161,14 +161,14 @@ public final class Inbox {
   }
 
   synchronized void deliver(Reply.Deliver deliver) {
-    Slice slice = slices.get(deliver.grant());
+    HeldSlice slice = slices.get(deliver.grant());
     if (slice != null) {
       slice.receive(deliver);
     }
   }
 
   synchronized void revoke(int node, long grant) {
-    Slice slice = slices.get(grant);
+    HeldSlice slice = slices.get(grant);
     if (slice == null) {
       giveUp(node, grant, 0);
     } else {
@@ -191,14 +191,14 @@ public final class Inbox {
     List.copyOf(slices.values()).forEach(this::revoke);
   }
 
-  private void revoke(Slice slice) {
+  private void revoke(HeldSlice slice) {
     slice.revoked = true;
     if (slice != running) {
       giveBack(slice);
     }
   }
 
-  private void giveBack(Slice slice) {
+  private void giveBack(HeldSlice slice) {
     slices.remove(slice.grant);
     giveUp(slice.node, slice.grant, slice.handled);
   }
@@ -217,7 +217,7 @@ public final class Inbox {
     while (oldest.hasNext() && now - oldest.next().at() > REMEMBER_NANOS) {
       oldest.remove();
     }
-    for (Slice slice : List.copyOf(slices.values())) {
+    for (HeldSlice slice : List.copyOf(slices.values())) {
       if (now - slice.leasedAt > 3 * Limits.LEASE_NANOS) {
         revoke(slice);
       } else if (slice.mark() != slice.reportedMark) {

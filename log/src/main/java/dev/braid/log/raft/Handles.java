@@ -58,7 +58,7 @@ final class Handles implements RaftStore, StateMachine {
 
   /** The replica counts as having voted in its term: it may have, and an old disk would not say. */
   RestoredRaftState restore(ReplicaId self, Checkpoint checkpoint) {
-    RaftEndpoint local = new Member(self);
+    RaftEndpoint local = new Endpoint(self);
     Members members = checkpoint.members();
     Point point = checkpoint.point();
     RaftGroupMembersView view = view(members.index(), members);
@@ -99,8 +99,8 @@ final class Handles implements RaftStore, StateMachine {
     return MODEL
         .createRaftGroupMembersViewBuilder()
         .setLogIndex(index)
-        .setMembers(Member.all(members.all()))
-        .setVotingMembers(Member.all(members.voters()))
+        .setMembers(Endpoint.all(members.all()))
+        .setVotingMembers(Endpoint.all(members.voters()))
         .build();
   }
 
@@ -111,9 +111,9 @@ final class Handles implements RaftStore, StateMachine {
             : MODEL
                 .createUpdateRaftGroupMembersOpBuilder()
                 .setMode(modeOf(entry.change().step()))
-                .setEndpoint(new Member(entry.change().subject()))
-                .setMembers(Member.all(entry.members().all()))
-                .setVotingMembers(Member.all(entry.members().voters()))
+                .setEndpoint(new Endpoint(entry.change().subject()))
+                .setMembers(Endpoint.all(entry.members().all()))
+                .setVotingMembers(Endpoint.all(entry.members().voters()))
                 .build();
     return MODEL
         .createLogEntryBuilder()
@@ -137,11 +137,11 @@ final class Handles implements RaftStore, StateMachine {
             .filter(it -> modeOf(it) == change.getMode())
             .findAny()
             .orElseThrow();
-    List<ReplicaId> voters = Member.idsOf(change.getVotingMembers());
+    List<ReplicaId> voters = Endpoint.idsOf(change.getVotingMembers());
     List<ReplicaId> learners =
-        Member.idsOf(change.getMembers()).stream().filter(id -> !voters.contains(id)).toList();
+        Endpoint.idsOf(change.getMembers()).stream().filter(id -> !voters.contains(id)).toList();
     return MemberChange.CODEC.encode(
-        new MemberChange(step, Member.idOf(change.getEndpoint()), voters, learners));
+        new MemberChange(step, Endpoint.idOf(change.getEndpoint()), voters, learners));
   }
 
   void guarded(Runnable callback) {

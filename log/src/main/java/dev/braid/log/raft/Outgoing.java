@@ -54,7 +54,7 @@ final class Outgoing implements Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    handles.guarded(() -> route(Member.idOf(target), message));
+    handles.guarded(() -> route(Endpoint.idOf(target), message));
   }
 
   private void route(ReplicaId to, RaftMessage message) {

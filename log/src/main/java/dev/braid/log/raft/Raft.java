@@ -135,13 +135,13 @@ public final class Raft {
   }
 
   public Optional<ReplicaId> leader() {
-    return Optional.ofNullable(state.leader()).map(Member::idOf);
+    return Optional.ofNullable(state.leader()).map(Endpoint::idOf);
   }
 
   /** Whom it has voted for in this term, other than itself. */
   public Optional<ReplicaId> votedFor() {
     return Optional.ofNullable(state.votedEndpoint())
-        .map(Member::idOf)
+        .map(Endpoint::idOf)
         .filter(id -> !id.equals(context.self()));
   }
 
@@ -156,7 +156,7 @@ public final class Raft {
 
   /** Only while it leads. */
   public long matchIndex(ReplicaId id) {
-    FollowerState progress = state.leaderState().getFollowerStateOrNull(new Member(id));
+    FollowerState progress = state.leaderState().getFollowerStateOrNull(new Endpoint(id));
     return progress == null ? 0 : progress.matchIndex();
   }
 
@@ -187,7 +187,7 @@ public final class Raft {
           step != MemberChange.Step.PROMOTE || members.votingMemberCount() < 3,
           "a log never has four voters");
       return !node.changeMembership(
-              new Member(subject), Handles.modeOf(step), members.getLogIndex())
+              new Endpoint(subject), Handles.modeOf(step), members.getLogIndex())
           .isCompletedExceptionally();
     }
     return false;
@@ -199,7 +199,7 @@ public final class Raft {
    */
   public void tryTransfer(ReplicaId target) {
     if (isAtRest() && matchIndex(target) == tail.last().index()) {
-      var _ = node.transferLeadership(new Member(target));
+      var _ = node.transferLeadership(new Endpoint(target));
     }
   }
 
@@ -251,7 +251,7 @@ public final class Raft {
 
   private void hand(ReplicaId from, LogMessage.OfRaft message, List<Entry> entries) {
     RaftMessage translated =
-        Translation.incoming(context.log(), new Member(from), message, entries);
+        Translation.incoming(context.log(), new Endpoint(from), message, entries);
     timekeeper.execute(
         () -> {
           handles.arriving = entries;
@@ -278,7 +278,7 @@ public final class Raft {
   /** Guard: a leader would step down when both followers' disks stall, which no election mends. */
   private void onSyncing(ReplicaId from, LogMessage.Syncing syncing) {
     if (isLeader() && syncing.term() == state.term()) {
-      Optional.ofNullable(state.leaderState().getFollowerStateOrNull(new Member(from)))
+      Optional.ofNullable(state.leaderState().getFollowerStateOrNull(new Endpoint(from)))
           .ifPresent(progress -> progress.responseReceived(-1, timekeeper.millis()));
     }
   }
@@ -293,7 +293,7 @@ public final class Raft {
     hand(from, appended, List.of());
     if (isLeader() && matchIndex(from) > 0 && matchIndex(from) < tail.last().index()) {
       // The answer to a resend frees the follower, but MicroRaft would wait for a heartbeat.
-      timekeeper.execute(() -> node.sendAppendEntriesRequest(new Member(from)));
+      timekeeper.execute(() -> node.sendAppendEntriesRequest(new Endpoint(from)));
     }
   }
 
@@ -302,7 +302,7 @@ public final class Raft {
    * though its disk may since have been rolled back. Go straight to a point that must match.
    */
   private void onMismatched(ReplicaId from, LogMessage.Mismatched mismatched) {
-    FollowerState progress = state.leaderState().getFollowerStateOrNull(new Member(from));
+    FollowerState progress = state.leaderState().getFollowerStateOrNull(new Endpoint(from));
     if (progress != null) {
       long shared =
           tail.holds(mismatched.last())
@@ -313,7 +313,7 @@ public final class Raft {
       progress.responseReceived(mismatched.flow(), timekeeper.millis());
       follower(from).sentAt = 0;
       follower(from).onAnswer(mismatched.flow());
-      timekeeper.execute(() -> node.sendAppendEntriesRequest(new Member(from)));
+      timekeeper.execute(() -> node.sendAppendEntriesRequest(new Endpoint(from)));
     }
   }
 

@@ -38,20 +38,20 @@ final class Succession {
 
   /** Nothing listens where a process has ended. */
   void onRefused(int peer) {
-    if (state.leader() != null && Member.idOf(state.leader()).node() == peer) {
-      giveUpOn(Member.idOf(state.leader()), SETTLE_NANOS);
+    if (state.leader() != null && Endpoint.idOf(state.leader()).node() == peer) {
+      giveUpOn(Endpoint.idOf(state.leader()), SETTLE_NANOS);
     }
   }
 
   void onCanvass(ReplicaId candidate) {
-    if (new Member(candidate).equals(state.leader())) {
+    if (new Endpoint(candidate).equals(state.leader())) {
       giveUpOn(candidate, SECOND_CHANCE_NANOS);
     }
   }
 
   private void giveUpOn(ReplicaId leader, long afterNanos) {
     List<ReplicaId> heirs =
-        Member.idsOf(state.effectiveGroupMembers().getVotingMembers()).stream()
+        Endpoint.idsOf(state.effectiveGroupMembers().getVotingMembers()).stream()
             .filter(voter -> !voter.equals(leader))
             .toList();
     if (heirs.contains(context.self())) {

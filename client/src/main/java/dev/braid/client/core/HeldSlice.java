@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * A slice that a worker holds. Guarded by its {@link Inbox}, but for what the handler's thread
  * reads between calls.
  */
-final class Slice {
+final class HeldSlice {
   /** Pages that may wait for an earlier one. More are dropped, and sent again. */
   private static final int EARLY_PAGES = 256;
 
@@ -46,7 +46,7 @@ final class Slice {
   /** The first page's messages, once decoded. Touched only by the handler's thread. */
   ArrayDeque<Delivery> decoded;
 
-  Slice(long grant, long offset, long now) {
+  HeldSlice(long grant, long offset, long now) {
     this.grant = grant;
     this.received = offset;
     this.handled = offset;

@@ -6,17 +6,17 @@ import java.util.Collection;
 import java.util.List;
 
 /** A replica, as MicroRaft names it. */
-record Member(ReplicaId id) implements RaftEndpoint {
+record Endpoint(ReplicaId id) implements RaftEndpoint {
   static ReplicaId idOf(RaftEndpoint endpoint) {
-    return ((Member) endpoint).id;
+    return ((Endpoint) endpoint).id;
   }
 
   static List<ReplicaId> idsOf(Collection<RaftEndpoint> endpoints) {
-    return endpoints.stream().map(Member::idOf).toList();
+    return endpoints.stream().map(Endpoint::idOf).toList();
   }
 
   static List<RaftEndpoint> all(List<ReplicaId> ids) {
-    return ids.stream().<RaftEndpoint>map(Member::new).toList();
+    return ids.stream().<RaftEndpoint>map(Endpoint::new).toList();
   }
 
   @Override

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.protocol.model.Seal;
 import org.junit.jupiter.api.Test;
 
-class RehearsalTest {
+class SaleRehearsalTest {
   @Test
   void itReachesEveryKindOfSeal() {
-    assertThat(new Rehearsal().play()).extracting(Seal::kind).contains(Seal.Kind.values());
+    assertThat(new SaleRehearsal().play()).extracting(Seal::kind).contains(Seal.Kind.values());
   }
 }

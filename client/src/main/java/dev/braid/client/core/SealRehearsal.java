@@ -12,8 +12,8 @@ import java.util.List;
  * Runs what a producer does with a seal, once, so that its first real one does not stall a shared
  * thread on loading that code.
  */
-public final class Rehearsal {
-  private Rehearsal() {}
+public final class SealRehearsal {
+  private SealRehearsal() {}
 
   public static void play() {
     List<Routes.ToLane> halves =

@@ -20,7 +20,7 @@ import java.util.TreeSet;
  * Keeps this node's copy of the directory up to date, and tells the controller the node's news. The
  * copy is saved now and then, so that a node that restarts can serve without the controller.
  */
-public final class Follower {
+public final class DirectoryCopy {
   private static final long BEAT_NANOS = 250 * Clock.MILLISECOND;
   private static final long LOST_NANOS = 600 * Clock.MILLISECOND;
   private static final long SAVE_NANOS = Clock.SECOND;
@@ -40,7 +40,7 @@ public final class Follower {
   private long savedVersion;
   private long saveAt;
 
-  public Follower(NodeContext node) {
+  public DirectoryCopy(NodeContext node) {
     this.node = node;
     this.directory = node.directory();
     this.folder = node.disk().open("node");

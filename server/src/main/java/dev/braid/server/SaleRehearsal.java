@@ -38,8 +38,8 @@ import org.slf4j.LoggerFactory;
  * A node's first real split comes at its busiest moment, and loading and linking that code then
  * stalled its loop for 100 ms.
  */
-final class Rehearsal {
-  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+final class SaleRehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(SaleRehearsal.class);
   private static final Duration DELAY = Duration.ofSeconds(1);
 
   /** With fewer, it would take more from the node than it gives. */
@@ -63,7 +63,7 @@ final class Rehearsal {
   private long handled;
   private long hired;
 
-  Rehearsal() {
+  SaleRehearsal() {
     List<Machine> machines =
         IntStream.rangeClosed(1, NODES).mapToObj(id -> world.machine("node-" + id)).toList();
     contact = new Contact(machines.stream().map(Machine::address).toList(), "");
@@ -82,7 +82,10 @@ final class Rehearsal {
   static void startSoon() {
     if (Runtime.getRuntime().availableProcessors() >= LEAST_CORES) {
       Thread thread =
-          Thread.ofPlatform().name("braid-rehearsal").daemon().unstarted(Rehearsal::playUnheard);
+          Thread.ofPlatform()
+              .name("braid-rehearsal")
+              .daemon()
+              .unstarted(SaleRehearsal::playUnheard);
       mute(thread);
       thread.start();
     }
@@ -91,7 +94,7 @@ final class Rehearsal {
   private static void playUnheard() {
     try {
       Thread.sleep(DELAY);
-      new Rehearsal().play();
+      new SaleRehearsal().play();
     } catch (InterruptedException | RuntimeException | AssertionError | LinkageError e) {
       Thread.ofVirtual()
           .start(() -> LOG.warn("the rehearsal failed, so the first split will be slower", e));
