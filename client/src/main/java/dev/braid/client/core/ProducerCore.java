@@ -26,8 +26,6 @@ import java.util.function.Consumer;
 public final class ProducerCore implements Link.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long RELAY_TICK_NANOS = 5 * Clock.MILLISECOND;
-  private static final long RELAY_PATIENCE_NANOS = 12 * Clock.MILLISECOND;
-  private static final long SLOW_RELAY_NANOS = 600 * Clock.MILLISECOND;
   private static final long OVERDUE_NANOS = 25 * Clock.MILLISECOND;
   private static final long RESEND_NANOS = 2 * Clock.SECOND;
   private static final long DEAD_LINK_NANOS = 3 * Clock.SECOND;
@@ -43,6 +41,7 @@ public final class ProducerCore implements Link.Listener {
   private final String topic;
   private final Links links;
   private final Courier courier;
+  private final Hedges hedges;
   private final Leaders leaders = new Leaders();
   private final RoundTrips trips = new RoundTrips();
   private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
@@ -68,6 +67,7 @@ public final class ProducerCore implements Link.Listener {
     this.topic = topic;
     this.links = new Links(host, contact, this);
     this.courier = new Courier(host, links, directConnections);
+    this.hedges = new Hedges(loop, courier, trips, this::pump);
   }
 
   /**
@@ -403,54 +403,16 @@ public final class ProducerCore implements Link.Listener {
     } else if (silence >= RESEND_NANOS) {
       retryLater(outbox, "no answer from node " + outbox.node);
     } else if (link.node() != outbox.node) {
-      doubtRelay(outbox, now);
-    }
-  }
-
-  /** Another relay is no help if the leader is slow, so the relay is asked which of them is. */
-  private void doubtRelay(Outbox outbox, long now) {
-    long patience = Math.max(RELAY_PATIENCE_NANOS, 2 * trips.typicalNanos());
-    long unanswered = now - outbox.doubtedAt;
-    if (outbox.doubtedAt > Math.max(outbox.progressAt, outbox.vouchedAt)) {
-      if (unanswered >= SLOW_RELAY_NANOS
-          || (unanswered >= patience * 2 / 3 && courier.mayHedge(outbox.link))) {
-        courier.distrust(outbox.link);
-        hedge(outbox);
-      }
-    } else if (now - outbox.progressAt
-        >= Math.max(
-            patience << Math.min(2 * outbox.hedges, MAX_DOUBLINGS),
-            3 * (outbox.vouchedAt - outbox.progressAt))) {
-      outbox.doubtedAt = now;
-      outbox.link.send(new Request.Reach(outbox.node));
+      hedges.onSilence(outbox, now);
     }
   }
 
   private void onReached(Link link, Reply.Reached reached) {
     long now = loop.nanos();
     for (Outbox outbox : List.copyOf(outboxes.values())) {
-      if (outbox.link == link
-          && outbox.node == reached.node()
-          && outbox.doubtedAt > outbox.progressAt) {
-        outbox.vouchedAt = now;
-        long silence = now - outbox.progressAt;
-        long millis = silence / Clock.MILLISECOND;
-        boolean broken = reached.soundMillis() <= millis || reached.silentMillis() >= millis / 2;
-        // When a second relay cannot reach it either, the node is the likelier cause.
-        if (broken && (courier.isUsualWay(link, outbox.node) || silence >= SLOW_RELAY_NANOS)) {
-          courier.bypass(outbox.node);
-          hedge(outbox);
-        }
+      if (outbox.link == link && outbox.node == reached.node()) {
+        hedges.onReached(outbox, reached, now);
       }
     }
-  }
-
-  /** Sends again by another relay. */
-  private void hedge(Outbox outbox) {
-    Link other = courier.detour(outbox.link);
-    outbox.rewind(outbox.hedges++ > 0);
-    outbox.link = other;
-    outbox.progressAt = loop.nanos();
-    pump(outbox);
   }
 }
