@@ -111,12 +111,16 @@ final class CheckedPass implements Pass {
     Rules earlier = rules;
     rules = guard.rules();
     producingTo = null;
-    Optional<Problem> problem =
-        !rules.principal(certifiedName, token).equals(Optional.of(principal))
-            ? deny("the token of " + principal + " has been revoked")
-            : joined == null ? ALLOWED : judgeStatus(joined);
+    Optional<Problem> problem = judgeAgain();
     rules = problem.isEmpty() ? rules : earlier;
     return problem;
+  }
+
+  private Optional<Problem> judgeAgain() {
+    if (!rules.principal(certifiedName, token).equals(Optional.of(principal))) {
+      return deny("the token of " + principal + " has been revoked");
+    }
+    return joined == null ? ALLOWED : judgeStatus(joined);
   }
 
   private Optional<Problem> judge(Request request) {

@@ -104,22 +104,10 @@ final class Feed {
 
   /** Brings the flows into line with the cursor. */
   void sync(Map<Long, Flow> byGrant, boolean inherited) {
-    List<Slice> slices = cursor().slices();
     List<Flow> next =
-        slices.stream()
+        cursor().slices().stream()
             .map(
-                slice ->
-                    byGrant.computeIfAbsent(
-                        slice.grant(),
-                        grant -> {
-                          Double planned = plannedShares.remove(slice.range());
-                          return new Flow(
-                              term,
-                              this,
-                              slice,
-                              planned == null ? 1.0 / slices.size() : planned,
-                              inherited);
-                        }))
+                slice -> byGrant.computeIfAbsent(slice.grant(), grant -> newFlow(slice, inherited)))
             .toList();
     if (!next.equals(flows)) {
       end(flows.stream().filter(flow -> !next.contains(flow)).toList(), byGrant);
@@ -127,6 +115,12 @@ final class Feed {
       stopAt = NO_STOP;
       reslicedAt = term.nanos();
     }
+  }
+
+  private Flow newFlow(Slice slice, boolean inherited) {
+    Double planned = plannedShares.remove(slice.range());
+    double share = planned == null ? 1.0 / cursor().slices().size() : planned;
+    return new Flow(term, this, slice, share, inherited);
   }
 
   static void end(List<Flow> ended, Map<Long, Flow> byGrant) {
@@ -219,28 +213,20 @@ final class Feed {
     } else if (flow.successors != null && flow.isVacant()) {
       reslice(
           List.of(flow),
-          flow.successors.stream()
-              .map(
-                  slice ->
-                      new Slice(
-                          0,
-                          slice.range(),
-                          flow.handled,
-                          slice.worker() != 0 || isDone(flow)
-                              ? slice.worker()
-                              : team().give(0, flow.grant)))
-              .toList());
+          flow.successors.stream().map(it -> succeed(flow, it.range(), it.worker())).toList());
     } else if (stopAt != NO_STOP
         && flows.stream()
             .allMatch(it -> it.handled == stopAt && it.successors == null && !it.replaced)) {
       // They have handled all that they were sent, so their leases need not be waited out.
       term.mark("group.rejoined");
-      reslice(
-          flows,
-          List.of(
-              new Slice(
-                  0, lane.info().range(), stopAt, isDone(flow) ? 0 : team().give(0, flow.grant))));
+      reslice(flows, List.of(succeed(flow, lane.info().range(), 0)));
     }
+  }
+
+  /** A slice that starts where the flow stopped. A worker of 0 is chosen now, if one is needed. */
+  private Slice succeed(Flow flow, Range range, long worker) {
+    long chosen = worker != 0 || isDone(flow) ? worker : team().give(0, flow.grant);
+    return new Slice(0, range, flow.handled, chosen);
   }
 
   /** Whether the flow will never have anything more to send. */

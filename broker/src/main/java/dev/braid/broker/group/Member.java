@@ -56,7 +56,10 @@ public final class Member {
 
   /** The last status heard no later than a time; or null. */
   Heard heardBy(long nanos) {
-    return latest.at <= nanos ? latest : earlier != null && earlier.at <= nanos ? earlier : null;
+    if (latest.at <= nanos) {
+      return latest;
+    }
+    return earlier != null && earlier.at <= nanos ? earlier : null;
   }
 
   boolean isLive(long now) {

@@ -71,14 +71,14 @@ final class Merges {
       }
     }
     List<List<Lane>> whole =
-        runs(fragments, lane -> isReady(lane, calms.get(lane.id()).calmSince)).stream()
-            .filter(run -> rangeOf(run).equals(run.getFirst().info().origin().root()))
+        rows(fragments, lane -> isReady(lane, calms.get(lane.id()).calmSince)).stream()
+            .filter(row -> rangeOf(row).equals(row.getFirst().info().origin().root()))
             .toList();
-    List<List<Lane>> runs =
+    List<List<Lane>> rows =
         whole.isEmpty()
-            ? runs(fragments, lane -> isReady(lane, calms.get(lane.id()).idleSince))
+            ? rows(fragments, lane -> isReady(lane, calms.get(lane.id()).idleSince))
             : whole;
-    runs.forEach(run -> plans.add(merge(run, "quiet")));
+    rows.forEach(row -> plans.add(merge(row, "quiet")));
     return plans;
   }
 
@@ -130,24 +130,24 @@ final class Merges {
   }
 
   /**
-   * The runs of two or more adjacent lanes at home that pass the test, each as long as its heat
+   * The rows of two or more adjacent lanes at home that pass the test, each as long as its heat
    * allows.
    */
-  private List<List<Lane>> runs(List<Lane> fragments, Predicate<Lane> test) {
-    List<List<Lane>> runs = new ArrayList<>();
+  private List<List<Lane>> rows(List<Lane> fragments, Predicate<Lane> test) {
+    List<List<Lane>> rows = new ArrayList<>();
     double heat = 0;
     for (Lane lane : fragments) {
       if (isHome(lane) && test.test(lane)) {
         heat += calms.get(lane.id()).heat;
-        if (runs.isEmpty() || heat > MERGED || !adjoins(runs.getLast().getLast(), lane)) {
-          runs.add(new ArrayList<>());
+        if (rows.isEmpty() || heat > MERGED || !adjoins(rows.getLast().getLast(), lane)) {
+          rows.add(new ArrayList<>());
           heat = calms.get(lane.id()).heat;
         }
-        runs.getLast().add(lane);
+        rows.getLast().add(lane);
       }
     }
-    runs.removeIf(run -> run.size() < 2);
-    return runs;
+    rows.removeIf(row -> row.size() < 2);
+    return rows;
   }
 
   static boolean adjoins(Lane left, Lane right) {
@@ -158,8 +158,8 @@ final class Merges {
         && a.origin().root().equals(b.origin().root());
   }
 
-  private static Range rangeOf(List<Lane> run) {
-    return new Range(run.getFirst().info().range().start(), run.getLast().info().range().end());
+  private static Range rangeOf(List<Lane> row) {
+    return new Range(row.getFirst().info().range().start(), row.getLast().info().range().end());
   }
 
   /** A whole starting lane that moves takes its home with it. */
@@ -177,24 +177,24 @@ final class Merges {
         reason);
   }
 
-  Plan merge(List<Lane> run, String reason) {
-    LaneInfo.Origin first = run.getFirst().info().origin();
-    boolean whole = rangeOf(run).equals(first.root());
+  Plan merge(List<Lane> row, String reason) {
+    LaneInfo.Origin first = row.getFirst().info().origin();
+    boolean whole = rangeOf(row).equals(first.root());
     int depth =
         whole
             ? 0
             : Math.max(
                 1,
-                run.stream().mapToInt(lane -> lane.info().origin().depth()).max().orElseThrow()
+                row.stream().mapToInt(lane -> lane.info().origin().depth()).max().orElseThrow()
                     - 1);
     long quietMillis =
-        run.stream().mapToLong(lane -> lane.info().origin().quietMillis()).max().orElseThrow();
+        row.stream().mapToLong(lane -> lane.info().origin().quietMillis()).max().orElseThrow();
     LaneInfo.Origin origin =
         new LaneInfo.Origin(first.root(), whole ? term.log() : first.homeLog(), depth, quietMillis);
     return new Plan(
         Seal.Kind.MERGE,
-        run,
-        List.of(new Plan.Piece(rangeOf(run), 0, true)),
+        row,
+        List.of(new Plan.Piece(rangeOf(row), 0, true)),
         origin,
         List.of(),
         true,

@@ -1,0 +1,2 @@
+/** The disk's port, on real files and threads. */
+package dev.braid.server.disk;

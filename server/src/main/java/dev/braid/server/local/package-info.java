@@ -1,0 +1,2 @@
+/** A cluster of real processes on this machine. */
+package dev.braid.server.local;
