@@ -14,6 +14,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage
 - [A node's threads](node-threads.md)
 - [Security](security.md), and [the console](console.md)
+- [The house](house.md): which classes were parted or renamed, and which were left
 
 **Speed and size**
 - [The baseline](baseline.md)
