@@ -21,6 +21,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The cost of a message](cost-of-a-message.md): where a flash sale's time goes
 - [One scan for all slices](backlogs.md) of a backlog
 - [What grows with the cluster](scale.md)
+- [Overload must not feed itself](overload.md)
 
 **Evidence**
 - [Bugs](bugs.md), and how each was found

@@ -25,12 +25,9 @@ fall into 32 districts by ID, and one random node of each relays to the rest. Up
 them there is no cliff: at 64, half the sends still go straight. The price is 2,100 producers' connections on each of Tallyway's
 brokers, where two homes would have cost 130.
 
-A relay that is slow for 20 ms is avoided for a second, through whichever home spoke last, and is asked a question that it can
-answer by itself. If it does not in a second, it is replaced. The first version could not replace a silent relay at all: each
-resend reset the timer that would have. `RelayTest` failed on that before the change.
-
-A stalled send used to ask the log's other replicas who leads every 150 ms. By arithmetic, 20,000 producers behind one dead leader
-would then send each follower 66,000 questions a second. They now ask their own relays three times in four, and back off.
+A relay that does not answer for itself is avoided for a second, through whichever home spoke last, and replaced if it stays silent.
+The first version could not replace a silent relay at all: each resend reset the timer that would have. `RelayTest` failed on that
+before the change. When a send goes again, and whom a stalled producer asks, are in [overload.md](overload.md).
 
 ## On real machines
 - **Resending after 20 ms collapsed the first relayed sale.** Once the cluster was merely busy, every send went twice: 400,000 a second
@@ -38,10 +35,16 @@ would then send each follower 66,000 questions a second. They now ask their own 
   350,000 and still fell behind, so the cause is reasoned and the cure only partly shown.
 - **A split took half of its candidates after 10 ms.** That was tuned on one machine. Between machines a first connection takes longer, so
   children doubled up while twenty logs had none, and one write waited 39 s. It now waits up to 30 ms for a log for each child. The next
-  run had one each, and its longest wait was 1 s. No test holds this change or the rationing yet.
+  run had one each, and its longest wait was 1 s. `SpreadingTest` holds this, and `RelayTest` the rationing.
 - **Wrong guess: one broker a machine would cure the tenth.** It was worse, because of that split.
 - **Wrong guess: the half failed only for want of load machines.** Theirs were the full tunnels, but a third with plenty of them collapsed
-  in another way, which is open.
+  in another way: see [overload.md](overload.md).
 - A run's fault is made on the victim's own machine, which must come to the same victim as the runner. So on several machines `leader:KEY`
   is the lane at the middle of the key, and not the busiest. They agreed in both runs.
+- **Before that work,** three runs of the tenth had worst seconds of 307, 510 and 582 ms. Relayed it never caught up, twice; nor did a half, or a third.
+- **Wrong guess: a wider split would pass the tenth.** With 24 lanes in place of 14 the busiest broker took 35,000 packets a second in place of
+  51,000, and the worst second went from 187 to 148 ms; but on other machines, whose differences are as large. Eight cores in place of four do not
+  help, since each of the tunnel's processes uses one. What is left is packets: three for each message, one of them a bare TCP acknowledgement.
+- **Open: a split that hears from no other log.** It puts its children where it can, and if each is under a quarter of a full log, none is moved.
+  Relief should shed several lanes at once. And quiet lanes go home to a log that is strained: a move should be refused there, and not be retried every 250 ms.
 - Sixty nodes and 20,000 producers on one shared 32-core machine drove its load to 240. That run was safe, and measured nothing else.

@@ -50,6 +50,17 @@ We set out to run 100,000 seeds, and reached 75,000 in the time that we had. Eac
 All three were failures to recover, and each passed once its fix was applied to the code that it failed on. Both bugs have named
 tests in [bugs.md](bugs.md).
 
+After the work on overload, seeds 1 to 100,020 ran twice, on 480 cores, in about a minute each time.
+
+| Commit | Failed |
+| --- | --- |
+| just before c8e6d85 | 6058 and 94215 |
+| c8e6d85 | 94215 |
+
+**Both are open, and neither has a test yet.** Neither is unsafe: a new producer's first send is in doubt across a change of leader, is then refused as too old,
+and ends as "unknown". In 6058 it was stamped before any welcome had set the producer's clock; the cure is to send nothing until one has. That seed
+passes now only because its timing has moved. In 94215 the clock was set, so the new leader's log was probably further ahead of the welcoming node than the producers' window.
+
 ## What it does not cover
 
 - Time. Computing is free here, so promises 5 and 6 are measured on real processes.
