@@ -7,8 +7,10 @@ import static dev.braid.broker.lane.Verdict.TOO_OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import net.jqwik.api.ForAll;
@@ -109,6 +111,37 @@ class SequencesTest {
       }
     }
     assertThat(saved).hasSizeGreaterThan(50);
+  }
+
+  /** With enough producers that rows collide, and the table grows and shrinks. */
+  @Property(tries = 100)
+  void itRemembersWhatAMapWould(@ForAll long seed) {
+    record Row(long next, long lastMillis) {}
+    Random random = new Random(seed);
+    long[] producers = random.longs(1 + random.nextInt(300)).toArray();
+    producers[0] = 0; // What a free row holds.
+    Sequences sequences = new Sequences();
+    Map<Long, Row> rows = new HashMap<>();
+    Row unknown = new Row(0, 0);
+    for (long now = 1_000; now < 3_000; now++) {
+      long sender = producers[random.nextInt(producers.length)];
+      long next = rows.getOrDefault(sender, unknown).next;
+      assertThat(sequences.admit(sender, next, 0, now, now, 0)).isEqualTo(SAVED);
+      rows.put(sender, new Row(next + 1, now));
+      if (random.nextInt(100) == 0) {
+        byte[] checkpoint = sequences.encode();
+        sequences = new Sequences();
+        sequences.restore(checkpoint);
+      } else if (random.nextInt(100) == 0) {
+        long before = now + 1 - random.nextInt(1 << random.nextInt(10));
+        sequences.forgetBefore(before);
+        rows.values().removeIf(row -> row.lastMillis < before);
+        assertThat(sequences.isEmpty()).isEqualTo(rows.isEmpty());
+      }
+    }
+    for (long producer : producers) {
+      assertThat(sequences.next(producer)).isEqualTo(rows.getOrDefault(producer, unknown).next);
+    }
   }
 
   private static Verdict admit(Sequences sequences, long sequence, long floor) {

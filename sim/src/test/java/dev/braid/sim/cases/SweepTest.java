@@ -94,7 +94,7 @@ class SweepTest {
     shop.cluster.leaderOf(lane.log()).machine().kill();
     ledger.awaitCaughtUp();
 
-    assertThat(scans()).isLessThan(2);
+    assertThat(scans()).isLessThan(1.2);
   }
 
   @ParameterizedTest(name = "{0} die")
@@ -110,6 +110,26 @@ class SweepTest {
     // They wait only until the dead look stuck, and not for a lease to run out.
     assertThat(shares.subList(dead, WORKERS)).allMatch(share -> share > 0.75 * SECOND / COST_NANOS);
     shop.close();
+  }
+
+  /** Slices are unequal, so even with no death some workers idle. A twin run shows how much. */
+  @ParameterizedTest(name = "{0} die")
+  @ValueSource(ints = {1, 5})
+  void deathsCostEachSurvivorATenthOfASecondAtMost(int dead) {
+    SweepTest twin = new SweepTest();
+    twin.startDraining();
+    startDraining();
+    for (SimWorker victim : ledger.workers.subList(0, dead)) {
+      victim.crash();
+      shop.run(0.15);
+      twin.shop.run(0.15);
+    }
+    List<Integer> shares = ledger.sharesDuring(() -> shop.run(0.7));
+    List<Integer> unharmed = twin.ledger.sharesDuring(() -> twin.shop.run(0.7));
+
+    for (int i = dead; i < WORKERS; i++) {
+      assertThat((unharmed.get(i) - shares.get(i)) * COST_NANOS).isLessThan(100 * MILLISECOND);
+    }
   }
 
   @Test
@@ -147,7 +167,7 @@ class SweepTest {
     start = shop.world.now();
     ledger.hire(WORKERS, MILLISECOND / 2);
 
-    assertThat(nanosToDrain()).isLessThan(sale.count() * MILLISECOND / 2 / WORKERS + SECOND);
+    assertThat(nanosToDrain()).isLessThan(2 * SECOND);
     assertThat(shop.marks("group.resent")).isZero();
     shop.close();
   }
