@@ -70,6 +70,30 @@ class NetworkTest {
     }
   }
 
+  /** The kernel takes half of some frame, and the rest must leave first, from whichever thread. */
+  @Test
+  void smallFramesThatFillTheSocketArriveWholeAndInOrder() throws Exception {
+    serve((connection, hello) -> atNode.add(connection));
+    List<byte[]> frames = frames(new Random(1).ints(1_000, 10_000, 20_000).toArray());
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write(new byte[Integer.BYTES]);
+      Connection connection = (Connection) atNode.take();
+      for (int i = 0; i < frames.size(); i++) {
+        byte[] frame = frames.get(i);
+        CompletableFuture.runAsync(() -> connection.send(frame), node.host().loop()).get();
+        if (i == frames.size() / 2) {
+          node.host().loop().execute(connection::expedite);
+        }
+        Thread.sleep(0, 200_000);
+      }
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      for (byte[] frame : frames) {
+        assertThat(in.readInt()).isEqualTo(frame.length);
+        assertThat(in.readNBytes(frame.length)).isEqualTo(frame);
+      }
+    }
+  }
+
   @Test
   void aPeerMaySendALargeFrameRightBehindItsHello() throws Exception {
     serve(
