@@ -62,3 +62,5 @@
 | A full broker's log reported a sixth of its load, and kept its lanes. | A run of 30 brokers, then a scripted test. | `SpreadingTest.aLaneFarBelowItsLimitLeavesABrokerThatCannotKeepUp` |
 | A warm lane's chance lulls added up, and hid the start of a flood. | A scripted test, once another change shifted its timing. | `SplittingTest.aWarmLaneThatJumpsPastItsWorkerSparesTheLaneMates` |
 | A pack that had just rejoined parted again, for the idleness that rejoining caused. | The same. | `SweepTest.slicesThatAHiccupPartedShareReadsAgain`. With `braid.seed` 2 or 4 it still fails, as it did before |
+| Three cold calls of a handler passed for its cost, and 37 quiet lanes split into 1,200 ([noticing.md](noticing.md)). | A profile of `flash-sale`. | `SplittingTest.workersThatAreSlowOnlyWhileColdCauseNoSeal` |
+| A flood in one lane put up to 12 MB ahead of every other lane of its log, and ahead of its own seal. | A collapse of `flash-sale`, where seals took 900 ms. | `CrowdingTest.aQuietLaneOvertakesAFloodInItsLog` |

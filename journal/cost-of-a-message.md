@@ -44,11 +44,9 @@ at most four extra lanes a worker.
 **Wrong guesses.** That the reflective codec would dominate (9% of the loop). That system calls, not cache misses, set the cost,
 so that fewer packets would fix it. That the quick compiler would be fast enough for a memory-bound loop.
 
-**Not understood.** The first sale in a freshly started VM collapsed in every trial, whatever the settings, and later ones did
+**Not understood then** ([it is now](fresh-memory.md)). The first sale in a freshly started VM collapsed in every trial, whatever the settings, and later ones did
 not. Memory that the guest has never touched is the suspect (3.5 to 13 µs a page here). And stalls of 60 to 100 ms remain at
 random moments of the peak; collections (4 ms in nodes, 9 ms in generators) are too short to explain them.
-
-**Not tried:** io_uring, more than one log a node, and commit paces other than 2 ms.
 
 ## After the first full runs
 
@@ -58,3 +56,35 @@ Made from reading the runs' logs, and checked in the simulator; their effect on 
 - In `failover-at-peak`, other keys waited 1.4 s, three seconds after the killed node came back: about when it was handed its
   log, with a cold JVM. A log that writes over 3 MB a second is now handed back only after a minute.
 - Followers kept 4 MB of applied entries each, which nobody read and every collection copied. They now keep none.
+
+## The second round
+The kernel's work for each packet, and the cold objects behind each socket, were still 14 of the sale's 22 cores. These are single runs of
+a shortened sale, so that many could be tried. How long the VM waited for its host moves the number more than most of the changes do,
+so it is given beside each, and **CPU is the steadier guide**.
+
+| design | the number, ms | hot key | producers' loops + nodes' I/O, cores | waited, s | kept |
+| --- | ---: | ---: | ---: | ---: | --- |
+| small frames written straight to the socket (`Shortcut`), and [no new memory](fresh-memory.md) | 67 | 54 | 7.9 + 5.6 | 61 | yes |
+| **and a split key lingers 20 ms** (`Linger`) | 48 | 70 | 7.0 + 4.4 | 47 | yes |
+| that, with an entry every 4 ms and not 2 | 29 | 50 | 7.0 + 4.5 | 16 | no |
+| that, with [io_uring](trials/io-uring) | 28 | 47 | 6.4 + 4.2 | 2 | no |
+| that, with turns of 3 ms and not 1.5 | 27 | 49 | 6.0 + 4.0 | 3 | no |
+| a linger of 12 ms, turns of 3, entries every 3 | 40 | 46 | 6.4 + 4.5 | 3 | no |
+| on a crowded host: as kept | 129 | 158 | 7.1 + 4.4 | 108 | |
+| io_uring | 219 | 354 | 7.1 + 4.3 | 166 | no |
+| two logs a node | 232 | 342 | 7.4 + 4.4 | 136 | no |
+| ZGC | 348 | 602 | 7.1 + 4.5 | 123 | no |
+
+**Lingering** spends the hot key's latency (its median went from 21 ms to 36) on two cores for everyone else, which is the order that the
+promises put them in. Unlike convoys it needs no relay. It saved less than the third of the packets that arithmetic promised, probably
+because a longer gap makes TCP send more acknowledgements of its own. A caller that awaits each answer would linger for nothing, so
+sixteen fruitless waits turn it off for five seconds. A caller with a small sliding window on a split key is still slowed.
+
+**The losers.** io_uring saved 0 to 0.8 cores of those threads, and left the machine less idle; it is also forbidden in most containers.
+A slower commit pace saved nothing in a sale, probably because an entry there already takes that long. Longer turns saved 1.4 cores, but a thread
+cannot tell a sale from an ordinary day, on which we expect them to push delivery past 10 ms. Two logs and ZGC were only run on a crowded host.
+
+**In an overload,** a lane with over 64 KB queued now lets the other lanes of its log go first, and is refused first. A sale of 400,000
+a second, which used to collapse into waits of 12 to 21 s, ran for its 22 s with a worst second of 67 ms and a generator lag of 1.7.
+
+**Wrong guess.** That our development machine could time any of this. Above about 20 busy cores its host took up to a quarter of them back.

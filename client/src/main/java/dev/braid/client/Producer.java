@@ -32,6 +32,8 @@ public interface Producer extends AutoCloseable {
    * Completes once the message is synced on a majority of its lane's replicas, or fails with a
    * {@link SendException}. Callbacks run on a shared thread, and must not block.
    *
+   * <p>While its key is split, a message may wait up to 20 ms to share a packet with others.
+   *
    * @throws SendException if the buffer stayed full for {@link ProducerOptions#maxBlock}, or the
    *     producer is closed
    * @throws IllegalArgumentException if the message is over a limit

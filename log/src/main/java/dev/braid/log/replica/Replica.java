@@ -358,6 +358,7 @@ public final class Replica {
   /** Advises that the log before this byte of a segment need not be kept in memory. */
   public void evict(int segment, long end) {
     if (open != null) {
+      context.marks().hit("log.evicted");
       open.archive.evict(segment, end);
     }
   }

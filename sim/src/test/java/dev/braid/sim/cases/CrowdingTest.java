@@ -98,6 +98,25 @@ class CrowdingTest {
     assertThat(traffic.acknowledgements().longest()).isLessThan(120 + QUIET_MILLIS);
   }
 
+  @Test
+  void onlyAFloodThatHasBeenReadLeavesThePageCache() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.ledger(1, 2_000);
+    Traffic traffic = shop.merchant(HOT).ofBytes(50_000).at(40);
+    shop.run(4);
+    assertThat(shop.marks("log.evicted")).as("of ordinary traffic").isZero();
+
+    ledger.workers.forEach(worker -> worker.setPaused(true));
+    traffic.at(400);
+    shop.run(0.6);
+    assertThat(shop.marks("log.evicted")).as("of a backlog").isZero();
+
+    ledger.workers.forEach(worker -> worker.setPaused(false));
+    shop.run(0.8);
+    shop.close();
+    assertThat(shop.marks("log.evicted")).isPositive();
+  }
+
   private static Shop shopWithASplitKey() {
     Shop shop = new Shop(3, 1);
     shop.ledger(12, MILLISECOND);

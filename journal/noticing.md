@@ -1,0 +1,31 @@
+# When to believe that a lane is hot
+
+A late split puts a backlog ahead of the lane-mates. A needless one costs a redirect for every producer, and hundreds of them cost
+the cluster. Each rule below came from a run that got it wrong; [the earlier ones](cost-of-a-message.md) are told with their runs.
+
+| what happened | the cause | the rule | held by |
+| --- | --- | --- | --- |
+| As traffic began, 37 quiet lanes split into 1,200: "633 messages a second, 1175%". | Three cold calls of a handler, 18 ms each, were its cost until nine more batches had passed. | The cost is the median message's, not the median batch's; and a rise counts once it has lasted a second or two (`Lasting`). | `workersThatAreSlowOnlyWhileCold…` |
+| On a stalling machine, five parts of the hot key split 18 ways each: "56%, and rising". | Catching up looks like a ramp. | Haste is for lane-mates, and a part of one key has none: it believes only spans of half a second. | no test of its own |
+| The audit's small sales cost lane-mates 54 to 144 ms. | Quick rules needed five times the usual load, which a warm lane never reaches. | A backlog of 12 ms counts at twice the usual load. At 15 ms the test gave 50.4. | `aWarmLaneThatJumps…` |
+| A leader was killed as it split, and its successor took 0.5 to 1.2 s to split again. | A new meter knows no usual load, so nothing was sudden. | On an old lane, a new meter takes any heat for sudden. It took 0.42 s from the kill, election included. | `failover-at-peak` |
+| A sale landed on four logs of six, and stayed there. | A split went ahead with half its candidates after 10 ms. | One that is early waits for all, up to 150 ms. | no test of its own |
+
+The price: workers that really slow down are believed two seconds late, and a second flood on a key that is still split waits half a second.
+
+**Considered, not built.** Metering by the producers' stamps would hide a broker's stalls, but not a client's. Comparing a lane
+with the others in its log would hide both, but says nothing where one lane has all the traffic.
+
+## A cliff still costs about 200 ms
+From 400 to 250,000 a second at once, with 2,000 producers. The seal commits about 35 ms in. What follows is the cost:
+
+| design | other keys' first second |
+| --- | --- |
+| the heaviest key is held at the broker until the seal | 475, 492 ms |
+| **and a producer sends no more to a lane that is 25 ms overdue** | 176, 230 ms |
+| the same with two compiler threads | 301 ms |
+
+Producers had gone on sending to the parent until each was refused, and its loop had to read all that before it could refuse the
+next. What is left, by a profile in steps of 50 ms: the parent's loop spends 100 ms refusing 2,000 producers; the compilers then take
+12 cores for the code that has just become hot; and 40,000 messages that were waiting arrive together. Lane-mates cannot go round
+this, because their lane is sealed too and they share its sequence. A split that left them their lane would, but a lane's range never changes.
