@@ -26,7 +26,7 @@
 | The first fix for a node lost during a move took the outgoing voter back on stale news. If the leader had already removed it, the log never settled; and a newcomer that had already been promoted deleted its copy. | The whole system, 3 of 4,000 seeds. | `ReplacementTest` |
 | A relaying producer whose two relays both fell silent never wrote again: each resend reset the timer that would have replaced them. | Reading the code, then a scripted test. | `RelayTest.aProducerWhoseRelaysAllFallSilentFindsOthers` |
 | Among 100 brokers or more, an idle group never stopped moving slices: every leader chose the same lightest worker. | `braid sim scale`, which waited for it to settle and never returned. | `ScaleTest` (at 64 brokers) |
-| The second fix let that newcomer be deleted while it was still a learner. Restarted voters then waited for it for ever. | The whole system, 1 of 5,000 seeds. | `SeedsTest.aLearnerThatIsCalledOffIsNotDeletedWhileItIsAMember`, a bare seed |
+| The second fix let that newcomer be deleted while it was still a learner. Restarted voters then waited for it for ever. | The whole system, 1 of 5,000 seeds. | `SeedsTest.aLearnerThatIsCalledOffIsNotDeletedWhileItIsAMember`, a bare seed that [has drifted](test-changes.md#a-third-reading), and now passes without the fix |
 | Once failed elections backed off, a replica kept quiet after every new term, even one whose candidate it had refused. A candidate that could not win then silenced the only one that could, for ever. | The whole system, about 4 of 1,800 seeds, minutes after the change. | `RegressionsTest.aCandidateThatCannotWinDoesNotSilenceOneThatCan` |
 | A group created at the end could miss messages sent after its creation was answered, since each log marks "the end" only as it hears of the group. The controller now answers once the nodes have heard. | Acting out KAFKA-20030. | `LossTest.aGroupThatStartsAtTheEndReadsLaterChildrenFromTheirStart` |
 | A retired lane claimed to have forgotten everything, so a fresh send that had first met a dead connection failed as "unknown". It now gives the log's real horizon, and is retired only once it remembers no producer. | Acting out KCL 511. | `DuplicateTest.aWorkerThatSleptThroughAParentsRetirementDoesNotReadItAgain` |

@@ -68,4 +68,30 @@ workloads. The rest of those, and the flood and merge attacks, are above.
 | 3257ab0 | The fault workloads' `larch` and `maple` became `oak` and `rowan` | As strict for the 13 faults: only names changed. We hashed them: the old two shared lanes with `juniper` and `ivy`, and all 13 now differ. Lost: a second sale in one starting lane, and two faults at once, both by accident. `faults-at-drains` has timed faults, and did not need it |
 | none | The audit's faults on separate machines wait for the load | Stricter as described, but that plan is not in the repository, so we could not read it |
 
-Removing the excuse only deletes an exemption from the checker. It has had no second check.
+Removing the excuse only deletes an exemption from the checker. A later reader found it as strict.
+
+## A third reading
+
+By someone who wrote none of these: every existing test, workload and simulated fault that changed after 160b3a9, the bench's load
+and faults, and what the second reading left. No existing file in `workloads` or `audit` changed.
+
+| Change | Verdict |
+| --- | --- |
+| `FaultsIT`, `AccessIT` and `SeedsTest`, mended again (d3efa46) | As strict as their first versions. `SeedsTest` passes with its fewest seeds; the other two were read, not run |
+| Tests skip when a program is missing | As strict in CI. With `chromedriver` and `promtool` off the path, Maven passed and the last step of `.ci/run` failed, naming both |
+| `DependenciesTest` lets the console use `net`, and `console.http` Netty | Looser by just that. Not a fault test |
+| `SweepTest`, large messages: 2 s became 2.26 | **Weaker. Restored**: it takes 1.83 s |
+| `SweepTest`, dead workers: 0.6 s of work in 0.7 s became 0.75 in 1 | **Weaker**: it passes when stuck slices are waited for 600 ms, not 250. But the first form was wrong: with no death, the worker with the lightest slice does 0.52 s (0.54 with one). A new case beside it allows the same 0.1 s, against a twin run with no death, and fails at 600 ms |
+| `SweepTest`, a new leader: fewer than 2 scans | **Passed without its fix** (1.27 scans, against 1.08). Now 1.2, which does not |
+| A slow network is a new simulated fault | Stricter, but it changes what every seed does. **`SeedsTest`'s bare seed 4346 has drifted**, by this or an earlier change: it passes with its fix (4ab02ae) removed, and so do seeds 1 to 8,000. That fix needs a script |
+| `BacklogTest`: 32 slices may cost 1.2 scans, not 2 or 6 | Stricter |
+| The bench rehearses its handler (06b1393) | **An easier workload**, for every target: a real handler is cold at first, and that made lanes split. No check or fault changed. The policy was mended too, and `SplittingTest.workersThatAreSlowOnlyWhileColdCauseNoSeal` holds it; no run on real processes does |
+| The generator has half the threads, and sleeps 0.3 ms at least, not 0.15 | The same rates, checks and faults. Sends come in slightly larger bunches, and a seed gives other messages than before |
+| The demo's peak is 750 a core, not 1,000 (first 2,000); it has five times the producers, and 5 s more | Easier, but it has no fault, and no test runs it. It still fails unless its history is sound. It says nothing of speed |
+| `PageTest` no longer takes "16 open lanes" for "6" (fbfffd2) | Stricter |
+| Larger workloads in three scripted tests (0f266c1) | As strict: the gate's 0 to `GATE_NANOS` and the three levels are unchanged. None has a fault |
+| The console test's shop skips what it missed | Easier, in a test of the page that has no fault. It steps round a real weakness, that bursts over-split a key, and says so in [the console](console.md) |
+| The audit's faults on separate machines wait for the load | Still cannot be read: that plan is not in the repository. `audit/run` is unchanged |
+| In a spread run, `leader:KEY` is the lane at the middle of the key | The same until the key splits, and for a fault that a seal triggers. After that it is a leader of the key, perhaps not the busiest: a little weaker, and documented |
+
+Other edits follow renamed or reshaped code, or only add. The three changes to `SweepTest` are this reader's: they remove no check, and have had no second one.
