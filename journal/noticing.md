@@ -10,6 +10,7 @@ the cluster. Each rule below came from a run that got it wrong; [the earlier one
 | The audit's small sales cost lane-mates 54 to 144 ms. | Quick rules needed five times the usual load, which a warm lane never reaches. | A backlog of 12 ms counts at twice the usual load. At 15 ms the test gave 50.4. | `aWarmLaneThatJumps…` |
 | A leader was killed as it split, and its successor took 0.5 to 1.2 s to split again. | A new meter knows no usual load, so nothing was sudden. | On an old lane, a new meter takes any heat for sudden. It took 0.42 s from the kill, election included. | `failover-at-peak` |
 | A sale landed on four logs of six, and stayed there. | A split went ahead with half its candidates after 10 ms. | One that is early waits for all, up to 150 ms. | no test of its own |
+| On a starved machine `BenchTest`'s sale stalled, lost its leader, and was never split again. | All its sends had been held up, and those are not heat; only a span of five seconds counted them. | A whole second of saves at 150% is heat. A failover's burst is over sooner. | `HeldUpHeatTest` |
 
 The price: workers that really slow down are believed two seconds late, and a second flood on a key that is still split waits half a second.
 

@@ -24,6 +24,7 @@ record Heat(Meter meter, double perMessage, double perByte) {
           new Span(25, 0.7),
           new Span(250, 0.6));
   private static final double URGENT = 0.8;
+  private static final double FLOWING_LIMIT = 1.5;
   private static final int LONG_STEPS = 25;
   private static final double SUDDEN_FACTOR = 5;
   private static final double BEHIND_FACTOR = 2;
@@ -92,7 +93,22 @@ record Heat(Meter meter, double perMessage, double perByte) {
               now > URGENT,
               describe(now, SLOPE_STEPS) + ", and rising"));
     }
-    return Optional.empty();
+    return flowing();
+  }
+
+  /**
+   * Sends that were held up are not offered as heat, and after a stall a sale may have no others.
+   * But a burst is soon over, so a whole second of far too much is believed, whatever it is called.
+   */
+  private Optional<Alarm> flowing() {
+    long latest = meter.savedInFact(2 * LONG_STEPS);
+    long least = Math.min(latest, meter.savedInFact(4 * LONG_STEPS) - latest);
+    double heat = least * perMessage / seconds(2 * LONG_STEPS);
+    String reason =
+        Math.round(least / seconds(2 * LONG_STEPS)) + " messages a second, much of it held up";
+    return heat > FLOWING_LIMIT
+        ? Optional.of(new Alarm(heat, 4 * LONG_STEPS, true, reason))
+        : Optional.empty();
   }
 
   /**

@@ -86,7 +86,7 @@ final class Splits {
     Optional<Plan> relief = meter.isStrained() ? toQuieterLogs(lane, meter) : Optional.empty();
     if (relief.isPresent()) {
       return relief;
-    } else if (meter.latestMessages() == 0) {
+    } else if (meter.latestMessages() == 0 && meter.savedInFact(2) == 0) {
       return Optional.empty();
     }
     return heat.alarm(shared, !young)
