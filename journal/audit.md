@@ -2,7 +2,8 @@
 
 Written by someone who wrote none of Braid, from the design's promises, `docs/` and the public client's Javadoc. The broker's
 code and tests, and the bench's checker, were not read. (The client's public package was read whole, bodies included.)
-There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the last check](#the-last-check).
+There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the second check](#the-second-check).
+A third did the same after the next round of work: [the last check](#the-last-check).
 
 `audit/run` repeats it on one machine. On several, start the nodes with `--merge-quiet-millis 3000`, run
 `./braid audit HISTORY --seeds ... --faults FILE --timed` on another, and add a line to that file for each fault that you cause.
@@ -64,6 +65,23 @@ Their seven promises are those above. These are their further claims.
 | README | A sale of 250,000 events a second | No: 2,500, on slow workers |
 | README | The quick start, the demo, and a client on Java 17 | No |
 
+### What the documents have added since
+
+Listed at baa391f. The seven promises are unchanged, and so is the checker. These figures come from its histories and the nodes' logs, unless they say otherwise.
+
+| where | claim | result |
+| --- | --- | --- |
+| 2 | After a seek, a group waits under a second | Held: 189 to 659 ms in 20 seeks, each followed by an exact replay. That was a throwaway client, with no load or fault |
+| 1 | A group that starts at the end is owed what follows its creation (not new, but never checked) | Held, 10 times in 10, by the same client |
+| 5 | A leader whose process has ended is replaced at once | Held: the worst write waited 194 ms (run 17). After a power loss it waited 732 ms (run 15) |
+| 6 | A leader whose round trips take over 75 ms gives way within about 2 s | Held, once: 0.8 s |
+| 6 | One that loses 10% of its packets gives way in about 5 s | Held, once: 3.9 s |
+| 6 | One with a slow disk hands over | Held, once: within 0.8 s, and no write waited over 38 ms |
+| protocol | A producer turns to another relay when its own is ignored | **Too late for promise 6**: see the last check |
+| 2, 5 | 3 s for a seek just after a failure; a second failure stops a log until the node returns | The first is not checked. In the second, writes waited up to 6.8 s, and none was lost |
+| README, protocol | 300 brokers were safe; windows narrow under overload | Not checked |
+| operations, security | A flood leaves the page cache; the HTTP port's bounds; the steps to install; the alerts | Not checked |
+
 ## How it is judged
 
 Eight producers (two give up after 700 ms, and one relays) send 1,000 messages a second for 500 quiet merchants, and 2,500 more for a hot
@@ -95,6 +113,9 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 12 | 6844211 | as 4 | 485,000 | Safe; worst write in a single fault 1.9 s. **Failed** `QUIET` in 15 of 213 s |
 | 13 | 6844211, **with no fsync** | as 9 | 75,000 | Failed, as it should: 32,248 of 66,553 lost |
 | 14 | 6844211 | three machines: only a rolling restart, one node every 10 s, each down for 2 s | 92,500 | Safe; no send failed; worst write 48 ms. **Failed** `QUIET` in 2 of 48 s |
+| 15 | baa391f | as 4 | 485,000 | Safe; worst write in a single fault 1.6 s. **Failed** `QUIET` in 18 of 213 s |
+| 16 | baa391f, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,839 of 59,219 lost |
+| 17 | baa391f | as 2, on an idle 8-core VM | 277,500 | safe |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -110,9 +131,9 @@ and replaced the destroyed machine's replicas in 32 s.
    up to 4.2 s. The checker excuses these keys, as led by the failed node.
 6. Single seconds of 70 to 260 ms have no known cause. Those in run 7's slow disk came with bursts of TCP retransmissions, so some may be the VMs' network.
 
-### The last check
+### The second check
 
-Runs 11 to 14 were made once each, after the round's last fix, by a second outsider. The driver's load and limits were unchanged.
+Runs 11 to 14 were made once each, after the first round's last fix, by a second outsider. The driver's load and limits were unchanged.
 **Promises 1 to 5 and 7 held. Promise 6 did not**, and missed more seconds than in run 7, though by less: 488 ms at worst, against 1.2 s.
 
 | bad seconds | worst p99 | what happened |
@@ -126,6 +147,22 @@ Runs 11 to 14 were made once each, after the round's last fix, by a second outsi
 - Finding 2 was not seen again: run 14's acknowledgements all came within 48 ms, and its two bad seconds were sales.
 - Finding 4 was not tried again: no machine was as starved.
 - Finding 5 is open, and worse. The delayed leader's keys waited up to 1.9 s to be saved and 6.1 s to be delivered.
+
+### The last check
+
+Runs 15 to 17 were made once each, after the second round's last fix, by a third outsider. Load, faults, limits and seed were unchanged.
+**Promises 1 to 5 and 7 held. Promise 6 did not, and did worse than in run 12**: 18 bad seconds against 15, and 1,493 ms at worst against 488.
+The one node whose figures survive had 2% of its CPU stolen.
+
+| bad seconds of run 15 | worst p99 | what happened |
+| --- | --- | --- |
+| 63 to 71 | 1,493 ms | **New.** For all 8 s that node 3's peers could not hear it, the relaying producer, and no other, was slow on a log that node 2 led. Half of its sends took over 50 ms, and the worst 1.6 s. Probably its relay was node 3, which still answered clients, and it kept going back to it |
+| 89 to 91 (counted as four: two phases share one) | 631 ms | **Finding 1 is back.** Log 4 was handed back to the node that had been deaf, 3 s after the healing. One direct producer could not get through for 2 s, and 91 of its sends failed at their 700 ms deadline |
+| 28, 45, 62, 130, 147 | 56 to 177 ms | **Still the first second of a sale**, in 5 sales of 15; in all but one, to delivery only. Run 17, whose times are not judged, shows the same |
+
+- Finding 5 is closed: the slow and the lossy leader both gave way. The delayed one's writes waited 1.3 s at most.
+- Finding 3 is half closed: a relay that was 200 ms late cost nobody a bad second. One that is cut off from its peers does.
+- Finding 2: run 17's one graceful restart held no write over 48 ms. Run 14 was not repeated, and finding 4 was not tried.
 
 ### Where the audit itself was wrong
 

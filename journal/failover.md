@@ -67,6 +67,17 @@ waited 12 s. In the two bad spells every log was slow at once, with no broker at
 `faults-at-drains` was safe and brief (1.7 s at most), and missed promise 6 (1.5 s in its worst second).
 `faults-at-merges` was safe, and not timely: the struck keys waited 0.9 s at most, but others up to 6.0 s. All three need a quiet machine.
 
+The auditor then ran each once at baa391f, unchanged, alone on an 8-core VM that stayed over 60% idle on average.
+
+| workload | messages | safe | longest write | quiet keys' worst second |
+| --- | ---: | --- | ---: | ---: |
+| `faults-at-splits` | 1,268,718 | yes | 812 ms | 30.8 ms |
+| `faults-at-merges` | 1,426,597 | yes | 783 ms | **54.5 ms: a miss**, cause not traced |
+| `faults-at-drains` | 1,794,317 | yes | 808 ms | 40.7 ms |
+
+All 39 faults struck. The long waits did not come back, which fits starvation; but the code had changed too, so it is not proof.
+The last run says little about delivery: its group is paused so often that 85% of deliveries are excused.
+
 ## The 51.6 s
 
 [Traced](chaos.md): a restart while a second replica was down. We hunted for any other long wait with 200 single faults and 200 overlapping pairs, of 11 kinds, during
