@@ -64,3 +64,4 @@
 | A pack that had just rejoined parted again, for the idleness that rejoining caused. | The same. | `SweepTest.slicesThatAHiccupPartedShareReadsAgain`. With `braid.seed` 2 or 4 it still fails, as it did before |
 | Three cold calls of a handler passed for its cost, and 37 quiet lanes split into 1,200 ([noticing.md](noticing.md)). | A profile of `flash-sale`. | `SplittingTest.workersThatAreSlowOnlyWhileColdCauseNoSeal` |
 | A flood in one lane put up to 12 MB ahead of every other lane of its log, and ahead of its own seal. | A collapse of `flash-sale`, where seals took 900 ms. | `CrowdingTest.aQuietLaneOvertakesAFloodInItsLog` |
+| After one hiccup of its relay, a producer went round by another that was cut off, blamed the first for that, and so stayed on the detour: writes of 0.7 to 1.6 s for as long as the fault lasted. | The audit, on separate machines. | `RelayTest.aHiccupOfItsRelayDoesNotKeepAProducerOnADetourThatIsCutOff` |

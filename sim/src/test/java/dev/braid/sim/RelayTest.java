@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Request;
 import dev.braid.sim.check.Sent;
@@ -65,6 +66,29 @@ class RelayTest {
 
     assertThat(sendFor(10 * SECOND, producers))
         .filteredOn(sent -> !sent.isSaved() || sent.waitNanos() >= QUIET_NANOS)
+        .isEmpty();
+  }
+
+  @Test
+  void aHiccupOfItsRelayDoesNotKeepAProducerOnADetourThatIsCutOff() {
+    List<SimProducer> producers = startProducers(20);
+    SimNode leading = cluster.leaderOf(lane.log());
+    List<Integer> replicas =
+        leading.broker().view().log(lane.log()).orElseThrow().voters().stream()
+            .map(ReplicaId::node)
+            .toList();
+    List<SimNode> others =
+        cluster.nodes().stream().filter(node -> !replicas.contains(node.id())).toList();
+    others.stream()
+        .filter(node -> node.id() % 2 != leading.id() % 2)
+        .forEach(node -> Fault.CUT_OFF_FROM_PEERS.strike.accept(cluster, node.machine()));
+    List<SimNode> homes =
+        others.stream().filter(node -> node.id() % 2 == leading.id() % 2).toList();
+    homes.forEach(node -> node.machine().pause());
+    cluster.world().after(40 * MILLISECOND, () -> homes.forEach(node -> node.machine().resume()));
+
+    assertThat(sendFor(5 * SECOND, producers))
+        .filteredOn(sent -> !sent.isSaved() || sent.waitNanos() >= 2 * QUIET_NANOS)
         .isEmpty();
   }
 

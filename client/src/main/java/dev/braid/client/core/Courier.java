@@ -67,9 +67,11 @@ final class Courier {
     if (home.node == node) {
       return link;
     }
-    boolean bypassed = host.loop().nanos() < home.bypassedUntil.getOrDefault(node, 0L);
-    Link other = link == null || bypassed || isSuspect(home) ? detour(link) : null;
-    return other != null ? other : link;
+    Link other = link == null || isBypassed(home, node) || isSuspect(home) ? detour(link) : null;
+    if (other == null || link == null) {
+      return other != null ? other : link;
+    }
+    return isBypassed(homeFor(other.node()), node) && !isBypassed(home, node) ? link : other;
   }
 
   /**
@@ -121,13 +123,19 @@ final class Courier {
     home.suspectUntil = host.loop().nanos() + SUSPECT_NANOS;
   }
 
-  boolean isUsualWay(Link link, int node) {
-    return homeFor(node).node == link.node();
+  /** Whether this is a second relay to be tried because the first could not reach the node. */
+  boolean isBypass(Link link, int node) {
+    Home home = homeFor(node);
+    return home.node != link.node() && isBypassed(home, node);
+  }
+
+  private boolean isBypassed(Home home, int node) {
+    return host.loop().nanos() < home.bypassedUntil.getOrDefault(node, 0L);
   }
 
   /** Its relay is alive but cannot reach the node, which is no reason to avoid it for the rest. */
-  void bypass(int node) {
-    homeFor(node).bypassedUntil.put(node, host.loop().nanos() + SUSPECT_NANOS);
+  void bypass(Link link, int node) {
+    homeFor(link.node()).bypassedUntil.put(node, host.loop().nanos() + SUSPECT_NANOS);
   }
 
   /** It has relayed a send, and its answer, before any other did. */

@@ -54,8 +54,8 @@ final class Hedges {
       long millis = silence / Clock.MILLISECOND;
       boolean broken = reached.soundMillis() <= millis || reached.silentMillis() >= millis / 2;
       // When a second relay cannot reach it either, the node is the likelier cause.
-      if (broken && (courier.isUsualWay(outbox.link, outbox.node) || silence >= SLOW_RELAY_NANOS)) {
-        courier.bypass(outbox.node);
+      if (broken && (!courier.isBypass(outbox.link, outbox.node) || silence >= SLOW_RELAY_NANOS)) {
+        courier.bypass(outbox.link, outbox.node);
         hedge(outbox);
       }
     }
