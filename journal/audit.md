@@ -74,10 +74,10 @@ Listed at baa391f. The seven promises are unchanged, and so is the checker. Thes
 | 2 | After a seek, a group waits under a second | Held: 189 to 659 ms in 20 seeks, each followed by an exact replay. That was a throwaway client, with no load or fault |
 | 1 | A group that starts at the end is owed what follows its creation (not new, but never checked) | Held, 10 times in 10, by the same client |
 | 5 | A leader whose process has ended is replaced at once | Held: the worst write waited 194 ms (run 17). After a power loss it waited 732 ms (run 15) |
-| 6 | A leader whose round trips take over 75 ms gives way within about 2 s | Held, once: 0.8 s |
-| 6 | One that loses 10% of its packets gives way in about 5 s | Held, once: 3.9 s |
-| 6 | One with a slow disk hands over | Held, once: within 0.8 s, and no write waited over 38 ms |
-| protocol | A producer turns to another relay when its own is ignored | **Too late for promise 6**: see the last check |
+| 6 | A leader whose round trips take over 75 ms gives way within about 2 s | Held: 0.8 s in run 15, and within 1.3 s in run 18 |
+| 6 | One that loses 10% of its packets gives way in about 5 s | **Once in two**: 3.9 s in run 15. In run 18 it led through all 8 s of losses |
+| 6 | One with a slow disk hands over | Held in both: within 0.9 s, and no write waited over 40 ms |
+| protocol | A producer turns to another relay when its own is ignored | Too late for promise 6 in run 15. Fixed in 356e072, and held in run 18 |
 | 2, 5 | 3 s for a seek just after a failure; a second failure stops a log until the node returns | The first is not checked. In the second, writes waited up to 6.8 s, and none was lost |
 | README, protocol | 300 brokers were safe; windows narrow under overload | Not checked |
 | operations, security | A flood leaves the page cache; the HTTP port's bounds; the steps to install; the alerts | Not checked |
@@ -116,6 +116,9 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 15 | baa391f | as 4 | 485,000 | Safe; worst write in a single fault 1.6 s. **Failed** `QUIET` in 18 of 213 s |
 | 16 | baa391f, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,839 of 59,219 lost |
 | 17 | baa391f | as 2, on an idle 8-core VM | 277,500 | safe |
+| 18 | 356e072 | as 4 | 485,000 | **Failed: a node crashed by itself**, and two logs stopped for good. Six rules broken; nothing proved lost. [See below](#after-the-relays-fix-a-crash) |
+| 19 | 356e072, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,540 of 59,126 lost |
+| 20 | 356e072 | as 17 | 277,500 | safe |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -150,7 +153,7 @@ Runs 11 to 14 were made once each, after the first round's last fix, by a second
 
 ### The last check
 
-Runs 15 to 17 were made once each, after the second round's last fix, by a third outsider. Load, faults, limits and seed were unchanged.
+Runs 15 to 17 were made once each, at the end of the second round, by a third outsider. Load, faults, limits and seed were unchanged.
 **Promises 1 to 5 and 7 held. Promise 6 did not, and did worse than in run 12**: 18 bad seconds against 15, and 1,493 ms at worst against 488.
 The one node whose figures survive had 2% of its CPU stolen.
 
@@ -160,9 +163,28 @@ The one node whose figures survive had 2% of its CPU stolen.
 | 89 to 91 (counted as four: two phases share one) | 631 ms | **Finding 1 is back.** Log 4 was handed back to the node that had been deaf, 3 s after the healing. One direct producer could not get through for 2 s, and 91 of its sends failed at their 700 ms deadline |
 | 28, 45, 62, 130, 147 | 56 to 177 ms | **Still the first second of a sale**, in 5 sales of 15; in all but one, to delivery only. Run 17, whose times are not judged, shows the same |
 
-- Finding 5 is closed: the slow and the lossy leader both gave way. The delayed one's writes waited 1.3 s at most.
+- Finding 5: the slow and the lossy leader both gave way (but see run 18). The delayed one's writes waited 1.3 s at most.
 - Finding 3 is half closed: a relay that was 200 ms late cost nobody a bad second. One that is cut off from its peers does.
 - Finding 2: run 17's one graceful restart held no write over 48 ms. Run 14 was not repeated, and finding 4 was not tried.
+
+### After the relay's fix: a crash
+
+The relaying producer's stall was reproduced and fixed (356e072), so the audit was repeated. That stall was gone. But 19 s after node 4 was destroyed, in a sale,
+**node 2 stopped itself**: a sort in `Feeds.tick` threw "Comparison method violates its general contract". Its key is computed at each comparison, from a cost that is
+refreshed by the clock. The simulator's clock stands still during a task, so no seed could find that. The sort dates from the broker's first commit.
+
+Two logs had now lost two replicas, and had no leader. 22,495 sends waited over 5 s, most of them to their 60 s deadline. The driver could not read those logs, so the checker reported `RECOVERS`,
+`BRIEF`, `QUIET`, `OWNED`, `DELIVERED_IS_STORED` and `ACKNOWLEDGED_IS_STORED` (354,116 messages) as broken. **The run failed.**
+
+Restarting node 2 did not help, since it waited for node 4, as documented. After `node vouch` the cluster was healthy, and a new group read the topic:
+all 452,770 acknowledged messages came once each, and none of the 31,520 that were "not written".
+
+Before the crash, 13 seconds missed promise 6, and the worst write in a single fault waited 1.6 s.
+
+| bad seconds of run 18 | worst p99 | what happened |
+| --- | --- | --- |
+| 49 to 51, 77 to 80 (counted as nine) | 702 ms | Finding 1, twice: one or two producers stalled for 3 s on a log that had just been handed back after a partition |
+| 28, 45, 113, 130 | 53 to 113 ms, to delivery only | The first second of a sale |
 
 ### Where the audit itself was wrong
 

@@ -57,6 +57,7 @@ After the work on overload, seeds 1 to 100,020 ran twice, on 480 cores, in about
 | just before c8e6d85 | 6058 and 94215 |
 | c8e6d85 | 94215 |
 | baa391f: the auditor's run of seeds 1 to 100,000, 314 simulated hours | 94215 |
+| 356e072: the same | 94215 |
 
 **Both are open, and neither has a test yet.** Neither is unsafe: a new producer's first send is in doubt across a change of leader, is then refused as too old,
 and ends as "unknown". In 6058 it was stamped before any welcome had set the producer's clock; the cure is to send nothing until one has. That seed
