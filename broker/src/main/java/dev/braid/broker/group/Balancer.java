@@ -124,8 +124,7 @@ final class Balancer {
     List<Member> helpers = helpers(feed, behind);
     helpers = helpers.subList(0, Math.clamp(MAX_SLICES - feed.flows().size(), 0, helpers.size()));
     long work = behind.stream().mapToLong(Balancer::workOf).sum();
-    for (Flow flow :
-        behind.stream().sorted(Comparator.comparingLong(Balancer::workOf).reversed()).toList()) {
+    for (Flow flow : Ranking.mostFirst(behind, Balancer::workOf)) {
       int due =
           (int) Math.max(1, Math.round((double) workOf(flow) / Math.max(1, work) * helpers.size()));
       work -= workOf(flow);
