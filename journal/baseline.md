@@ -23,4 +23,17 @@ the rest. Trust seeds 2 and 3 for the size of the gain. Each commit ran with its
 On a loaded machine, the baseline's one finished run was safe too, but worse: 7,412,371 sent and 6,806,219 acknowledged, lanes from 40
 to 656 to 125, one node out of memory, 41.8 s of CPU per million, 1.26 disk bytes per payload byte, and 872 MB.
 
+## Against later code
+We ran it again in turn with `c8e6d85`, on a VM whose memory had not been touched. All six runs were safe.
+
+| seeds 1, 2, 3 | `baseline` | `c8e6d85` |
+| --- | --- | --- |
+| quiet keys' worst-second p99, ms | 19,661; never answered; 39,059 | 27.5; 120; 28.2 |
+| sends that failed | 0; 106,194; 0 | none |
+| most lanes, from 40 | 220; 187; 369 | 52; 53; 53 |
+| broker CPU, s per million | 55.1; 48.4; 51.7 | 42.7; 37.9; 40.7 |
+| the vCPUs' wait for the host, s | 55; 829; 240 | 3.9; 356; 0.7 |
+
+In seed 2 two of the baseline's nodes stopped by themselves. The host was crowded in all three of its runs, so **2.6 s, above, is the fairer figure** for it.
+
 To repeat: `git checkout baseline && ./braid bench run workloads/flash-sale.yaml --seed 2`.
