@@ -3,7 +3,7 @@
 Written by someone who wrote none of Braid, from the design's promises, `docs/` and the public client's Javadoc. The broker's
 code and tests, and the bench's checker, were not read. (The client's public package was read whole, bodies included.)
 There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the second check](#the-second-check).
-A third did the same after the next round of work: [the last check](#the-last-check).
+A third did the same after the next round of work: [the last check](#the-last-check). A fourth repeated it [after the crash's fix](#after-the-crashs-fix).
 
 `audit/run` repeats it on one machine. On several, start the nodes with `--merge-quiet-millis 3000`, run
 `./braid audit HISTORY --seeds ... --faults FILE --timed` on another, and add a line to that file for each fault that you cause.
@@ -75,7 +75,7 @@ Listed at baa391f. The seven promises are unchanged, and so is the checker. Thes
 | 1 | A group that starts at the end is owed what follows its creation (not new, but never checked) | Held, 10 times in 10, by the same client |
 | 5 | A leader whose process has ended is replaced at once | Held: the worst write waited 194 ms (run 17). After a power loss it waited 732 ms (run 15) |
 | 6 | A leader whose round trips take over 75 ms gives way within about 2 s | Held: 0.8 s in run 15, and within 1.3 s in run 18 |
-| 6 | One that loses 10% of its packets gives way in about 5 s | **Once in two**: 3.9 s in run 15. In run 18 it led through all 8 s of losses |
+| 6 | One that loses 10% of its packets gives way in about 5 s | **Once in three**: 3.9 s in run 15. In runs 18 and 21 it led through all 8 s of losses |
 | 6 | One with a slow disk hands over | Held in both: within 0.9 s, and no write waited over 40 ms |
 | protocol | A producer turns to another relay when its own is ignored | Too late for promise 6 in run 15. Fixed in 356e072, and held in run 18 |
 | 2, 5 | 3 s for a seek just after a failure; a second failure stops a log until the node returns | The first is not checked. In the second, writes waited up to 6.8 s, and none was lost |
@@ -119,6 +119,8 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 18 | 356e072 | as 4 | 485,000 | **Failed: a node crashed by itself**, and two logs stopped for good. Six rules broken; nothing proved lost. [See below](#after-the-relays-fix-a-crash) |
 | 19 | 356e072, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,540 of 59,126 lost |
 | 20 | 356e072 | as 17 | 277,500 | safe |
+| 21 | 4dc82f2 | as 4 | 485,000 | Safe; worst write in a single fault 1.0 s. **Failed** `QUIET` in 8 of 213 s |
+| 22 | 4dc82f2, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,796 of 68,153 lost |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -185,6 +187,23 @@ Before the crash, 13 seconds missed promise 6, and the worst write in a single f
 | --- | --- | --- |
 | 49 to 51, 77 to 80 (counted as nine) | 702 ms | Finding 1, twice: one or two producers stalled for 3 s on a log that had just been handed back after a partition |
 | 28, 45, 113, 130 | 53 to 113 ms, to delivery only | The first second of a sale |
+
+### After the crash's fix
+
+The sort was mended in 4dc82f2. A fourth outsider made runs 21 and 22, once each, with load, faults, limits and seed unchanged. The run on one machine and the seeds were not repeated.
+**Promises 1 to 5 and 7 held. Promise 6 did not**: 8 bad seconds, and 214 ms at worst. Two of the nodes had 2% of their CPU stolen.
+
+All 481,309 acknowledged messages were stored once and delivered in order, and none of the 3,519 that were "not written" was stored. The cluster ended healthy, on three nodes.
+No surviving node's log shows a crash; the destroyed one's went with it. The crash came in only one of five such runs before, so one run without it proves little: `RankingTest` is the fix's test.
+
+| bad seconds of run 21 | worst p99 | what happened |
+| --- | --- | --- |
+| 28, 45, 62, 79, 113, 130, 232, 249 | 59 to 214 ms, to delivery only | **Each is the first second of a sale**: 8 sales of 15, against 5 in run 15 and 4 before run 18's crash. Acknowledgements kept p99 within 28 ms |
+
+- Finding 1 was not seen, after any of the three partitions. Nothing was done about it since run 18, so it is still open.
+- Finding 3 was not seen, with a relay late or cut off.
+- Finding 5: the delayed leader gave way in 1.3 s, and the one with a slow disk in 1.0 s. **The lossy one led through all 8 s again**; its writes waited up to 0.7 s.
+- With several nodes down at once, which promise 5 does not cover, writes waited up to 7.6 s.
 
 ### Where the audit itself was wrong
 
