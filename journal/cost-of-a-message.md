@@ -66,13 +66,13 @@ so it is given beside each, and **CPU is the steadier guide**.
 | --- | ---: | ---: | ---: | ---: | --- |
 | small frames written straight to the socket (`Shortcut`), and [no new memory](fresh-memory.md) | 67 | 54 | 7.9 + 5.6 | 61 | yes |
 | **and a split key lingers 20 ms** (`Linger`) | 48 | 70 | 7.0 + 4.4 | 47 | yes |
-| that, with an entry every 4 ms and not 2 | 29 | 50 | 7.0 + 4.5 | 16 | no |
+| the same again | 29 | 50 | 7.0 + 4.5 | 16 | |
 | that, with [io_uring](trials/io-uring) | 28 | 47 | 6.4 + 4.2 | 2 | no |
 | that, with turns of 3 ms and not 1.5 | 27 | 49 | 6.0 + 4.0 | 3 | no |
-| a linger of 12 ms, turns of 3, entries every 3 | 40 | 46 | 6.4 + 4.5 | 3 | no |
+| a linger of 12 ms, and turns of 3 | 40 | 46 | 6.4 + 4.5 | 3 | no |
 | on a crowded host: as kept | 129 | 158 | 7.1 + 4.4 | 108 | |
 | io_uring | 219 | 354 | 7.1 + 4.3 | 166 | no |
-| two logs a node | 232 | 342 | 7.4 + 4.4 | 136 | no |
+| as kept, again | 232 | 342 | 7.4 + 4.4 | 136 | |
 | ZGC | 348 | 602 | 7.1 + 4.5 | 123 | no |
 
 **Lingering** spends the hot key's latency (its median went from 21 ms to 36) on two cores for everyone else, which is the order that the
@@ -81,8 +81,13 @@ because a longer gap makes TCP send more acknowledgements of its own. A caller t
 sixteen fruitless waits turn it off for five seconds. A caller with a small sliding window on a split key is still slowed.
 
 **The losers.** io_uring saved 0 to 0.8 cores of those threads, and left the machine less idle; it is also forbidden in most containers.
-A slower commit pace saved nothing in a sale, probably because an entry there already takes that long. Longer turns saved 1.4 cores, but a thread
-cannot tell a sale from an ordinary day, on which we expect them to push delivery past 10 ms. Two logs and ZGC were only run on a crowded host.
+Longer turns saved 1.4 cores, but a thread
+cannot tell a sale from an ordinary day, on which we expect them to push delivery past 10 ms. On a quiet host, ZGC gave 43 ms against G1's 28 to 31.
+
+**A mistake.** The two rows marked "again" were meant to try a commit pace of 4 ms and two logs a node, and were first written up so. But the
+runner keeps `BRAID_` variables from its nodes, so they ran on the defaults. They show how far two like runs can differ. Two logs a node is still
+untried. A pace of 4 ms was then really tried, once, on `steady`: CPU fell from 167 to 127 s per million, and delivery p99 rose from 8.2 to 9.3 ms.
+That would meet both reaches. It came too late to be tested as the default.
 
 **In an overload,** a lane with over 64 KB queued now lets the other lanes of its log go first, and is refused first. A sale of 400,000
 a second, which used to collapse into waits of 12 to 21 s, ran for its 22 s with a worst second of 67 ms and a generator lag of 1.7.

@@ -30,3 +30,13 @@ Producers had gone on sending to the parent until each was refused, and its loop
 next. What is left, by a profile in steps of 50 ms: the parent's loop spends 100 ms refusing 2,000 producers; the compilers then take
 12 cores for the code that has just become hot; and 40,000 messages that were waiting arrive together. Lane-mates cannot go round
 this, because their lane is sealed too and they share its sequence. A split that left them their lane would, but a lane's range never changes.
+
+## Do the lanes merge back?
+`flash-sale`, `cliff` and `stale-producers` end before any merge is due, so each was run once more with 45 s or more added (4dc82f2, a fresh VM).
+All were safe, with no map fetch.
+
+| workload | lanes | longest wait for an ack | the number | hot key recovered in |
+| --- | --- | --- | --- | --- |
+| `flash-sale` | 40, 53, 40 | 71 ms | 33 ms | 18 s (a miss: three seconds of 51 to 55 ms) |
+| `cliff` | 40, 53, 40 | 215 ms | 143 ms | 1 s |
+| `stale-producers` | 80, 93, 80 | 1,171 ms | 461 ms, as the sleepers wake | 9 s |
