@@ -66,3 +66,4 @@
 | A flood in one lane put up to 12 MB ahead of every other lane of its log, and ahead of its own seal. | A collapse of `flash-sale`, where seals took 900 ms. | `CrowdingTest.aQuietLaneOvertakesAFloodInItsLog` |
 | After one hiccup of its relay, a producer went round by another that was cut off, blamed the first for that, and so stayed on the detour: writes of 0.7 to 1.6 s for as long as the fault lasted. | The audit, on separate machines. | `RelayTest.aHiccupOfItsRelayDoesNotKeepAProducerOnADetourThatIsCutOff` |
 | A node crashed in a sale: a sort of 32 feeds or more read a figure that follows the clock, and it changed midway. With another node already gone, two logs stopped. Nothing was lost. The simulator's clock stands still within a task, so no seed could find it. | The audit, on separate machines. | `RankingTest` |
+| After an hour of chaos the runner hung as it stopped its processes. Most likely it was waiting on the ID of a node that had ended long before, and that another had since been given. | The second hour of chaos. | No test |

@@ -74,13 +74,17 @@ final class Child {
   /** SIGKILL, and waits for the end. */
   void kill() {
     killed = true;
-    process.toHandle().destroyForcibly();
-    process.onExit().join();
+    // In a long run an ended process's ID is used again, and onExit would wait for its new owner.
+    if (process.isAlive()) {
+      process.toHandle().destroyForcibly();
+      process.onExit().join();
+    }
   }
 
   /** For a script, whose own children would outlive it. */
   void killFamily() {
-    List<ProcessHandle> descendants = process.descendants().toList();
+    List<ProcessHandle> descendants =
+        process.isAlive() ? process.descendants().toList() : List.of();
     kill();
     descendants.forEach(ProcessHandle::destroyForcibly);
   }
