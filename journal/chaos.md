@@ -14,4 +14,14 @@ random node for 45 s. If the two share a log, it has one trusted replica, and [m
 or more on a starved machine. The checker takes off only the time for which two are *down*. `OverlapTest` acts this out. So a repeat with this seed may wait
 45 s again. That is two failures, which promise 5 does not cover; [a hunt](failover.md) found no other long wait.
 
-The hour should be repeated on the latest commit and a quiet machine.
+## The second hour
+The same command, on the code of 58946bf: before the last restructuring and the last few fixes. Three builds with all their tests ran beside it.
+
+**Safe.** 345 faults; 10,908,074 messages sent, none failed, and no violation. Lanes peaked at 72, not 497, after 25 splits.
+
+**Not timely.** The longest wait was 46.3 s, as forecast above, but we did not check that it fell at those two faults. One in a thousand of the
+sends that were not excused waited 17 s.
+
+**Two troubles of the rig.** A test's cluster took node 7's port while that node was down, so it failed to start four times, and the run
+reports problems. (The test failed too: each cluster refused the other's nodes, as it should.) Nothing reserves a port for a node that is down.
+And the runner hung at the very end, [stopping its processes](bugs.md), until we killed the nodes by hand; it then checked the history.
