@@ -1,7 +1,10 @@
 package dev.braid.bench.driver.braid;
 
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Network;
+import dev.braid.protocol.wire.Request;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +14,8 @@ import java.util.Optional;
  * A stream that has lost a frame cannot go on, so it breaks at its first use after the healing.
  */
 final class FaultyNetwork {
+  private static final byte[] NO_FRAME = {};
+
   private final Impairments impairments;
 
   FaultyNetwork(Impairments impairments) {
@@ -26,30 +31,30 @@ final class FaultyNetwork {
     };
   }
 
-  /** An accepted connection is a client's, until the node expedites it. */
+  /** An accepted connection is a peer's if its hello names a node, as a relay's does too. */
   Connection.Listener accepting(Connection.Listener node) {
     Map<Connection, Link> links = new HashMap<>();
     return new Connection.Listener() {
       @Override
       public void onFrame(Connection connection, byte[] frame) {
-        linkOf(connection).onFrame(connection, frame);
+        linkOf(connection, frame).onFrame(connection, frame);
       }
 
       @Override
       public void onOversized(Connection connection, long bytes) {
-        linkOf(connection).onOversized(connection, bytes);
+        linkOf(connection, NO_FRAME).onOversized(connection, bytes);
       }
 
       @Override
       public void onClosed(Connection connection) {
-        linkOf(connection).onClosed(connection);
+        linkOf(connection, NO_FRAME).onClosed(connection);
         links.remove(connection);
       }
 
-      private Link linkOf(Connection connection) {
+      private Link linkOf(Connection connection, byte[] firstFrame) {
         Link link = links.get(connection);
         if (link == null) {
-          link = new Link(node, false);
+          link = new Link(node, isPeersHello(firstFrame));
           link.real = connection;
           links.put(connection, link);
         }
@@ -58,10 +63,19 @@ final class FaultyNetwork {
     };
   }
 
+  private static boolean isPeersHello(byte[] frame) {
+    try {
+      return Request.CODEC.decode(frame) instanceof Request.Hello hello
+          && hello.node() != Ids.NO_NODE;
+    } catch (MalformedException theNodesToRefuse) {
+      return false;
+    }
+  }
+
   private final class Link implements Connection, Connection.Listener {
     private final Connection.Listener listener;
     private Connection real;
-    private boolean peer;
+    private final boolean peer;
     private boolean lostOutgoing;
     private boolean lostIncoming;
 
@@ -94,7 +108,6 @@ final class FaultyNetwork {
 
     @Override
     public void expedite() {
-      peer = true;
       real.expedite();
     }
 

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.bench.history.Time;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Folder;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Request;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +21,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The faults injected inside a node do what they say, so that a run with them proves something. */
 class ImpairmentsTest {
   private final Impairments impairments = new Impairments();
+
+  /** A relay is a node too, but its connection is never expedited. */
+  enum Caller {
+    CLIENT,
+    PEER,
+    RELAY
+  }
 
   /** Both ends of a connection, as far as the decorator can tell. */
   private static final class End implements Connection, Connection.Listener {
@@ -56,16 +66,20 @@ class ImpairmentsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "ISOLATE, true, 1, 0",
-    "ONE_WAY, true, 2, 0",
-    "ISOLATE, false, 2, 1",
-    "SLOW_DISK, true, 2, 1"
+    "ISOLATE, PEER, 1, 0",
+    "ONE_WAY, PEER, 2, 0",
+    "ISOLATE, RELAY, 1, 0",
+    "ONE_WAY, RELAY, 2, 0",
+    "ISOLATE, CLIENT, 2, 1",
+    "SLOW_DISK, PEER, 2, 1"
   })
-  void aCutSilencesPeersAndSparesClients(String fault, boolean peer, int heard, int sent) {
+  void aCutSilencesPeersAndSparesClients(String fault, Caller caller, int heard, int sent) {
     End end = new End();
     Connection.Listener accepted = new FaultyNetwork(impairments).accepting(end);
-    accepted.onFrame(end, new byte[1]);
-    if (peer) {
+    int node = caller == Caller.CLIENT ? Ids.NO_NODE : 2;
+    accepted.onFrame(
+        end, Request.CODEC.encode(new Request.Hello(Limits.PROTOCOL_VERSION, node, 0, "")));
+    if (caller == Caller.PEER) {
       end.seenAs.expedite();
     }
     impairments.set(fault);
