@@ -67,3 +67,5 @@
 | After one hiccup of its relay, a producer went round by another that was cut off, blamed the first for that, and so stayed on the detour: writes of 0.7 to 1.6 s for as long as the fault lasted. | The audit, on separate machines. | `RelayTest.aHiccupOfItsRelayDoesNotKeepAProducerOnADetourThatIsCutOff` |
 | A node crashed in a sale: a sort of 32 feeds or more read a figure that follows the clock, and it changed midway. With another node already gone, two logs stopped. Nothing was lost. The simulator's clock stands still within a task, so no seed could find it. | The audit, on separate machines. | `RankingTest` |
 | After an hour of chaos the runner hung as it stopped its processes. Most likely it was waiting on the ID of a node that had ended long before, and that another had since been given. | The second hour of chaos. | No test |
+| The runner's `isolate` and `one-way` spared relays' connections into the victim, since only an expedited connection counted as a peer's. | Reading the code. | `ImpairmentsTest.aCutSilencesPeersAndSparesClients` |
+| A cluster could take the port of another's node while that was down. `Ports` now binds the UDP port of the same number, which the kernel frees however the process ends; a lock file would need a shared folder. | CI failed beside a chaos run. | `PortsTest` |

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.braid.bench.driver.Ports;
 import dev.braid.protocol.model.Address;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
+import dev.braid.server.local.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,15 @@ class BenchTest {
     return Files.writeString(folder.resolve("sale.yaml"), SALE + more).toString();
   }
 
+  /** Runs a workload, with its report in run.json. */
+  private int run(String file, String... options) {
+    return BenchMain.execute(
+        Stream.concat(
+                Stream.of("run", file, "--data", path("data"), "--report", path("run.json")),
+                Stream.of(options))
+            .toArray(String[]::new));
+  }
+
   private JsonNode soundReport(String name) throws IOException {
     JsonNode report = new ObjectMapper().readTree(folder.resolve(name).toFile());
     assertThat(report.get("explanations")).isEmpty();
@@ -60,16 +70,7 @@ class BenchTest {
   void aSaleWhoseLeaderDiesAsItSplitsIsSafeAndItsHistoryChecksTheSame() throws IOException {
     String file =
         workload("faults: [{ on: 'split:hot', nth: 1, do: kill, target: 'leader:hot', for_s: 2 }]");
-    int status =
-        BenchMain.execute(
-            "run",
-            file,
-            "--data",
-            path("data"),
-            "--history",
-            path("history"),
-            "--report",
-            path("run.json"));
+    int status = run(file, "--history", path("history"));
     JsonNode report = soundReport("run.json");
     assertThat(report.get("faults")).hasSize(1);
     assertThat(status).isEqualTo(report.get("passed").booleanValue() ? 0 : 1);
@@ -86,22 +87,10 @@ class BenchTest {
     try (LocalCluster cluster = LocalCluster.found(folder.resolve("cluster"), 3, Launch.DEFAULT)) {
       String seeds =
           cluster.seeds().stream().map(Address::toString).collect(Collectors.joining(","));
-      String peers = "127.0.0.1:" + Ports.free() + ",127.0.0.1:" + Ports.free();
+      String peers = "127.0.0.1:" + Ports.reserve() + ",127.0.0.1:" + Ports.reserve();
       IntFunction<Integer> share =
           index ->
-              BenchMain.execute(
-                  "run",
-                  file,
-                  "--data",
-                  path("data"),
-                  "--report",
-                  path("run.json"),
-                  "--cluster",
-                  seeds,
-                  "--peers",
-                  peers,
-                  "--share",
-                  Integer.toString(index));
+              run(file, "--cluster", seeds, "--peers", peers, "--share", Integer.toString(index));
       CompletableFuture<Integer> second =
           CompletableFuture.supplyAsync(() -> share.apply(1), Thread::startVirtualThread);
       assertThat(share.apply(0)).isLessThan(2);
@@ -127,13 +116,8 @@ class BenchTest {
                           .collect(Collectors.joining(" ")),
                       path("calls")));
       assertThat(program.toFile().setExecutable(true)).isTrue();
-      BenchMain.execute(
-          "run",
+      run(
           file,
-          "--data",
-          path("data"),
-          "--report",
-          path("run.json"),
           "--cluster",
           cluster.seeds().getFirst().toString(),
           "--fault-program",

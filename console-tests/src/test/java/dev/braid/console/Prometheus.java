@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.server.local.Ports;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Files;
@@ -30,9 +30,7 @@ final class Prometheus implements AutoCloseable {
             .replace("/etc/prometheus/braid", credentials.toString())
             .replaceAll("targets: .*", "targets: [" + targets + "]");
     Files.writeString(Files.createDirectories(folder).resolve("prometheus.yml"), settings);
-    try (ServerSocket free = new ServerSocket(0)) {
-      address = "127.0.0.1:" + free.getLocalPort();
-    }
+    address = "127.0.0.1:" + Ports.reserve();
     process =
         new ProcessBuilder(
                 "prometheus",

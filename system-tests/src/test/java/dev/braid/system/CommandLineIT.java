@@ -4,14 +4,13 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.server.local.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,7 +37,7 @@ class CommandLineIT {
 
   @Test
   void aClusterIsRunFromStartToFinish() throws Exception {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    int port = Ports.reserve(4);
     assertThat(braid.text("cluster up --nodes 3 --port " + port)).contains("3 nodes serve");
     Wait.until(() -> assertThat(braid.text("cluster health")).contains("is healthy"));
     topicsAreCreatedAndChanged();
@@ -127,13 +126,13 @@ class CommandLineIT {
 
   @Test
   void oneNodeServesAloneAndMistakesAreExplained() throws Exception {
-    String address = "127.0.0.1:" + freePort();
+    String address = "127.0.0.1:" + Ports.reserve();
     String seeds = " --seeds " + address;
     Path log = braid.folder.resolve("node.log");
     Process node = braid.command("server --listen " + address).redirectError(log.toFile()).start();
     try {
       Wait.until(() -> assertThat(braid.text("cluster health" + seeds)).contains("unreplicated"));
-      assertThat(braid.fail(2, "server --listen 127.0.0.1:" + freePort(), ""))
+      assertThat(braid.fail(2, "server --listen 127.0.0.1:" + Ports.reserve(), ""))
           .contains("another node is using");
       assertThat(braid.fail(2, "server --data other --listen " + address, ""))
           .contains("cannot listen on " + address);
@@ -188,11 +187,5 @@ class CommandLineIT {
           JsonNode group = braid.json("group describe pay ledger");
           assertThat(group.at("/group/lag_messages").asLong()).as("%s", group).isEqualTo(messages);
         });
-  }
-
-  private static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0)) {
-      return socket.getLocalPort();
-    }
   }
 }

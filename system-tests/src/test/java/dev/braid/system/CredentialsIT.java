@@ -2,6 +2,7 @@ package dev.braid.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.server.local.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ class CredentialsIT {
 
   @Test
   void laterCommandsFollowAClusterThatIsKeptElsewhere() {
-    braid.text("cluster up --nodes 1 --secure --dir elsewhere");
+    braid.text("cluster up --nodes 1 --secure --dir elsewhere --port " + Ports.reserve());
     try {
       assertThat(braid.text("credentials --token shop")).contains("elsewhere/credentials/shop");
       assertThat(braid.text("cluster down")).contains("Stopped the cluster in elsewhere");
@@ -50,7 +51,12 @@ class CredentialsIT {
     allow.command().add("shop produce pay");
     assertThat(allow.start().onExit().join().exitValue()).isZero();
 
-    String seeds = " --seeds " + braid.json("cluster up --nodes 1 --secure").get("seeds").asText();
+    String seeds =
+        " --seeds "
+            + braid
+                .json("cluster up --nodes 1 --secure --port " + Ports.reserve())
+                .get("seeds")
+                .asText();
     String shop = " --timeout 60s --credentials " + MADE + "shop";
     braid.text("topic create pay --timeout 60s");
     braid.succeed("produce pay --key k" + shop, "hello\n");

@@ -1,9 +1,9 @@
 package dev.braid.bench.kafka;
 
 import dev.braid.bench.driver.JvmFlags;
-import dev.braid.bench.driver.Ports;
 import dev.braid.bench.driver.Servers;
 import dev.braid.bench.workload.Workload;
+import dev.braid.server.local.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,7 +40,7 @@ final class KafkaServers implements Servers {
   }
 
   private String address(String listener, int node) {
-    return "127.0.0.1:" + ports.computeIfAbsent(listener + node, _ -> Ports.free());
+    return "127.0.0.1:" + ports.computeIfAbsent(listener + node, _ -> Ports.reserve());
   }
 
   @Override

@@ -19,7 +19,7 @@ import java.util.function.IntFunction;
  * @param mainClass must pass its arguments to {@link ServerMain#run}
  * @param jvmFlags for each node's ID, flags to add after the standard ones
  * @param settings added to each new node's file
- * @param firstPort where the search for free ports begins, or 0 for anywhere
+ * @param firstPort where the search for free ports begins, or 0 for any that {@link Ports} reserves
  * @param detached whether the nodes outlive this process
  */
 public record Launch(

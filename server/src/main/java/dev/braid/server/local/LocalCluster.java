@@ -7,8 +7,6 @@ import dev.braid.server.ServerSettings;
 import dev.braid.server.security.Authority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A cluster of processes on this machine, in one folder. Each node poses as a machine of its own,
@@ -28,14 +25,8 @@ public final class LocalCluster implements AutoCloseable {
   static final String CONFIG = "node.conf";
 
   private static final String CREDENTIALS = "credentials";
-  private static final String HOST = "127.0.0.1";
   private static final List<String> ZONES = List.of("a", "b", "c");
   private static final Duration READY_WAIT = Duration.ofSeconds(90);
-
-  /** Below the ports that the kernel hands out, so that none is taken while its node is down. */
-  private static final int PORTS_END = 32_000 - ServerSettings.HTTP_PORT_OFFSET;
-
-  private static final int RANDOM_PORTS_START = 10_000;
 
   private final Path folder;
   private final Launch launch;
@@ -47,10 +38,7 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(Path folder, Launch launch) {
     this.folder = folder.toAbsolutePath().normalize();
     this.launch = launch;
-    this.nextPort =
-        launch.firstPort() > 0
-            ? launch.firstPort()
-            : ThreadLocalRandom.current().nextInt(RANDOM_PORTS_START, PORTS_END - 1_000);
+    this.nextPort = launch.firstPort();
     if (!launch.detached()) {
       Runtime.getRuntime().addShutdownHook(reaper);
     }
@@ -192,7 +180,7 @@ public final class LocalCluster implements AutoCloseable {
     authority()
         .ifPresent(
             it -> {
-              settings.put("credentials", it.node(id, List.of(HOST, "localhost")).toString());
+              settings.put("credentials", it.node(id, List.of(Ports.HOST, "localhost")).toString());
               settings.put("access", it.rules().toString());
             });
     Path home = nodeFolder(folder, id);
@@ -215,21 +203,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Address freeAddress() {
-    while (nextPort + ServerSettings.HTTP_PORT_OFFSET <= 65_535) {
-      int port = nextPort++;
-      if (isFree(port) && isFree(port + ServerSettings.HTTP_PORT_OFFSET)) {
-        return new Address(HOST, port);
-      }
-    }
-    throw new IllegalStateException("no port is free");
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
-      return true;
-    } catch (IOException taken) {
-      return false;
-    }
+    int port = launch.firstPort() == 0 ? Ports.reserve() : Ports.freeFrom(nextPort);
+    nextPort = port + 1;
+    return new Address(Ports.HOST, port);
   }
 
   private static Path nodeFolder(Path folder, int id) {

@@ -3,7 +3,6 @@ package dev.braid.bench.driver.braid;
 import dev.braid.bench.driver.Clients;
 import dev.braid.bench.driver.Control;
 import dev.braid.bench.driver.JvmFlags;
-import dev.braid.bench.driver.Ports;
 import dev.braid.bench.driver.Servers;
 import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Span;
@@ -14,6 +13,7 @@ import dev.braid.client.Braid;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.server.Server;
+import dev.braid.server.local.Ports;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -87,7 +87,7 @@ public final class BraidTarget implements Target {
     }
 
     private String address(String purpose, int node) {
-      return "127.0.0.1:" + ports.computeIfAbsent(purpose + node, _ -> Ports.free());
+      return "127.0.0.1:" + ports.computeIfAbsent(purpose + node, _ -> Ports.reserve());
     }
 
     @Override

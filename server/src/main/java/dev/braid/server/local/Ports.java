@@ -1,0 +1,84 @@
+package dev.braid.server.local;
+
+import static dev.braid.server.ServerSettings.HTTP_PORT_OFFSET;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Finds ports for nodes on this machine, and keeps them from other clusters while a node is down.
+ *
+ * <p>A TCP port is reserved by binding the UDP port of the same number. That does not hinder the
+ * node, every other process can see it, and it ends with this process, however that ends.
+ */
+public final class Ports {
+  static final String HOST = "127.0.0.1";
+
+  private static final int FIRST = 10_000;
+
+  /** Below the ports that the kernel gives to outgoing connections. */
+  private static final int END = 32_000 - HTTP_PORT_OFFSET;
+
+  private static final int TRIES = 1_000;
+  private static final List<DatagramSocket> RESERVED = new ArrayList<>();
+
+  private Ports() {}
+
+  /** Reserves a port, and the HTTP port that goes with it. */
+  public static int reserve() {
+    return reserve(1);
+  }
+
+  /** Reserves ports for several nodes in a row, and returns the first. */
+  public static synchronized int reserve(int nodes) {
+    return ThreadLocalRandom.current()
+        .ints(TRIES, FIRST, END - nodes)
+        .filter(first -> tryToReserve(first, nodes))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("no port is free"));
+  }
+
+  /** The first port from this one on that a node could listen on now. It is not reserved. */
+  static int freeFrom(int first) {
+    return IntStream.rangeClosed(first, 65_535 - HTTP_PORT_OFFSET)
+        .filter(port -> isFree(port) && isFree(port + HTTP_PORT_OFFSET))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("no port is free"));
+  }
+
+  private static boolean tryToReserve(int first, int nodes) {
+    List<DatagramSocket> held = new ArrayList<>();
+    for (int port = first; port < first + nodes; port++) {
+      if (!hold(port, held) || !hold(port + HTTP_PORT_OFFSET, held)) {
+        held.forEach(DatagramSocket::close);
+        return false;
+      }
+    }
+    RESERVED.addAll(held);
+    return true;
+  }
+
+  /** Reserves before it looks, since looking would get in the way of the port's owner. */
+  private static boolean hold(int port, List<DatagramSocket> held) {
+    try {
+      held.add(new DatagramSocket(port, InetAddress.ofLiteral(HOST)));
+      return isFree(port);
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
+      return true;
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.braid.server.local;
+
+import static dev.braid.server.ServerSettings.HTTP_PORT_OFFSET;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PortsTest {
+  /** So many that chance alone would repeat dozens. Nothing listens, as when nodes are down. */
+  @Test
+  void aReservedPortIsNotGivenOutAgain() {
+    assertThat(
+            IntStream.generate(() -> Ports.reserve(2))
+                .limit(400)
+                .flatMap(first -> IntStream.of(first, first + 1))
+                .flatMap(port -> IntStream.of(port, port + HTTP_PORT_OFFSET)))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aNodeCanListenOnAReservedPort() {
+    int port = Ports.reserve();
+    assertThat(Ports.freeFrom(port)).isEqualTo(port);
+  }
+}
