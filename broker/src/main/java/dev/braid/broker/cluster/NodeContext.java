@@ -32,6 +32,17 @@ public record NodeContext(
     return host.loop().nanos();
   }
 
+  /** The time that producers are to stamp by, which one wrong clock in three does not change. */
+  public long medianMillis() {
+    long[] clocks = peers.wallClocks();
+    return clocks[clocks.length / 2];
+  }
+
+  /** The time to forget producers by, since it is behind their stamps whoever welcomed them. */
+  public long slowestMillis() {
+    return peers.wallClocks()[0];
+  }
+
   /** Whether the disk is down to the room that is kept for progress, seals and votes. */
   public boolean isDiskFull() {
     return disk.freeBytes() < tuning().diskReserveBytes();

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,6 +114,17 @@ public final class Peers {
     return List.copyOf(byNode.keySet());
   }
 
+  /** What this node's wall clock shows, and that of each node it is connected to, in order. */
+  public long[] wallClocks() {
+    LongStream leads =
+        byNode.values().stream()
+            .filter(line -> line.connection != null && line.welcomed)
+            .filter(line -> directory.node(line.node).isPresent())
+            .mapToLong(line -> line.clockLeadMillis);
+    long own = host.loop().wallMillis();
+    return LongStream.concat(LongStream.of(0), leads).map(lead -> own + lead).sorted().toArray();
+  }
+
   /**
    * A node keeps its address for as long as it answers there, so a second with its ID gets nothing.
    */
@@ -152,6 +164,7 @@ public final class Peers {
     private long redialAt;
     private long sentAt;
     private long unansweredSince;
+    private long clockLeadMillis;
     private boolean welcomed;
     private boolean warned;
 
@@ -201,6 +214,7 @@ public final class Peers {
           case Reply.Welcome welcome when node == Ids.NO_NODE || welcome.node() == node -> {
             welcomed = true;
             answeredAs = welcome.node();
+            clockLeadMillis = welcome.wallMillis() - host.loop().wallMillis();
             learn(new NodeInfo(answeredAs, address, "", ""));
           }
           case Reply.Goodbye goodbye -> refuse(from, goodbye.problem().message());

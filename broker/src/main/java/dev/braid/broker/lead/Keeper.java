@@ -7,6 +7,7 @@ import dev.braid.broker.lane.Command;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,12 +16,14 @@ public final class Keeper {
   private final Term term;
   private final Expiry expiry;
   private final Retention retention;
+  private final long ledSince;
   private long adopting;
 
   public Keeper(Term term) {
     this.term = term;
     this.expiry = new Expiry(term);
     this.retention = new Retention(term, expiry);
+    this.ledSince = term.nanos();
   }
 
   public Expiry expiry() {
@@ -59,13 +62,20 @@ public final class Keeper {
   }
 
   public void tick() {
-    long now = term.logMillis();
+    forgetSilentProducers();
+    retention.tick(term.logMillis());
+  }
+
+  /** Not in a term's first window, since every clock may have jumped between terms. */
+  private void forgetSilentProducers() {
     long window = term.tuning().producerWindowMillis();
-    if (!term.lanes().all().isEmpty()
-        && now - term.lanes().forgottenBeforeMillis() > window + window / 4) {
-      term.proposals().add(new Command.Forget(now - window));
+    if (term.lanes().all().isEmpty() || term.nanos() - ledSince < window * Clock.MILLISECOND) {
+      return;
     }
-    retention.tick(now);
+    long horizon = term.node().slowestMillis() - window;
+    if (horizon - term.lanes().forgottenBeforeMillis() > window / 4) {
+      term.proposals().add(new Command.Forget(horizon));
+    }
   }
 
   /** What this log knows that the directory does not. */

@@ -149,7 +149,8 @@ public final class Session implements Client {
     }
     greeted = true;
     peer = hello.node();
-    send(new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), node.loop().wallMillis()));
+    long millis = peer == Ids.NO_NODE ? node.medianMillis() : node.loop().wallMillis();
+    send(new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), millis));
   }
 
   public void end(Problem.Code code, String message) {

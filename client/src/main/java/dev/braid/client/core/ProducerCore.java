@@ -168,6 +168,8 @@ public final class ProducerCore implements Link.Listener {
   private void pump(Outbox outbox) {
     if (outbox.paused || outbox.first() == null || (outbox.link == null && !aim(outbox))) {
       return;
+    } else if (!clockIsSet) {
+      return; // A stamp from this machine's clock might be too old for a doubt to be settled.
     }
     for (Send send = outbox.launch(); send != null; send = outbox.launch()) {
       if (send.doubts++ == 0) {
@@ -223,6 +225,7 @@ public final class ProducerCore implements Link.Listener {
     } else if (reply instanceof Reply.Welcome welcome && !clockIsSet) {
       clockIsSet = true;
       clockOffsetMillis = welcome.wallMillis() - loop.wallMillis();
+      List.copyOf(outboxes.values()).forEach(this::pump);
     } else if (reply instanceof Reply.Goodbye goodbye
         && goodbye.problem().code() != Problem.Code.UNAVAILABLE) {
       stop(goodbye.problem().message());

@@ -119,7 +119,7 @@ public final class SimCluster {
     return node;
   }
 
-  private Machine client(String name) {
+  public Machine client(String name) {
     clients.add(world.machine(name));
     return clients.getLast();
   }
@@ -131,10 +131,15 @@ public final class SimCluster {
     return producer;
   }
 
-  /** Returns at once. */
+  /** Returns at once. Its clock is up to an hour off. */
   public SimProducer startProducer(String topic, ProducerOptions options) {
     Machine machine = client("p" + clients.size());
     machine.skewWallClock(world.dice().between(-3_600_000L, 3_600_000L));
+    return startProducer(machine, topic, options);
+  }
+
+  /** On one of {@link #client}'s machines. */
+  public SimProducer startProducer(Machine machine, String topic, ProducerOptions options) {
     return new SimProducer(machine, contact, history, topic, options);
   }
 
