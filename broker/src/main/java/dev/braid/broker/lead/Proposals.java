@@ -21,6 +21,9 @@ public final class Proposals implements Lanes.Outcomes {
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 16;
 
+  /** What deferred appends are owed of each entry, however much else there is. */
+  private static final int DEFERRED_BYTES = ENTRY_BYTES / 4;
+
   /** An append on its way through the log. */
   public interface Pending {
     Request.Append append();
@@ -39,11 +42,12 @@ public final class Proposals implements Lanes.Outcomes {
   /** Each is a {@link Pending} or an {@link Order}. */
   private final ArrayDeque<Object> queued = new ArrayDeque<>();
 
-  /** Appends that get only the room that the rest leave in an entry. */
-  private final ArrayDeque<Object> deferred = new ArrayDeque<>();
+  /** Appends that get the room that the rest leave in an entry, or else only their share. */
+  private final ArrayDeque<Pending> deferred = new ArrayDeque<>();
 
   private final ArrayDeque<Object> proposed = new ArrayDeque<>();
   private long queuedBytes;
+  private long owedBytes;
   private boolean wanted;
   private boolean hurried;
   private long wakeAt = Long.MAX_VALUE;
@@ -58,8 +62,12 @@ public final class Proposals implements Lanes.Outcomes {
 
   /** One that is deferred may be overtaken by anything that is not. */
   public void add(Pending pending, boolean defer) {
-    (defer ? deferred : queued).add(pending);
-    queuedBytes += pending.append().record().length + OVERHEAD_BYTES;
+    if (defer) {
+      deferred.add(pending);
+    } else {
+      queued.add(pending);
+    }
+    queuedBytes += bytesOf(pending);
     want();
   }
 
@@ -112,12 +120,13 @@ public final class Proposals implements Lanes.Outcomes {
       return;
     }
     check(proposed.isEmpty(), "one entry is in flight at a time");
+    queueDeferredShare();
     Batch batch = new Batch(node.loop().wallMillis());
     while (isAnyQueued() && batch.size() < ENTRY_BYTES) {
       proposed.add(queued.isEmpty() ? deferred.poll() : queued.poll());
       if (proposed.getLast() instanceof Pending pending) {
         batch.add(pending.append());
-        queuedBytes -= pending.append().record().length + OVERHEAD_BYTES;
+        queuedBytes -= bytesOf(pending);
       } else {
         batch.add(((Order) proposed.getLast()).command());
       }
@@ -126,6 +135,19 @@ public final class Proposals implements Lanes.Outcomes {
     hurried = wanted;
     proposedAt = node.nanos();
     replica.propose(batch.finish());
+  }
+
+  /** At the back, since a lane's earlier appends may be in the queue. */
+  private void queueDeferredShare() {
+    owedBytes = Math.min(owedBytes, 0) + DEFERRED_BYTES;
+    while (owedBytes > 0 && !deferred.isEmpty()) {
+      owedBytes -= bytesOf(deferred.peek());
+      queued.add(deferred.poll());
+    }
+  }
+
+  private static int bytesOf(Pending pending) {
+    return pending.append().record().length + OVERHEAD_BYTES;
   }
 
   private boolean isAnyQueued() {
@@ -162,7 +184,7 @@ public final class Proposals implements Lanes.Outcomes {
 
   public void close() {
     closed = true;
-    for (ArrayDeque<Object> items : List.of(proposed, queued, deferred)) {
+    for (ArrayDeque<?> items : List.of(proposed, queued, deferred)) {
       for (Object item : items) {
         if (item instanceof Pending pending) {
           pending.onLost(items == proposed);

@@ -41,6 +41,26 @@ class CrowdingTest {
   }
 
   @Test
+  void aHeavyLaneGetsItsShareOfALogThatLightOnesKeepFull() {
+    Shop shop = Shop.byHand(3, 150);
+    shop.ledger(3, 2_000);
+    LaneInfo heavy = shop.lanesOf(HOT).getFirst();
+    shop.cluster.nodes().forEach(node -> node.machine().disk().syncTime(40 * MILLISECOND));
+    List<Traffic> light =
+        shop.startingLanes.stream()
+            .filter(lane -> lane.log() == heavy.log() && lane.id() != heavy.id())
+            .map(lane -> shop.merchants(Shop.keysIn(lane.range(), 1)).ofBytes(50_000).oneAtATime())
+            .toList();
+    shop.run(0.5);
+    Traffic flood = shop.merchant(HOT).ofBytes(50_000).burst(40);
+    shop.run(6);
+    shop.close();
+
+    assertThat(flood.acknowledgements().longest()).isLessThan(1_000);
+    light.forEach(each -> assertThat(each.acknowledgements().longest()).isLessThan(600));
+  }
+
+  @Test
   void aSplitKeyLingersForCompanyAndNoOtherKeyDoes() {
     Shop shop = shopWithASplitKey();
     Traffic sale = shop.merchant(HOT).at(300);

@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.sim.check.Sent;
@@ -82,6 +83,21 @@ final class Traffic {
       send();
     }
     return this;
+  }
+
+  /** Sends each as soon as the last is answered, from now on. */
+  Traffic oneAtATime() {
+    sendWhenAnswered(++changes);
+    return this;
+  }
+
+  private void sendWhenAnswered(int change) {
+    if (change == changes) {
+      if (trips.isEmpty() || trips.getLast().sent.answer() != Sent.Answer.PENDING) {
+        send();
+      }
+      world.after(MILLISECOND, () -> sendWhenAnswered(change));
+    }
   }
 
   private void sendLater(int change) {
