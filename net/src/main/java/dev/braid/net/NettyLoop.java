@@ -28,6 +28,11 @@ final class NettyLoop implements Loop {
   /** Null unless it should nap between turns when it is busy. */
   private Pace pace;
 
+  private boolean holdsClock;
+
+  /** When the task in hand began, if the clock is held there; or 0. */
+  private long heldNanos;
+
   private record Task(NettyLoop loop, Runnable task) implements Runnable {
     @Override
     public void run() {
@@ -50,8 +55,21 @@ final class NettyLoop implements Loop {
     return this;
   }
 
+  /**
+   * Stops the clock within each task, as in the simulator. Not for a loop that runs an
+   * application's callbacks, which may wait for time to pass.
+   */
+  NettyLoop holdingClock() {
+    holdsClock = true;
+    return this;
+  }
+
   @Override
   public long nanos() {
+    return thread.inEventLoop() && heldNanos != 0 ? heldNanos : runningNanos();
+  }
+
+  private static long runningNanos() {
     return System.nanoTime() - ORIGIN_NANOS;
   }
 
@@ -82,10 +100,13 @@ final class NettyLoop implements Loop {
       }
       pace.count(1);
     }
+    heldNanos = holdsClock ? runningNanos() : 0;
     try {
       task.run();
     } catch (Throwable failure) {
       onFailure.accept(failure);
+    } finally {
+      heldNanos = 0;
     }
   }
 

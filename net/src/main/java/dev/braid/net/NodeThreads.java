@@ -47,7 +47,7 @@ public final class NodeThreads implements AutoCloseable {
 
   private NodeThreads(int ioThreadCount, Optional<Tls> tls, Consumer<Throwable> onFailure) {
     lobby = tls.map(it -> new Lobby(it, ioThreadCount));
-    loop = new NettyLoop("braid-loop", onFailure);
+    loop = new NettyLoop("braid-loop", onFailure).holdingClock();
     host = loop.newHost(tls);
     Ferry ferry = new Ferry(loop);
     for (int i = 0; i < ioThreadCount; i++) {

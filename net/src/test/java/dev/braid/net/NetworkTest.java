@@ -8,6 +8,7 @@ import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,6 +52,26 @@ class NetworkTest {
     serve(Connection::send);
     List<byte[]> frames = frames(0, 1, 3, 100, 65_532, 65_536, 0, Limits.REQUEST_BYTES, 7);
     assertReceives(dial(new Address("localhost", address.port()), frames), frames);
+  }
+
+  /** A node once crashed in a sort whose key followed the clock. */
+  @Test
+  void aNodesClockStandsStillWithinATaskAndOnlyThere() throws Exception {
+    Loop loop = node.host().loop();
+    Supplier<List<Long>> task =
+        () -> {
+          long first = loop.nanos();
+          return List.of(
+              first,
+              CompletableFuture.supplyAsync(loop::nanos, clients.next().loop()).join(),
+              loop.nanos());
+        };
+    List<Long> readings = CompletableFuture.supplyAsync(task, loop).get();
+
+    assertThat(readings.get(2)).isEqualTo(readings.get(0));
+    assertThat(readings.get(1)).as("on another thread").isGreaterThan(readings.get(0));
+    assertThat(CompletableFuture.supplyAsync(loop::nanos, loop).get())
+        .isGreaterThan(readings.get(1));
   }
 
   @Test

@@ -124,7 +124,8 @@ final class Balancer {
     List<Member> helpers = helpers(feed, behind);
     helpers = helpers.subList(0, Math.clamp(MAX_SLICES - feed.flows().size(), 0, helpers.size()));
     long work = behind.stream().mapToLong(Balancer::workOf).sum();
-    for (Flow flow : Ranking.mostFirst(behind, Balancer::workOf)) {
+    for (Flow flow :
+        behind.stream().sorted(Comparator.comparingLong(Balancer::workOf).reversed()).toList()) {
       int due =
           (int) Math.max(1, Math.round((double) workOf(flow) / Math.max(1, work) * helpers.size()));
       work -= workOf(flow);

@@ -13,6 +13,7 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,11 +146,10 @@ public final class Feeds {
     boolean commit = now >= commitAt;
     commitAt = commit ? now + COMMIT_NANOS : commitAt;
     // The furthest behind chooses its helpers first.
-    List<Feed> byWork =
-        new ArrayList<>(
-            Ranking.mostFirst(
-                active,
-                feed -> feed.flows().stream().mapToLong(Flow::workNanos).max().orElseThrow()));
+    List<Feed> byWork = new ArrayList<>(active);
+    byWork.sort(
+        Comparator.comparingLong(
+            feed -> -feed.flows().stream().mapToLong(Flow::workNanos).max().orElseThrow()));
     for (Feed feed : byWork) {
       gate.ask(feed);
       balancer.tend(feed);
