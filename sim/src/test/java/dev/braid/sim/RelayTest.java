@@ -21,6 +21,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The loss of a relay excuses nobody: a producer that may hold two connections loses one or both.
@@ -122,21 +123,27 @@ class RelayTest {
     assertThat(cluster.marks().getOrDefault("intake.duplicate", 0L)).isLessThan(sends.size() / 100);
   }
 
-  @Test
-  void whenEveryRelayIsLateFewSendsGoTwice() {
-    List<SimProducer> producers = startProducers(20);
+  /** With two relays, a producer soon suspects both. With six, only its ration stops it. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 6})
+  void whenEveryRelayIsLateFewSendsGoTwice(int relays) {
+    List<SimProducer> producers = startProducers(20, relays);
     List<Machine> machines = producers.stream().map(SimProducer::machine).toList();
     cluster.world().network().tap(frame -> machines.contains(frame.to()) ? 500 * MILLISECOND : 0);
     List<Sent> sends = sendFor(5 * SECOND, producers);
 
-    assertThat(cluster.marks().getOrDefault("intake.duplicate", 0L)).isLessThan(sends.size() / 3);
+    assertThat(cluster.marks().getOrDefault("intake.duplicate", 0L)).isLessThan(sends.size() / 20);
   }
 
   private List<SimProducer> startProducers(int count) {
+    return startProducers(count, 2);
+  }
+
+  private List<SimProducer> startProducers(int count, int relays) {
     List<SimProducer> producers = new ArrayList<>();
     while (producers.size() < count) {
       producers.add(
-          cluster.startProducer("orders", ProducerOptions.DEFAULT.withDirectConnections(2)));
+          cluster.startProducer("orders", ProducerOptions.DEFAULT.withDirectConnections(relays)));
     }
     sendFor(SECOND, producers);
     return producers;

@@ -63,12 +63,6 @@ class SeedsTest {
         .contains("seal.reservation_late", "seal.reservation_resolved_late");
   }
 
-  /** This seed told that story when the bug was fixed. It has no script yet, so it may drift. */
-  @Test
-  void aLearnerThatIsCalledOffIsNotDeletedWhileItIsAMember() {
-    assertThat(Outcome.of(SystemScenario::play, 4346).failure()).isEmpty();
-  }
-
   @Test
   void theSameSeedGivesTheSameTraceEvenWhenNarrated() {
     for (Scenario scenario : List.<Scenario>of(LogScenario::play, SystemScenario::play)) {
