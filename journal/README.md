@@ -12,7 +12,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage
-- [A node's threads](node-threads.md)
+- [A node's threads](node-threads.md), and [clocks](clocks.md) that are wrong, or that move
 - [Security](security.md), and [the console](console.md)
 - [The house](house.md): which classes were parted or renamed, and which were left
 

@@ -194,7 +194,7 @@ The sort was mended in 4dc82f2. A fourth outsider made runs 21 and 22, once each
 **Promises 1 to 5 and 7 held. Promise 6 did not**: 8 bad seconds, and 214 ms at worst. Two of the nodes had 2% of their CPU stolen.
 
 All 481,309 acknowledged messages were stored once and delivered in order, and none of the 3,519 that were "not written" was stored. The cluster ended healthy, on three nodes.
-No surviving node's log shows a crash; the destroyed one's went with it. The crash came in only one of five such runs before, so one run without it proves little: `RankingTest` is the fix's test.
+No surviving node's log shows a crash; the destroyed one's went with it. The crash came in only one of five such runs before, so one run without it proves little: the fix has [a test of its own](clocks.md).
 
 | bad seconds of run 21 | worst p99 | what happened |
 | --- | --- | --- |

@@ -26,7 +26,7 @@
 | The first fix for a node lost during a move took the outgoing voter back on stale news. If the leader had already removed it, the log never settled; and a newcomer that had already been promoted deleted its copy. | The whole system, 3 of 4,000 seeds. | `ReplacementTest` |
 | A relaying producer whose two relays both fell silent never wrote again: each resend reset the timer that would have replaced them. | Reading the code, then a scripted test. | `RelayTest.aProducerWhoseRelaysAllFallSilentFindsOthers` |
 | Among 100 brokers or more, an idle group never stopped moving slices: every leader chose the same lightest worker. | `braid sim scale`, which waited for it to settle and never returned. | `ScaleTest` (at 64 brokers) |
-| The second fix let that newcomer be deleted while it was still a learner. Restarted voters then waited for it for ever. | The whole system, 1 of 5,000 seeds. | `SeedsTest.aLearnerThatIsCalledOffIsNotDeletedWhileItIsAMember`, a bare seed that [has drifted](test-changes.md#a-third-reading), and now passes without the fix |
+| The second fix let that newcomer be deleted while it was still a learner. Restarted voters then waited for it for ever. | The whole system, 1 of 5,000 seeds. | `CalledOffTest` |
 | Once failed elections backed off, a replica kept quiet after every new term, even one whose candidate it had refused. A candidate that could not win then silenced the only one that could, for ever. | The whole system, about 4 of 1,800 seeds, minutes after the change. | `RegressionsTest.aCandidateThatCannotWinDoesNotSilenceOneThatCan` |
 | A group created at the end could miss messages sent after its creation was answered, since each log marks "the end" only as it hears of the group. The controller now answers once the nodes have heard. | Acting out KAFKA-20030. | `LossTest.aGroupThatStartsAtTheEndReadsLaterChildrenFromTheirStart` |
 | A retired lane claimed to have forgotten everything, so a fresh send that had first met a dead connection failed as "unknown". It now gives the log's real horizon, and is retired only once it remembers no producer. | Acting out KCL 511. | `DuplicateTest.aWorkerThatSleptThroughAParentsRetirementDoesNotReadItAgain` |
@@ -65,7 +65,10 @@
 | Three cold calls of a handler passed for its cost, and 37 quiet lanes split into 1,200 ([noticing.md](noticing.md)). | A profile of `flash-sale`. | `SplittingTest.workersThatAreSlowOnlyWhileColdCauseNoSeal` |
 | A flood in one lane put up to 12 MB ahead of every other lane of its log, and ahead of its own seal. | A collapse of `flash-sale`, where seals took 900 ms. | `CrowdingTest.aQuietLaneOvertakesAFloodInItsLog` |
 | After one hiccup of its relay, a producer went round by another that was cut off, blamed the first for that, and so stayed on the detour: writes of 0.7 to 1.6 s for as long as the fault lasted. | The audit, on separate machines. | `RelayTest.aHiccupOfItsRelayDoesNotKeepAProducerOnADetourThatIsCutOff` |
-| A node crashed in a sale: a sort of 32 feeds or more read a figure that follows the clock, and it changed midway. With another node already gone, two logs stopped. Nothing was lost. The simulator's clock stands still within a task, so no seed could find it. | The audit, on separate machines. | `RankingTest` |
+| A node crashed in a sale: a sort of 32 feeds or more read a figure that follows the clock, and it changed midway. With another node already gone, two logs stopped. Nothing was lost. The simulator's clock stands still within a task, so no seed could find it. Now a node's does too ([clocks.md](clocks.md)). | The audit, on separate machines. | `NetworkTest.aNodesClockStandsStill…` |
+| A send that left before the producer's first welcome was stamped by the producer's own clock. If that was slow and the answer was lost, it ended as "unknown". | Seed 6058 of 100,000. | `WrongClocksTest.aSlowProducer…` |
+| A leader whose clock was an hour ahead forgot every producer at once, so each send that was in doubt from its election ended as "unknown" ([clocks.md](clocks.md)). | Seed 94215 of 100,000. | `WrongClocksTest`, three cases |
+| Light lanes that together filled every entry starved a heavy one for as long as they kept it up: 6.4 s in a test of 6. Deferred appends are now owed a quarter of each entry, and it waits 0.44 s. | Reading the code, then a scripted test. | `CrowdingTest.aHeavyLaneGetsItsShare…` |
 | After an hour of chaos the runner hung as it stopped its processes. Most likely it was waiting on the ID of a node that had ended long before, and that another had since been given. | The second hour of chaos. | No test |
 | The runner's `isolate` and `one-way` spared relays' connections into the victim, since only an expedited connection counted as a peer's. | Reading the code. | `ImpairmentsTest.aCutSilencesPeersAndSparesClients` |
 | A cluster could take the port of another's node while that was down. `Ports` now binds the UDP port of the same number, which the kernel frees however the process ends; a lock file would need a shared folder. | CI failed beside a chaos run. | `PortsTest` |

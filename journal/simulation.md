@@ -59,9 +59,8 @@ After the work on overload, seeds 1 to 100,020 ran twice, on 480 cores, in about
 | baa391f: the auditor's run of seeds 1 to 100,000, 314 simulated hours | 94215 |
 | 356e072: the same | 94215 |
 
-**Both are open, and neither has a test yet.** Neither is unsafe: a new producer's first send is in doubt across a change of leader, is then refused as too old,
-and ends as "unknown". In 6058 it was stamped before any welcome had set the producer's clock; the cure is to send nothing until one has. That seed
-passes now only because its timing has moved. In 94215 the clock was set, so the new leader's log was probably further ahead of the welcoming node than the producers' window.
+Neither was unsafe: a send that was in doubt across a change of leader was refused as too old, and ended as "unknown". Both are
+fixed, and scripted in `WrongClocksTest`: see [clocks.md](clocks.md).
 
 ## What it does not cover
 

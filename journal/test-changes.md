@@ -95,3 +95,14 @@ and faults, and what the second reading left. No existing file in `workloads` or
 | In a spread run, `leader:KEY` is the lane at the middle of the key | The same until the key splits, and for a fault that a seal triggers. After that it is a leader of the key, perhaps not the busiest: a little weaker, and documented |
 
 Other edits follow renamed or reshaped code, or only add. The three changes to `SweepTest` are this reader's: they remove no check, and have had no second one.
+
+## Mended since
+
+By someone who wrote none of the originals. These changes await a second reader.
+
+| Change | Why, and how it was checked |
+| --- | --- |
+| `RelayTest.whenEveryRelayIsLateFewSendsGoTwice`: 51df95b had loosened a fifth to a third. Now a twentieth, with two relays as before and also with six | **It could not fail**: with two relays, 60 of 7,520 sends go twice, with or without the ration. With six it is 126, and 7,670 without |
+| `SeedsTest`'s bare seed 4346 is replaced by `CalledOffTest` | The seed had drifted. The script fails without `Replicas.votersOf`, with a log that waits for ever. No bare seed is left |
+| `RankingTest` is deleted with `Ranking`, for `NetworkTest.aNodesClockStandsStill…` | It covered two sorts, and [the held clock](clocks.md) covers all. The new test fails if the clock is not held |
+| `MapsTest` and `BufferedProducerTest` share `FakeHost` | Not fault tests. The same steps and assertions |
