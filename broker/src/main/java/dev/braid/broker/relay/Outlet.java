@@ -16,12 +16,16 @@ import java.util.function.Consumer;
  * waits here, spread over the relays, and not in front of the node that it is crowding.
  */
 final class Outlet implements Connection.Listener {
-  private static final int WINDOW_WEIGHT = 4 * Inlet.REPORTED_WEIGHT;
   private static final int WAITING_WEIGHT = 2 << 20;
   private static final long REDIAL_NANOS = 50 * Clock.MILLISECOND;
 
-  /** A request is refused if others have waited this long, well before it would be resent. */
-  private static final long WAITING_NANOS = 500 * Clock.MILLISECOND;
+  /**
+   * A request is refused if others have waited this long, before it would be resent. A queue is
+   * fairer than retries, of which some lose again and again.
+   */
+  private static final long WAITING_NANOS = Clock.SECOND;
+
+  private static final long EXCUSED_NANOS = 500 * Clock.MILLISECOND;
 
   /** A node that is silent for this long has lost the connection. */
   private static final long LOST_NANOS = 2 * Clock.SECOND;
@@ -35,7 +39,7 @@ final class Outlet implements Connection.Listener {
   private Connection connection;
   private boolean welcomed;
   private long waitingWeight;
-  private long flyingWeight;
+  private Flight flight = new Flight();
   private long silentSince;
   private boolean crowded;
   private long lostAt;
@@ -72,21 +76,21 @@ final class Outlet implements Connection.Listener {
 
   /** A node that was behind when it last spoke is expected to be slow in speaking again. */
   Reply.Reached reach() {
-    long silent = crowded && silentNanos() < WAITING_NANOS ? 0 : silentNanos();
+    long silent = crowded && silentNanos() < EXCUSED_NANOS ? 0 : silentNanos();
     return new Reply.Reached(
         to, (node.nanos() - lostAt) / Clock.MILLISECOND, silent / Clock.MILLISECOND);
   }
 
   private long silentNanos() {
-    return flyingWeight == 0 ? 0 : node.nanos() - silentSince;
+    return flight.isEmpty() ? 0 : node.nanos() - silentSince;
   }
 
   private void pump() {
-    while (flyingWeight < WINDOW_WEIGHT && !waiting.isEmpty()) {
+    while (flight.hasRoom() && !waiting.isEmpty()) {
       PeerMessage.Relayed request = waiting.poll().request;
-      silentSince = flyingWeight == 0 ? node.nanos() : silentSince;
+      silentSince = flight.isEmpty() ? node.nanos() : silentSince;
       waitingWeight -= Inlet.weigh(request);
-      flyingWeight += Inlet.weigh(request);
+      flight.onSent(node.nanos(), Inlet.weigh(request));
       connection.send(PeerMessage.CODEC.encode(request));
     }
   }
@@ -111,7 +115,7 @@ final class Outlet implements Connection.Listener {
     crowded = false;
     waiting.clear();
     waitingWeight = 0;
-    flyingWeight = 0;
+    flight = new Flight();
     lostAt = node.nanos();
   }
 
@@ -120,7 +124,7 @@ final class Outlet implements Connection.Listener {
     try {
       if (from == connection) {
         silentSince = node.nanos();
-        crowded = flyingWeight > WINDOW_WEIGHT / 2;
+        crowded = flight.isCrowded();
         read(frame);
         pump();
       }
@@ -133,10 +137,10 @@ final class Outlet implements Connection.Listener {
     switch (welcomed ? PeerMessage.CODEC.decode(frame) : Reply.CODEC.decode(frame)) {
       case Reply.Welcome welcome when welcome.node() == to -> welcomed = true;
       case PeerMessage.RelayedBack back -> {
-        flyingWeight -= back.weight();
+        flight.onTaken(node.nanos(), back.weight());
         replies.accept(back);
       }
-      case PeerMessage.Taken taken -> flyingWeight -= taken.weight();
+      case PeerMessage.Taken taken -> flight.onTaken(node.nanos(), taken.weight());
       default -> throw new MalformedException("it does not answer as node " + to);
     }
   }

@@ -1,0 +1,68 @@
+package dev.braid.broker.relay;
+
+import dev.braid.protocol.port.Clock;
+
+/**
+ * The requests that an {@link Outlet} has on their way, and the window that bounds them. It starts
+ * narrow: when a node falters, producers try every relay in the cluster, and hundreds of wide
+ * windows would put seconds of requests ahead of its heartbeats.
+ */
+final class Flight {
+  private static final int NARROWEST = 4 << 10;
+  private static final int WIDEST = 4 * Inlet.REPORTED_WEIGHT;
+  private static final long CROWDED_NANOS = 50 * Clock.MILLISECOND;
+
+  /** The quickest trip is forgotten at one part in this of the clock's pace: ways grow longer. */
+  private static final int FORGETTING = 20;
+
+  private long window = NARROWEST;
+  private long sentWeight;
+  private long takenWeight;
+
+  /** One request at a time is timed: the one that brought the weight sent to this. */
+  private long timedWeight;
+
+  private long timedAt;
+  private boolean filled;
+  private long quickest = Clock.SECOND;
+  private long quickestAt;
+
+  boolean isEmpty() {
+    return sentWeight == takenWeight;
+  }
+
+  boolean hasRoom() {
+    return sentWeight - takenWeight < window;
+  }
+
+  boolean isCrowded() {
+    return sentWeight - takenWeight > window / 2;
+  }
+
+  void onSent(long now, int weight) {
+    sentWeight += weight;
+    filled |= isCrowded();
+    if (timedWeight == 0) {
+      timedWeight = sentWeight;
+      timedAt = now;
+    }
+  }
+
+  /** It doubles in each prompt round trip that used it, and halves in each that queued. */
+  void onTaken(long now, int weight) {
+    takenWeight += weight;
+    if (timedWeight == 0 || takenWeight < timedWeight) {
+      return;
+    }
+    long trip = now - timedAt;
+    quickest = Math.min(trip, quickest + (now - quickestAt) / FORGETTING);
+    quickestAt = now;
+    if (trip - quickest > 2 * CROWDED_NANOS) {
+      window = Math.max(NARROWEST, window / 2);
+    } else if (filled && trip - quickest < CROWDED_NANOS) {
+      window = Math.min(WIDEST, 2 * window);
+    }
+    timedWeight = 0;
+    filled = false;
+  }
+}
