@@ -8,6 +8,7 @@ import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Seal;
 import java.util.List;
 import java.util.Optional;
 
@@ -86,8 +87,10 @@ public sealed interface PeerMessage {
   @Tag(12)
   record Rehome(int log, long lane, int toLog) implements ToLeader {}
 
+  /** For children of this load in all. A log with no room ignores a move; a split cannot wait. */
   @Tag(20)
-  record Reserve(int log, Command.Reserve command) implements ToLeader {}
+  record Reserve(int log, Command.Reserve command, Seal.Kind kind, double messagesPerSecond)
+      implements ToLeader {}
 
   /**
    * Answers {@link Reserve}. Sent again for as long as the reservation is neither opened nor

@@ -46,7 +46,7 @@ final class Homes {
     }
     List<LaneInfo> movable =
         openLanes(directory)
-            .filter(lane -> homes.get(lane.log()) == most)
+            .filter(lane -> lane.log() == lane.origin().homeLog() && homes.get(lane.log()) == most)
             .filter(lane -> lane.range().equals(lane.origin().root()))
             .filter(lane -> directory.topic(lane.topic()).orElseThrow().settings().splitting())
             .toList();

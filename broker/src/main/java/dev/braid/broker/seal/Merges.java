@@ -37,6 +37,7 @@ final class Merges {
     long calmSince;
     double heat;
     boolean stirred;
+    long moveAt = Long.MIN_VALUE;
   }
 
   private final Term term;
@@ -54,7 +55,7 @@ final class Merges {
   List<Plan> due(List<Lane> open) {
     List<Lane> fragments =
         open.stream()
-            .filter(lane -> !lane.info().range().equals(lane.info().origin().root()))
+            .filter(lane -> !isWhole(lane) || !isHome(lane))
             .sorted(
                 Comparator.<Lane>comparingInt(lane -> lane.info().topic())
                     .thenComparingLong(lane -> lane.info().range().start()))
@@ -65,8 +66,11 @@ final class Merges {
     for (Lane lane : fragments) {
       Calm calm = calms.get(lane.id());
       if (!isHome(lane)
+          && term.nanos() >= calm.moveAt
           && (isReady(lane, calm.idleSince)
               || (isReady(lane, calm.calmSince) && isLeftOver(lane)))) {
+        // Its home may have no room.
+        calm.moveAt = term.nanos() + quietNanos(lane) / SHORT_WAIT_SHARE;
         plans.add(move(lane, lane.info().origin().homeLog(), "quiet, so going home to merge"));
       }
     }
@@ -94,18 +98,26 @@ final class Merges {
   }
 
   private boolean isReady(Lane lane, long quietSince) {
-    long wait =
-        Math.max(lane.info().origin().quietMillis(), term.tuning().mergeQuietMillis())
-            * Clock.MILLISECOND;
     boolean proven =
-        !calms.get(lane.id()).stirred
+        isHome(lane)
+            && !calms.get(lane.id()).stirred
             && lane.birth().cause().filter(cause -> cause != Seal.Kind.SPLIT).isPresent();
-    return term.nanos() - quietSince >= (proven ? wait / SHORT_WAIT_SHARE : wait)
+    return term.nanos() - quietSince >= quietNanos(lane) / (proven ? SHORT_WAIT_SHARE : 1)
         && feeds.areCaughtUp(lane)
-        && term.directory()
-            .topic(lane.info().topic())
-            .filter(topic -> topic.settings().splitting())
-            .isPresent();
+        && isAutomatic(lane);
+  }
+
+  private long quietNanos(Lane lane) {
+    return Math.max(lane.info().origin().quietMillis(), term.tuning().mergeQuietMillis())
+        * Clock.MILLISECOND;
+  }
+
+  /** Whether its topic lets it be sealed with no operator. */
+  boolean isAutomatic(Lane lane) {
+    return term.directory()
+        .topic(lane.info().topic())
+        .filter(topic -> topic.settings().splitting())
+        .isPresent();
   }
 
   /**
@@ -123,6 +135,10 @@ final class Merges {
             .toList();
     return family.size() <= FEW_LANES
         && family.stream().anyMatch(other -> other.parents().size() > 1);
+  }
+
+  private static boolean isWhole(Lane lane) {
+    return lane.info().range().equals(lane.info().origin().root());
   }
 
   private boolean isHome(Lane lane) {
@@ -164,8 +180,16 @@ final class Merges {
 
   /** A whole starting lane that moves takes its home with it. */
   Plan move(Lane lane, int log, String reason) {
+    return move(lane, log, isWhole(lane) ? log : lane.info().origin().homeLog(), reason);
+  }
+
+  /** One that is lent does not, and comes back when it is quiet and there is room. */
+  Plan lend(Lane lane, int log, String reason) {
+    return move(lane, log, lane.info().origin().homeLog(), reason);
+  }
+
+  private Plan move(Lane lane, int log, int home, String reason) {
     LaneInfo.Origin origin = lane.info().origin();
-    int home = lane.info().range().equals(origin.root()) ? log : origin.homeLog();
     Plan.Piece piece = new Plan.Piece(lane.info().range(), meters.messagesPerSecond(lane), false);
     return new Plan(
         Seal.Kind.MOVE,

@@ -25,8 +25,6 @@ public final class Meter {
   /** Fewer messages than this, in the last step or two, are no flood however slow the workers. */
   private static final int BUSY_MESSAGES = 24;
 
-  private static final int SECOND_STEPS = 100;
-
   private static final int SAMPLE = 512;
   private static final int LEAST_SAMPLE = 48;
   private static final int RECENT = 16;
@@ -134,18 +132,8 @@ public final class Meter {
     return markOf(savedInFactMarks, 0) - markOf(savedInFactMarks, steps);
   }
 
-  /**
-   * Whether most saves were late in each of the last three seconds. A backlog that stands so long
-   * is more than this broker can clear, whatever its limit says.
-   */
-  boolean isStrained() {
-    for (int ago = 0; ago < 3 * SECOND_STEPS; ago += SECOND_STEPS) {
-      long late = markOf(lateMarks, ago) - markOf(lateMarks, ago + SECOND_STEPS);
-      if (2 * late <= savedInFact(ago + SECOND_STEPS) - savedInFact(ago)) {
-        return false;
-      }
-    }
-    return true;
+  long savedLate(int steps) {
+    return markOf(lateMarks, 0) - markOf(lateMarks, steps);
   }
 
   /** Those of the step that is not yet whole, and the one before. */
@@ -206,9 +194,13 @@ public final class Meter {
   /** Over the last second, or its life if that is shorter. */
   double messagesPerSecond() {
     int steps = Math.clamp(age(), 1, 100);
-    // A full broker saves in bursts. Were they left out, it would pass for a quiet one.
-    long saves = isStrained() ? savedInFact(steps) : saved(0, steps);
-    return Math.max(messages(0, steps), saves) * 100.0 / steps;
+    return Math.max(messages(0, steps), saved(0, steps)) * 100.0 / steps;
+  }
+
+  /** The same, of saves alone, and with their bursts. */
+  double savedPerSecond() {
+    int steps = Math.clamp(age(), 1, 100);
+    return savedInFact(steps) * 100.0 / steps;
   }
 
   double bytesPerSecond() {

@@ -10,6 +10,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 public final class Meters {
   private final Clock clock;
   private final Long2ObjectHashMap<Meter> meters = new Long2ObjectHashMap<>();
+  private final Strain strain = new Strain();
 
   public Meters(Clock clock) {
     this.clock = clock;
@@ -27,7 +28,23 @@ public final class Meters {
   }
 
   public double messagesPerSecond(Lane lane) {
-    return lane.isSealed() ? 0 : of(lane).messagesPerSecond();
+    if (lane.isSealed()) {
+      return 0;
+    }
+    // A full broker saves in bursts. Were they left out, it would pass for a quiet one.
+    Meter meter = of(lane);
+    return Math.max(meter.messagesPerSecond(), strain.isBehind() ? meter.savedPerSecond() : 0);
+  }
+
+  Strain strain() {
+    return strain;
+  }
+
+  void beat(List<Lane> open, boolean waiting) {
+    strain.onBeat(
+        open.stream().mapToLong(lane -> of(lane).savedInFact(Strain.BEAT_STEPS)).sum(),
+        open.stream().mapToLong(lane -> of(lane).savedLate(Strain.BEAT_STEPS)).sum(),
+        waiting);
   }
 
   void retain(List<Lane> open) {

@@ -3,6 +3,7 @@ package dev.braid.broker.seal;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.port.Clock;
 import java.util.function.DoubleSupplier;
 
@@ -15,18 +16,22 @@ public final class Nursery {
   private static final long REMIND_NANOS = Clock.SECOND;
 
   private final Term term;
+  private final Room room;
   private final DoubleSupplier logMessagesPerSecond;
   private long remindAt;
 
-  Nursery(Term term, DoubleSupplier logMessagesPerSecond) {
+  Nursery(Term term, Room room, DoubleSupplier logMessagesPerSecond) {
     this.term = term;
+    this.room = room;
     this.logMessagesPerSecond = logMessagesPerSecond;
   }
 
   public void onReserve(PeerMessage.Reserve reserve) {
     // Until the controller knows that a log has formed, it may found it afresh.
     boolean known = term.directory().log(term.log()).filter(log -> log.term() > 0).isPresent();
-    if (known && !term.node().isDiskFull()) {
+    if (known
+        && !term.node().isDiskFull()
+        && (reserve.kind() != Seal.Kind.MOVE || room.admit(reserve.messagesPerSecond()))) {
       term.proposals()
           .hurry(
               reserve.command(),

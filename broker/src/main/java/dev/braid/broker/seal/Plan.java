@@ -38,6 +38,10 @@ record Plan(
     return (int) pieces.stream().filter(piece -> !piece.stays()).count();
   }
 
+  double messagesPerSecond() {
+    return pieces.stream().mapToDouble(Piece::messagesPerSecond).sum();
+  }
+
   LaneInfo child(long id, Piece piece) {
     int epoch = parents.stream().mapToInt(parent -> parent.info().epoch()).max().orElseThrow() + 1;
     return new LaneInfo(

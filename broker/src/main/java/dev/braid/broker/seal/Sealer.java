@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
-import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,8 +41,10 @@ public final class Sealer {
   private static final long PATIENT_NANOS = 150 * Clock.MILLISECOND;
   private static final long RESEND_NANOS = 100 * Clock.MILLISECOND;
 
-  /** A log that takes this share of what one lane may is too busy to take in a move. */
-  private static final double BUSY_LOG = 0.4;
+  /** When most of many logs are late, it is the asker that is slow, and its children must leave. */
+  private static final int CANDIDATES_PER_PATIENCE = 4;
+
+  private static final long MOST_PATIENT_NANOS = 2 * Clock.SECOND;
 
   private static final class Attempt {
     final Plan plan;
@@ -63,7 +64,7 @@ public final class Sealer {
 
   private final Term term;
   private final Feeds feeds;
-  private final ToDoubleFunction<Lane> laneMessagesPerSecond;
+  private final Meters meters;
   private final DoubleSupplier logMessagesPerSecond;
   private final Runnable onSealed;
   private final Map<Long, Attempt> attempts = new TreeMap<>();
@@ -74,12 +75,12 @@ public final class Sealer {
   Sealer(
       Term term,
       Feeds feeds,
-      ToDoubleFunction<Lane> laneMessagesPerSecond,
+      Meters meters,
       DoubleSupplier logMessagesPerSecond,
       Runnable onSealed) {
     this.term = term;
     this.feeds = feeds;
-    this.laneMessagesPerSecond = laneMessagesPerSecond;
+    this.meters = meters;
     this.logMessagesPerSecond = logMessagesPerSecond;
     this.onSealed = onSealed;
   }
@@ -103,14 +104,13 @@ public final class Sealer {
         new Attempt(plan, new Command.Claim(term.log(), term.number(), ++lastAttempt), done);
     attempts.put(lastAttempt, attempt);
     plan.parents().forEach(parent -> byParent.put(parent.id(), attempt));
-    plan.candidates()
-        .forEach(
-            log ->
-                term.node()
-                    .peers()
-                    .sendToLeader(
-                        new PeerMessage.Reserve(
-                            log, new Command.Reserve(attempt.claim, plan.leaving()))));
+    Command.Reserve reserve = new Command.Reserve(attempt.claim, plan.leaving());
+    for (int log : plan.candidates()) {
+      term.node()
+          .peers()
+          .sendToLeader(
+              new PeerMessage.Reserve(log, reserve, plan.kind(), plan.messagesPerSecond()));
+    }
     LOG.info(
         "sealing: kind={} lanes={} range={} reason={}",
         plan.kind(),
@@ -122,8 +122,14 @@ public final class Sealer {
     int oneEach = plan.candidates().size() > plan.leaving() ? plan.leaving() : half;
     term.schedule(PROMPT_NANOS, () -> settleFor(attempt, oneEach));
     term.schedule(DIALLED_NANOS, () -> settleFor(attempt, half));
-    term.schedule(PATIENT_NANOS, () -> settleFor(attempt, 0));
+    term.schedule(patienceNanos(plan), () -> settleFor(attempt, 0));
     settleFor(attempt, attempt.enough);
+  }
+
+  private long patienceNanos(Plan plan) {
+    return meters.strain().isBehind()
+        ? MOST_PATIENT_NANOS
+        : PATIENT_NANOS * Math.max(1, plan.candidates().size() / CANDIDATES_PER_PATIENCE);
   }
 
   private void settleFor(Attempt attempt, int enough) {
@@ -138,10 +144,8 @@ public final class Sealer {
     }
     Map<Integer, Double> loads = new TreeMap<>();
     attempt.answers.forEach((log, answer) -> loads.put(log, answer.messagesPerSecond()));
-    if (plan.kind() == Seal.Kind.MOVE) {
-      loads.values().removeIf(load -> load > BUSY_LOG * term.tuning().laneMessagesPerSecond());
-    } else {
-      double sealed = plan.parents().stream().mapToDouble(laneMessagesPerSecond).sum();
+    if (plan.kind() != Seal.Kind.MOVE) {
+      double sealed = plan.parents().stream().mapToDouble(meters::messagesPerSecond).sum();
       loads.put(
           term.log(),
           logMessagesPerSecond.getAsDouble()

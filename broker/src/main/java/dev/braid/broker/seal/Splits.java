@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -29,10 +28,6 @@ final class Splits {
   private static final long SETTLING_MILLIS = 5_000;
   private static final int SETTLING_WAYS = 4;
   private static final int LARGE_WAYS = 8;
-  private static final int RELIEF_WAYS = 4;
-
-  /** A lane with less than this share of its limit is not what fills a broker. */
-  private static final double LEAST_RELIEF = 0.05;
 
   private static final int MAX_DEPTH = 16;
   private static final int MAX_EXTRA_LANES = 2_048;
@@ -43,15 +38,8 @@ final class Splits {
   private final Meters meters;
   private final Feeds feeds;
   private final Supplier<List<PeerMessage.Load>> quietestLogs;
-  private final DoubleSupplier logMessagesPerSecond;
 
-  Splits(
-      Term term,
-      Meters meters,
-      Feeds feeds,
-      Supplier<List<PeerMessage.Load>> quietestLogs,
-      DoubleSupplier logMessagesPerSecond) {
-    this.logMessagesPerSecond = logMessagesPerSecond;
+  Splits(Term term, Meters meters, Feeds feeds, Supplier<List<PeerMessage.Load>> quietestLogs) {
     this.term = term;
     this.meters = meters;
     this.feeds = feeds;
@@ -83,10 +71,7 @@ final class Splits {
     boolean shared = !lane.info().range().isWithinOneKey();
     boolean young = term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
     meter.floodAt(shared ? heat.floodMessages() : Long.MAX_VALUE);
-    Optional<Plan> relief = meter.isStrained() ? toQuieterLogs(lane, meter) : Optional.empty();
-    if (relief.isPresent()) {
-      return relief;
-    } else if (meter.latestMessages() == 0 && meter.savedInFact(2) == 0) {
+    if (meter.latestMessages() == 0 && meter.savedInFact(2) == 0) {
       return Optional.empty();
     }
     return heat.alarm(shared, !young)
@@ -115,21 +100,15 @@ final class Splits {
             });
   }
 
-  /** A lane that is much of a full broker's load goes, in pieces, to those that have far less. */
-  private Optional<Plan> toQuieterLogs(Lane lane, Meter meter) {
-    double rate = meters.messagesPerSecond(lane);
-    double load = logMessagesPerSecond.getAsDouble();
-    if (rate < Math.max(load / RELIEF_WAYS, LEAST_RELIEF * term.tuning().laneMessagesPerSecond())
-        || quietestLogs.get().stream().noneMatch(log -> log.messagesPerSecond() < load / 2)) {
-      return Optional.empty();
-    }
+  /** For {@link Relief}, which has chosen how many. */
+  Optional<Plan> inPieces(Lane lane, int ways, String reason) {
     return plan(
         lane,
-        Cuts.levelled(Cuts.of(lane.info().range(), meter.sample(), RELIEF_WAYS, List.of())),
-        rate,
-        1.0 / RELIEF_WAYS,
+        Cuts.levelled(Cuts.of(lane.info().range(), meters.of(lane).sample(), ways, List.of())),
+        meters.messagesPerSecond(lane),
+        1.0 / ways,
         false,
-        Math.round(rate) + " messages a second, and its broker is not keeping up");
+        reason);
   }
 
   /**

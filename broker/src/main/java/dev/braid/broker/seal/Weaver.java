@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /** Watches a log's open lanes, and seals those that should split, move or merge. */
 public final class Weaver {
-  private static final long MERGE_CHECK_NANOS = 250 * Clock.MILLISECOND;
+  private static final long BEAT_NANOS = Strain.BEAT_STEPS * Meter.STEP_NANOS;
 
   /**
    * The unread work that a flooded lane admits. Its lane-mates' children will wait for all of it.
@@ -23,13 +23,15 @@ public final class Weaver {
   private final Feeds feeds;
   private final Splits splits;
   private final Merges merges;
+  private final Relief relief;
+  private final Room room;
   private final Sealer sealer;
   private final Nursery nursery;
   private final ByHand byHand;
 
   private List<Lane> open = List.of();
   private long shape = -1;
-  private long mergeCheckAt;
+  private long beatAt;
 
   public Weaver(
       Term term,
@@ -40,11 +42,12 @@ public final class Weaver {
     this.term = term;
     this.meters = meters;
     this.feeds = feeds;
-    this.splits = new Splits(term, meters, feeds, quietestLogs, this::messagesPerSecond);
+    this.splits = new Splits(term, meters, feeds, quietestLogs);
     this.merges = new Merges(term, meters, feeds);
-    this.sealer =
-        new Sealer(term, feeds, meters::messagesPerSecond, this::messagesPerSecond, onSealed);
-    this.nursery = new Nursery(term, this::messagesPerSecond);
+    this.relief = new Relief(term, meters, splits, merges, quietestLogs);
+    this.room = new Room(term, meters.strain(), this::messagesPerSecond);
+    this.sealer = new Sealer(term, feeds, meters, this::messagesPerSecond, onSealed);
+    this.nursery = new Nursery(term, room, this::messagesPerSecond);
     this.byHand = new ByHand(term, splits, merges, sealer);
   }
 
@@ -86,12 +89,32 @@ public final class Weaver {
     long now = term.nanos();
     sealer.tick(now);
     nursery.tick(now);
-    if (now >= mergeCheckAt) {
-      mergeCheckAt = now + MERGE_CHECK_NANOS;
-      merges.due(open()).stream()
-          .filter(plan -> plan.parents().stream().noneMatch(sealer::isSealing))
-          .forEach(plan -> sealer.begin(plan, child -> {}));
+    if (now >= beatAt) {
+      beatAt = now + BEAT_NANOS;
+      meters.beat(open(), term.proposals().queuedBytes() > 0);
+      if (meters.strain().isStrained()) {
+        relieve();
+      }
+      begin(merges.due(open()));
     }
+  }
+
+  private void relieve() {
+    double load = messagesPerSecond();
+    List<Plan> plans =
+        open().stream().anyMatch(sealer::isSealing) ? List.of() : relief.of(open(), load);
+    if (!plans.isEmpty()) {
+      term.mark("seal.relief");
+      begin(plans);
+      room.onTooMuch(load);
+      meters.strain().onRelieved();
+    }
+  }
+
+  private void begin(List<Plan> plans) {
+    plans.stream()
+        .filter(plan -> plan.parents().stream().noneMatch(sealer::isSealing))
+        .forEach(plan -> sealer.begin(plan, child -> {}));
   }
 
   /**
@@ -125,7 +148,7 @@ public final class Weaver {
         lane.isSealed(),
         lane.index().start(),
         lane.end(),
-        meter.messagesPerSecond(),
+        meters.messagesPerSecond(lane),
         meter.bytesPerSecond(),
         heat,
         meter.hotKeys(),

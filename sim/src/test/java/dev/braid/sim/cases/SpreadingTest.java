@@ -37,6 +37,26 @@ class SpreadingTest {
   }
 
   @Test
+  void aWideSplitThatIsSlowToHearDoesNotSettleForTheOneLogThatItHeard() {
+    Shop shop = Shop.byHand(36, 1);
+    LaneInfo lane = shop.startingLanes.getFirst();
+    Machine leader = shop.cluster.leaderOf(lane.log()).machine();
+    // As on a cold node, first connections are slow. Its replicas' are open already.
+    List<Machine> known =
+        shop.admin.view().logs().get(lane.log()).voters().stream()
+            .map(replica -> shop.cluster.nodes().get(replica.node() - 1).machine())
+            .toList();
+    shop.world
+        .network()
+        .tap(
+            frame -> frame.to() == leader && !known.contains(frame.from()) ? 400 * MILLISECOND : 0);
+    shop.admin.split(lane.id(), 24);
+    shop.run(1);
+
+    assertThat(shop.openLanes().stream().map(LaneInfo::log).distinct()).hasSizeGreaterThan(15);
+  }
+
+  @Test
   void aLargeSplitTakesMostOfTheLogsThatThereAre() {
     Shop shop = new Shop(24, 1);
     shop.ledger(24, MILLISECOND);

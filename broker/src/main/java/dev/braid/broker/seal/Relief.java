@@ -1,0 +1,96 @@
+package dev.braid.broker.seal;
+
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Term;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * Decides what a strained log sheds: its heaviest lanes, large ones in pieces, until it has no more
+ * than the logs that take them. Only a log with under half of its load takes any, so where all are
+ * equally busy nothing moves.
+ */
+final class Relief {
+  /** The backlog is in the producers, so the load may be several times what the log sees. */
+  private static final int WAYS = 8;
+
+  /** A lane with this share of the load could fill another broker, and is split. */
+  private static final double LARGE_LANE = 0.25;
+
+  /** A log with less than this share of what one lane may take is slow for another reason. */
+  private static final double LEAST_LOAD = 0.02;
+
+  private static final int MAX_LANES = 64;
+  private static final String REASON = " messages a second, and its broker is not keeping up";
+
+  private final Term term;
+  private final Meters meters;
+  private final Splits splits;
+  private final Merges merges;
+  private final Supplier<List<PeerMessage.Load>> quietestLogs;
+
+  Relief(
+      Term term,
+      Meters meters,
+      Splits splits,
+      Merges merges,
+      Supplier<List<PeerMessage.Load>> quietestLogs) {
+    this.term = term;
+    this.meters = meters;
+    this.splits = splits;
+    this.merges = merges;
+    this.quietestLogs = quietestLogs;
+  }
+
+  List<Plan> of(List<Lane> open, double load) {
+    Map<Integer, Double> takers = takers(load);
+    if (takers.isEmpty() || load < LEAST_LOAD * term.tuning().laneMessagesPerSecond()) {
+      return List.of();
+    }
+    List<Plan> plans = new ArrayList<>();
+    double left = load;
+    for (Lane lane : heaviest(open)) {
+      double rate = meters.messagesPerSecond(lane);
+      String reason = Math.round(rate) + REASON;
+      var quietest = Collections.min(takers.entrySet(), Map.Entry.comparingByValue());
+      if (rate == 0 || quietest.getValue() >= left) {
+        break;
+      } else if (rate <= LARGE_LANE * load && quietest.getValue() + rate < left) {
+        plans.add(merges.lend(lane, quietest.getKey(), reason));
+        takers.merge(quietest.getKey(), rate, Double::sum);
+        left -= rate;
+      } else if (rate > LARGE_LANE * load && splits.isAllowed(lane)) {
+        int ways = Math.min((int) Math.ceil(WAYS * rate / load), takers.size() + 1);
+        splits.inPieces(lane, ways, reason).ifPresent(plans::add);
+        left -= rate - rate / ways;
+      }
+    }
+    return plans;
+  }
+
+  /** At random, since other logs may be shedding too. */
+  private Map<Integer, Double> takers(double load) {
+    List<PeerMessage.Load> logs = new ArrayList<>(quietestLogs.get());
+    Collections.shuffle(logs, term.node().host().random());
+    Map<Integer, Double> takers = new TreeMap<>();
+    logs.stream()
+        .filter(log -> log.log() != term.log() && log.messagesPerSecond() < load / 2)
+        .limit(WAYS)
+        .forEach(log -> takers.put(log.log(), log.messagesPerSecond()));
+    return takers;
+  }
+
+  private List<Lane> heaviest(List<Lane> open) {
+    return open.stream()
+        .filter(merges::isAutomatic)
+        .sorted(Comparator.comparingDouble(meters::messagesPerSecond).reversed())
+        .limit(MAX_LANES)
+        .toList();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.braid.broker.seal;
+
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.port.Clock;
+import java.util.function.DoubleSupplier;
+
+/** Decides whether a log can take in a lane that is moving, and that could stay where it is. */
+final class Room {
+  /** A log that takes this share of what one lane may is too busy. */
+  private static final double BUSY_LOG = 0.4;
+
+  /** How long a lane that has been let in takes to show in the meters. */
+  private static final long ARRIVING_NANOS = 1_500 * Clock.MILLISECOND;
+
+  /** A load that was too much is approached again over this long: the cause may have passed. */
+  private static final long FORGETTING_NANOS = 600 * Clock.SECOND;
+
+  /** A lane with this share of the ceiling makes no difference, and may be needed for a merge. */
+  private static final double TRICKLE = 0.01;
+
+  private final Term term;
+  private final Strain strain;
+  private final DoubleSupplier logMessagesPerSecond;
+  private double arriving;
+  private double tooMuch = Double.POSITIVE_INFINITY;
+  private long tooMuchAt;
+
+  Room(Term term, Strain strain, DoubleSupplier logMessagesPerSecond) {
+    this.term = term;
+    this.strain = strain;
+    this.logMessagesPerSecond = logMessagesPerSecond;
+    this.tooMuchAt = term.nanos();
+  }
+
+  void onTooMuch(double messagesPerSecond) {
+    tooMuch = messagesPerSecond;
+    tooMuchAt = term.nanos();
+  }
+
+  /** Lanes ask together, as they fall quiet together, so each that is let in counts at once. */
+  boolean admit(double messagesPerSecond) {
+    double load = logMessagesPerSecond.getAsDouble() + arriving;
+    double ceiling = tooMuch / 2 * (1 + (double) (term.nanos() - tooMuchAt) / FORGETTING_NANOS);
+    if (strain.isBehind()
+        || load > BUSY_LOG * term.tuning().laneMessagesPerSecond()
+        || (load + messagesPerSecond > ceiling && messagesPerSecond > TRICKLE * ceiling)) {
+      term.mark("seal.move_declined");
+      return false;
+    }
+    arriving += messagesPerSecond;
+    term.schedule(ARRIVING_NANOS, () -> arriving -= messagesPerSecond);
+    return true;
+  }
+}

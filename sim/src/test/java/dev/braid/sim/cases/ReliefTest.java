@@ -1,0 +1,149 @@
+package dev.braid.sim.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.Tuning;
+import dev.braid.client.ProducerOptions;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.cluster.SimProducer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * Loads that begin at once, far below any lane's limit, and yet more than one broker can take. As
+ * in a large cluster, producers are many and have few connections.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class ReliefTest {
+  /** With its two copies, a leader can pass on about 2,500 such messages a second. */
+  private static final int MESSAGE_BYTES = 1_000;
+
+  private static final int BYTES_PER_SECOND = 9 << 20;
+  private static final int PACKETS_PER_SECOND = 20_000;
+  private static final int DISTRICT_NODES = 8;
+
+  private Shop shop;
+  private List<SimProducer> producers;
+
+  @Test
+  void aBrokerThatIsFilledByManySmallLanesShedsThem() {
+    start(new Shop(24, 24 * 20), 1_000);
+    Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(4_000);
+    shop.run(9);
+
+    assertRecovered(crowd);
+  }
+
+  @Test
+  void aKeyOfOverTwiceWhatABrokerCanTakeIsSpreadInTime() {
+    start(new Shop(24, 24), 1_000);
+    Traffic sale = from(shop.merchant("hot")).at(6_000);
+    shop.run(7);
+
+    assertRecovered(sale);
+  }
+
+  @Test
+  void lanesThatWereShedStayAwayWhileTheirLoadLastsAndThenGoHome() {
+    start(new Shop(16, 16 * 20, TopicSettings.DEFAULT, LogSettings.DEFAULT, quietAfter(3)), 100);
+    Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(4_000);
+    shop.run(6);
+    long relieved = shop.world.now();
+    long reliefs = shop.marks("seal.relief");
+    shop.run(10);
+    crowd.stop();
+    shop.run(8);
+    shop.close();
+
+    assertThat(shop.marks("seal.relief")).isPositive().isEqualTo(reliefs);
+    assertThat(crowd.acknowledgements().since(relieved).worstSecondP99())
+        .isLessThan(Shop.QUIET_MILLIS);
+    assertThat(logsOf(shop.openLanes())).isEqualTo(logsOf(shop.startingLanes));
+  }
+
+  @Test
+  void nothingMovesWhenEveryBrokerIsAsFull() {
+    start(new Shop(8, 8 * 5), 200);
+    shop.cluster.nodes().forEach(it -> it.machine().narrow(PACKETS_PER_SECOND, 14 << 20));
+    Traffic all = from(shop.merchants(aKeyForEach(shop.startingLanes))).at(8 * 2_400);
+    shop.run(4);
+    shop.close();
+
+    assertThat(all.acknowledgements().longest()).as("they were full").isGreaterThan(500);
+    assertThat(shop.seals()).isEmpty();
+  }
+
+  @Test
+  void aFloodThatTriesEveryRelayDoesNotDeposeItsLeader() {
+    start(Shop.byHand(48, 48), 2_000);
+    shop.cluster.nodes().forEach(it -> it.machine().narrow(PACKETS_PER_SECOND, 4_500 << 10));
+    int terms = terms();
+    from(shop.merchant("hot")).ofBytes(200).at(10_000);
+    shop.run(10);
+
+    assertThat(terms() - terms).as("elections").isZero();
+  }
+
+  private void start(Shop opened, int producerCount) {
+    shop = opened;
+    ProducerOptions options =
+        ProducerOptions.DEFAULT.withDirectConnections(
+            Math.max(3, shop.cluster.nodes().size() / DISTRICT_NODES));
+    producers =
+        Stream.generate(() -> shop.cluster.startProducer(Shop.TOPIC, options))
+            .limit(producerCount)
+            .toList();
+    shop.run(1);
+    shop.cluster.nodes().forEach(it -> it.machine().narrow(PACKETS_PER_SECOND, BYTES_PER_SECOND));
+  }
+
+  private Traffic from(Traffic traffic) {
+    return traffic.from(producers).ofBytes(MESSAGE_BYTES).ofOrdersAtOnce(100_000);
+  }
+
+  private void assertRecovered(Traffic traffic) {
+    shop.close();
+    assertThat(traffic.acknowledgements().longest()).isLessThan(5_000);
+    assertThat(traffic.acknowledgements().lastSecond().p99()).isLessThan(Shop.QUIET_MILLIS);
+  }
+
+  private List<String> aKeyForEachLaneOfOneLog() {
+    int log = shop.startingLaneOf("hot").log();
+    return aKeyForEach(shop.startingLanes.stream().filter(lane -> lane.log() == log).toList());
+  }
+
+  private static List<String> aKeyForEach(List<LaneInfo> lanes) {
+    return lanes.stream().map(lane -> Shop.keysIn(lane.range(), 1).getFirst()).toList();
+  }
+
+  private static List<Integer> logsOf(List<LaneInfo> lanes) {
+    return lanes.stream().map(LaneInfo::log).toList();
+  }
+
+  /** The sum of every log's term, as the node that knows most has them. */
+  private int terms() {
+    return shop.cluster.nodes().stream()
+        .mapToInt(it -> it.broker().view().logs().stream().mapToInt(LogInfo::term).sum())
+        .max()
+        .orElseThrow();
+  }
+
+  private static Tuning quietAfter(int seconds) {
+    Tuning usual = Tuning.DEFAULT;
+    return new Tuning(
+        usual.logsPerNode(),
+        usual.commitPaceNanos(),
+        usual.laneMessagesPerSecond(),
+        usual.laneBytesPerSecond(),
+        1_000L * seconds,
+        usual.producerWindowMillis(),
+        usual.replaceAfterMillis(),
+        usual.diskReserveBytes());
+  }
+}
