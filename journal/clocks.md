@@ -23,6 +23,10 @@ only new ones.
 
 Each of the four rules has a case in `WrongClocksTest` that fails without it alone.
 
+**The fix blinded the seeds.** Fast leaders had been their way to a forgotten producer: refusals as too old fell from 568 of 1,000
+seeds to 1, and a planted bug that ignores the horizon was caught by 1 of 500, not 13. Shorter windows did not bring that back. Now each
+seed has a producer that hears no answer until the faults end: 35 of 1,000 reach the refusal, and 8 of 300 catch the bug.
+
 **What is left.** A node that has just started, and has reached no peer, welcomes with its own clock. Retention and a group's
 starting time still follow the leader's clock, and a lane that a fast leader wrote to or sealed is retired that much later.
 

@@ -65,6 +65,12 @@ class PlantedBugsTest {
     assertCaught(forgetful, "ONCE");
   }
 
+  @Test
+  void aSealedLaneThatDeniesHavingForgotten() throws ReflectiveOperationException {
+    Consumer<CodeBuilder> never = code -> code.lconst_0().lreturn();
+    assertCaught(new Mutant().replace("broker.lane.Lanes", "forgottenBeforeMillis", never), "ONCE");
+  }
+
   /** It fails only the first send, and never as "unknown". */
   @ParameterizedTest
   @ValueSource(strings = {"NOT_WRITTEN", "NO_GAPS"})

@@ -65,6 +65,17 @@ final class Shoppers {
       String merchant = "m" + i;
       world.after(end - world.now(), () -> sleeper.send(merchant, "o0"));
     }
+    SimProducer doubter = newProducer();
+    world.after(dice.scale(20 * MILLISECOND, SECOND), () -> sendUnheard(doubter, end));
+  }
+
+  /** Another hears no answer until the end, by when its lanes may have forgotten it. */
+  private void sendUnheard(SimProducer producer, long end) {
+    cluster.nodes().forEach(node -> world.network().cut(node.machine(), producer.machine()));
+    for (int i = 0; i < MERCHANTS; i++) {
+      producer.send("m" + i, "o0");
+    }
+    world.after(end - world.now(), () -> world.network().heal(producer.machine()));
   }
 
   /** Spends the whole of the seed's sales at once. */
