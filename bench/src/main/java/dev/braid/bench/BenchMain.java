@@ -4,7 +4,6 @@ import dev.braid.bench.cli.CeilingCommand;
 import dev.braid.bench.cli.ChaosCommand;
 import dev.braid.bench.cli.CheckCommand;
 import dev.braid.bench.cli.DemoCommand;
-import dev.braid.bench.cli.LeaderCommand;
 import dev.braid.bench.cli.RunCommand;
 import dev.braid.bench.workload.WorkloadException;
 import java.io.IOException;
@@ -24,7 +23,6 @@ import picocli.CommandLine.Option;
       CheckCommand.class,
       CeilingCommand.class,
       ChaosCommand.class,
-      LeaderCommand.class,
       DemoCommand.class
     })
 public final class BenchMain {

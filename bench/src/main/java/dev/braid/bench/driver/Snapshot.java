@@ -49,14 +49,13 @@ public record Snapshot(
     return logs.getOrDefault(id, new Log(NO_NODE, List.of()));
   }
 
-  public int leaderOf(Lane lane) {
-    return log(lane.log()).leader();
+  /** How many copies each message has. A log that is changing members has one more. */
+  public int replicas() {
+    return logs.values().stream().mapToInt(log -> log.replicas().size()).min().orElse(1);
   }
 
-  public Optional<Lane> middleLaneOf(String key) {
-    return lineage.open().stream()
-        .filter(lane -> lane.range().contains(Span.ofKey(key).middle()))
-        .findAny();
+  public int leaderOf(Lane lane) {
+    return log(lane.log()).leader();
   }
 
   public Optional<Lane> busiestLaneOf(String key) {

@@ -23,7 +23,6 @@ import org.HdrHistogram.Recorder;
 
 /** One process's share of every group's workers. Workers are numbered through the whole run. */
 final class Crew implements Role {
-  private static final String REREAD_GROUP = "final-reread";
   private static final int REREADERS = 4;
   private static final int REHEARSED = 20_000;
 
@@ -42,7 +41,7 @@ final class Crew implements Role {
     this.history = history;
     groups = new ArrayList<>(plan.workload().groups());
     groups.add(
-        new Group(REREAD_GROUP, REREADERS * plan.crews(), 0, Double.POSITIVE_INFINITY, List.of()));
+        new Group(Group.REREAD, REREADERS * plan.crews(), 0, Double.POSITIVE_INFINITY, List.of()));
     int numbered = 0;
     for (int group = 0; group < groups.size(); group++) {
       for (int i = 0; i < groups.get(group).workers(); i++, numbered++) {

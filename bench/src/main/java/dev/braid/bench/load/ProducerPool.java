@@ -66,11 +66,30 @@ final class ProducerPool {
         members.get(i - DIALLING).sender.awaitReady();
       }
       if (i < count) {
-        members.add(new Member(nextId.getAndAdd(plan.generators()), clients.sender()));
+        members.add(dial());
       }
     }
     open.addAll(members);
     return members;
+  }
+
+  private Member dial() {
+    return new Member(nextId.getAndAdd(plan.generators()), clients.sender());
+  }
+
+  /** Tries for as long as it takes, since a workload may have the whole cluster down. */
+  private Member successor() {
+    while (true) {
+      Member member = dial();
+      try {
+        member.sender.awaitReady();
+        open.add(member);
+        return member;
+      } catch (RuntimeException downForNow) {
+        member.sender.abort();
+        Time.sleep(Time.SECOND);
+      }
+    }
   }
 
   List<Member> sleepers() {
@@ -84,7 +103,7 @@ final class ProducerPool {
       asleep.clear();
     }
     for (; now >= restartAt; restartAt = afterRestartGap(restartAt)) {
-      Thread.ofPlatform().daemon().start(() -> replacing.addAll(connect(1)));
+      Thread.ofPlatform().daemon().start(() -> replacing.add(successor()));
     }
     for (Member member; (member = replacing.poll()) != null; awake.addFirst(member)) {
       retire(awake.poll());
@@ -131,7 +150,7 @@ final class ProducerPool {
               forget(member);
               if (replaceAfter != Time.NEVER) {
                 Time.sleep(replaceAfter);
-                arriving.addAll(connect(1));
+                arriving.add(successor());
               }
             });
   }

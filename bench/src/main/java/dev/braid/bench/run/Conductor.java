@@ -69,7 +69,7 @@ final class Conductor implements AutoCloseable {
     this.watcher = watcher;
     brokers =
         setup.outside() != null
-            ? new OutsideBrokers(setup.outside().seeds(), setup.outside().faultProgram())
+            ? new OutsideBrokers(setup.outside(), peers)
             : new Fleet(
                 workspace,
                 target.servers(workload, workspace.root()),
@@ -187,7 +187,13 @@ final class Conductor implements AutoCloseable {
       }
     }
     drainedAt = clock.now();
-    diskBytes = brokers.diskBytes();
+    for (Fault fault : workload.faults()) {
+      if (fault.atSeconds() != null && Time.ofSeconds(fault.atSeconds()) > drainedAt) {
+        problems.add("the run was over before its fault at " + fault.atSeconds() + " s");
+      }
+    }
+    Long onAllDisks = brokers.diskBytes();
+    diskBytes = onAllDisks == null ? null : onAllDisks / observer.latest().replicas();
     peakBytes = brokers.peakBytes();
     return drainedAt;
   }

@@ -81,8 +81,7 @@ final class Fleet implements Brokers {
 
   @Override
   public Long diskBytes() {
-    return nodes.stream().mapToLong(node -> Disks.size(servers.disk(node.id))).sum()
-        / Math.min(3, nodes.size());
+    return nodes.stream().mapToLong(node -> Disks.size(servers.disk(node.id))).sum();
   }
 
   @Override

@@ -212,9 +212,7 @@ final class Nemesis {
    */
   private Snapshot.Log logOf(Fault fault, Sealing cause, Snapshot now) {
     String key = plan.keyFor(fault.aim().name());
-    // Other machines must come to the same victim by themselves, and would not agree on "busiest".
-    Optional<Lane> lane =
-        brokers instanceof OutsideBrokers ? now.middleLaneOf(key) : now.busiestLaneOf(key);
+    Optional<Lane> lane = now.busiestLaneOf(key);
     return now.log(
         cause != null && cause.concerns(key) ? cause.log() : lane.map(Lane::log).orElse(-1));
   }

@@ -3,21 +3,32 @@ package dev.braid.bench.run;
 import dev.braid.bench.workload.Fault.Action;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
  * A cluster that somebody else started. Faults are left to their program: {@code PROGRAM begin|end
  * ACTION NODE...}. For triggers, {@code PROGRAM watch} prints what the nodes log from then on.
  */
-record OutsideBrokers(String seeds, Path faultProgram) implements Brokers {
+final class OutsideBrokers implements Brokers {
+  private final Setup.Outside outside;
+  private final Peers peers;
+  private final AtomicInteger faults = new AtomicInteger();
+  private Child watch;
+
+  OutsideBrokers(Setup.Outside outside, Peers peers) {
+    this.outside = outside;
+    this.peers = peers;
+  }
+
   void watch(Workspace workspace, Consumer<String> onLine) {
-    var _ =
+    watch =
         workspace.start(
             "watch",
-            List.of(faultProgram.toAbsolutePath().toString(), "watch"),
+            command("watch"),
             line -> {
               onLine.accept(line);
               return false;
@@ -25,7 +36,26 @@ record OutsideBrokers(String seeds, Path faultProgram) implements Brokers {
   }
 
   @Override
+  public String seeds() {
+    return outside.seeds();
+  }
+
+  /** The brokers are their owner's to revive, but a run whose watch has failed is blind. */
+  @Override
+  public List<String> reviveCrashed() {
+    Optional<String> crash = Optional.ofNullable(watch).flatMap(Child::crash);
+    if (crash.isPresent()) {
+      watch = null;
+    }
+    return crash.stream().toList();
+  }
+
+  /** Also posts the victims, for hosts that the program cannot reach. */
+  @Override
   public void begin(Action action, List<Integer> nodes) {
+    if (!nodes.isEmpty()) {
+      peers.post("victims-" + faults.incrementAndGet(), () -> nodes);
+    }
     call("begin", action, nodes);
   }
 
@@ -38,8 +68,7 @@ record OutsideBrokers(String seeds, Path faultProgram) implements Brokers {
     if (nodes.isEmpty() && action != Action.ADD_BROKER) {
       return;
     }
-    List<String> command =
-        new ArrayList<>(List.of(faultProgram.toAbsolutePath().toString(), verb, action.word()));
+    List<String> command = command(verb, action.word());
     nodes.forEach(node -> command.add(node.toString()));
     try {
       if (new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue() != 0) {
@@ -48,5 +77,11 @@ record OutsideBrokers(String seeds, Path faultProgram) implements Brokers {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private List<String> command(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addFirst(outside.faultProgram().toAbsolutePath().toString());
+    return command;
   }
 }

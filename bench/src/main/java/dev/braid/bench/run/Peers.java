@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /**
  * The machines that share a run, of which the first leads. Each posts values under names, and reads
- * the others' over HTTP; none takes orders. A run on one machine has a single peer, and no server.
+ * the others' over HTTP; none takes orders. A run without addresses has one peer, and no server.
  */
 final class Peers implements AutoCloseable {
   /** A peer that cannot be reached for this long is given up for dead. */
@@ -44,7 +44,7 @@ final class Peers implements AutoCloseable {
     this.addresses = addresses.isEmpty() ? List.of("") : addresses;
     this.share = share;
     post("clock", System::nanoTime);
-    if (count() > 1) {
+    if (!addresses.isEmpty()) {
       System.setProperty("sun.net.httpserver.nodelay", "true");
       client =
           HttpClient.newBuilder()

@@ -112,7 +112,10 @@ public record Workload(
 
   /** A consumer group. {@code startAtSeconds} is null unless it joins late. */
   public record Group(
-      String name, int workers, double costMicros, Double startAtSeconds, List<Pause> pauses) {}
+      String name, int workers, double costMicros, Double startAtSeconds, List<Pause> pauses) {
+    /** The name of the runner's own group, which reads everything again at the end. */
+    public static final String REREAD = "final-reread";
+  }
 
   /** A time in which a group is connected, but takes nothing. */
   public record Pause(double atSeconds, double forSeconds) {

@@ -150,6 +150,8 @@ public final class WorkloadFile {
       Yaml name = group.get("name");
       if (groups.stream().anyMatch(other -> other.name().equals(name.text()))) {
         throw name.error("is that of an earlier group");
+      } else if (name.text().equals(Group.REREAD)) {
+        throw name.error("is that of the runner's own group");
       }
       List<Pause> pauses =
           group.get("pauses").list().stream()

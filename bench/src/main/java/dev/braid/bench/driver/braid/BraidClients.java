@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Braid's producers and workers, on their defaults but for one: a send never waits for room. */
+/** Braid's producers and workers, on their defaults, but a send never waits for room. */
 final class BraidClients implements Clients {
   private static final ProducerOptions OPEN_LOOP =
       ProducerOptions.DEFAULT
@@ -28,12 +28,19 @@ final class BraidClients implements Clients {
                   .map(Integer::parseInt)
                   .orElse(ProducerOptions.DEFAULT.directConnections()));
 
+  /** A worker that gave up joining would make its group's messages look lost. */
+  private static final Duration ANY_OUTAGE = Duration.ofHours(1);
+
   private final List<Address> seeds;
   private final Braid shared;
 
   BraidClients(List<Address> seeds, int threads) {
     this.seeds = seeds;
-    this.shared = Credentials.builder().seeds(seeds).threads(threads).build();
+    this.shared = connect(threads);
+  }
+
+  private Braid connect(int threads) {
+    return Credentials.builder().seeds(seeds).threads(threads).timeout(ANY_OUTAGE).build();
   }
 
   @Override
@@ -43,7 +50,7 @@ final class BraidClients implements Clients {
 
   @Override
   public Reader reader(String group, String name, boolean freezable, Sink sink) {
-    Braid braid = freezable ? Credentials.builder().seeds(seeds).threads(1).build() : shared;
+    Braid braid = freezable ? connect(1) : shared;
     Worker worker =
         braid.worker(
             Target.TOPIC,

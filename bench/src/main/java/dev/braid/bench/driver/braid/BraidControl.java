@@ -37,6 +37,7 @@ import java.util.stream.Collectors;
 /** Sets up and watches a Braid cluster through its public {@link Admin}. */
 final class BraidControl implements Control {
   private static final long FORMING = 180 * Time.SECOND;
+  private static final long RETRY = 200 * Time.MILLISECOND;
   private static final long VIEW_WAIT_MILLIS = 200;
 
   private final Braid braid;
@@ -70,9 +71,7 @@ final class BraidControl implements Control {
 
   private void awaitCluster(int brokers) {
     String state = "no answer";
-    for (long until = System.nanoTime() + FORMING;
-        System.nanoTime() < until;
-        Time.sleep(200 * Time.MILLISECOND)) {
+    for (long until = System.nanoTime() + FORMING; System.nanoTime() < until; Time.sleep(RETRY)) {
       try {
         view = admin.cluster();
         if (view.nodes().size() >= brokers
@@ -90,7 +89,16 @@ final class BraidControl implements Control {
 
   @Override
   public void startSplitting() {
-    admin.alterTopic(Target.TOPIC, settings.withSplitting(true));
+    for (long until = System.nanoTime() + FORMING; ; Time.sleep(RETRY)) {
+      try {
+        admin.alterTopic(Target.TOPIC, settings.withSplitting(true));
+        return;
+      } catch (BraidException downForNow) {
+        if (System.nanoTime() > until) {
+          throw downForNow;
+        }
+      }
+    }
   }
 
   @Override

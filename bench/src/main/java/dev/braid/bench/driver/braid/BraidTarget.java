@@ -5,13 +5,8 @@ import dev.braid.bench.driver.Control;
 import dev.braid.bench.driver.JvmFlags;
 import dev.braid.bench.driver.Servers;
 import dev.braid.bench.driver.Target;
-import dev.braid.bench.history.Span;
-import dev.braid.bench.history.Time;
 import dev.braid.bench.workload.Workload;
-import dev.braid.client.Admin;
-import dev.braid.client.Braid;
 import dev.braid.protocol.model.Address;
-import dev.braid.protocol.model.ClusterView;
 import dev.braid.server.Server;
 import dev.braid.server.local.Ports;
 import java.io.IOException;
@@ -19,7 +14,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,22 +46,6 @@ public final class BraidTarget implements Target {
   @Override
   public Clients clients(Workload workload, String seeds, int threads) {
     return new BraidClients(Address.parseAll(seeds), threads);
-  }
-
-  /** Who leads the lane at the middle of a key at a given time, by one node's own directory. */
-  public static int leaderOf(String key, String seeds, Instant at) {
-    try (Braid braid = Credentials.builder().seeds(Address.parseAll(seeds)).threads(1).build();
-        Admin admin = braid.admin()) {
-      var _ = admin.cachedCluster(); // So that the look that counts is quick.
-      Time.sleep(Math.max(0, at.toEpochMilli() - System.currentTimeMillis()) * Time.MILLISECOND);
-      ClusterView view = admin.cachedCluster();
-      return view.openLanes(view.topic(TOPIC).orElseThrow().id()).stream()
-          .filter(lane -> lane.range().contains(Span.ofKey(key).middle()))
-          .flatMap(lane -> view.log(lane.log()).stream())
-          .findAny()
-          .orElseThrow()
-          .leader();
-    }
   }
 
   private record Nodes(Workload.Layout layout, Path folder, Map<String, Integer> ports)
