@@ -53,3 +53,9 @@ I/O threads, cut `steady`'s CPU from 503 to 436 s a million. Compiling untaken b
 
 **A wrong guess:** that the workers' handler was too small to need warming. In one run it began so slowly that 37 quiet lanes split at once.
 It is now rehearsed, since a workload fixes its cost. A user's cold handler is still the split policy's to withstand.
+
+## One machine picks the victim
+In a spread run each broker host used to work out `leader:KEY` for itself. They could not agree on the busiest lane, so it meant the
+middle one, which after a split is an easier fault. Now only share 0 picks. `bench/spread` strikes through `REMOTE`, which also brings it
+the nodes' seals; where machines may not reach into each other, the hosts ask share 0 whom it picked. Both ways ran on one machine, with three
+hosts on loopback addresses: a triggered kill fell about 50 ms after its seal began, so later than in a local run. Neither has run on separate machines.

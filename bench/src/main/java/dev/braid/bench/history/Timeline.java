@@ -4,8 +4,8 @@ import dev.braid.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -83,15 +83,22 @@ public record Timeline(
     Files.writeString(folder.resolve(FILE), Json.write(this));
   }
 
+  /** Each machine of a run keeps the same one. */
   public static Timeline load(List<Path> folders) throws IOException {
+    Set<Timeline> runs = new HashSet<>();
     for (Path folder : folders) {
       try (Stream<Path> found = Files.find(folder, 3, (path, _) -> path.endsWith(FILE))) {
-        Optional<Path> file = found.findFirst();
-        if (file.isPresent()) {
-          return Json.read(Files.readString(file.get()), Timeline.class);
+        for (Path file : found.toList()) {
+          runs.add(Json.read(Files.readString(file), Timeline.class));
         }
       }
     }
-    throw new IOException("no " + FILE + " in " + folders + ": not the history of a finished run");
+    if (runs.isEmpty()) {
+      throw new IOException(
+          "no " + FILE + " in " + folders + ": not the history of a finished run");
+    } else if (runs.size() > 1) {
+      throw new IOException(folders + " hold " + runs.size() + " runs: check one at a time");
+    }
+    return runs.iterator().next();
   }
 }

@@ -3,7 +3,7 @@ package dev.braid.bench.workload;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import com.fasterxml.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -32,12 +32,17 @@ final class Yaml {
   }
 
   static Yaml parse(String file, String text) {
-    try (JsonParser parser = new YAMLFactory().createParser(text)) {
+    try (JsonParser parser = new YAMLAnchorReplayingFactory().createParser(text)) {
       Yaml root = new Yaml(file, 1, "the file");
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw root.error("must be a mapping of fields");
       }
-      return root.read(parser);
+      root.read(parser);
+      if (parser.nextToken() != null) {
+        throw new Yaml(file, parser.currentTokenLocation().getLineNr(), "the file")
+            .error("must be one document");
+      }
+      return root;
     } catch (JsonProcessingException e) {
       int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
       throw new WorkloadException(file + ":" + line + ": not YAML: " + e.getOriginalMessage());

@@ -55,6 +55,19 @@ class WorkloadFileTest {
                 null));
   }
 
+  @Test
+  void anAliasStandsForItsAnchor() {
+    String aliased =
+        GOOD.replace("brokers: 3", "brokers: &three 3").replace("zones: 3", "zones: *three");
+    assertThat(WorkloadFile.parse("w.yaml", aliased)).isEqualTo(WorkloadFile.parse("w.yaml", GOOD));
+  }
+
+  @Test
+  void aSecondDocumentIsNotPassedOver() {
+    assertThatThrownBy(() -> WorkloadFile.parse("w.yaml", GOOD + "---\nseed: 2"))
+        .hasMessage("w.yaml:19: the file must be one document");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -71,6 +84,7 @@ class WorkloadFileTest {
           leader:k      | worker:ledger     | w.yaml:16: 'target' is a worker
           nth: 2        | at_s: 1           | w.yaml:16: 'faults' each need either
           lanes.end     | lanes.ned         | w.yaml:17: 'lanes.ned' is not a figure
+          ledger        | final-reread      | w.yaml:14: 'name' is that of the runner's own group
           zones: 3 }    | zones: 3 } }      | w.yaml:4: not YAML
           """)
   void aMistakeIsNamedWithItsLine(String good, String bad, String error) {
