@@ -6,6 +6,7 @@ import dev.braid.bench.cli.CheckCommand;
 import dev.braid.bench.cli.DemoCommand;
 import dev.braid.bench.cli.RunCommand;
 import dev.braid.bench.workload.WorkloadException;
+import dev.braid.client.BraidException;
 import java.io.IOException;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -46,7 +47,9 @@ public final class BenchMain {
             (failure, command, _) -> {
               Throwable cause =
                   failure instanceof CompletionException ? failure.getCause() : failure;
-              if (cause instanceof WorkloadException || cause instanceof IllegalStateException) {
+              if (cause instanceof WorkloadException
+                  || cause instanceof BraidException
+                  || cause instanceof IllegalStateException) {
                 command.getErr().println("error: " + cause.getMessage());
               } else if (cause instanceof IOException) {
                 command.getErr().println("error: " + cause);

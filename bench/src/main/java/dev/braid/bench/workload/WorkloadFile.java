@@ -12,6 +12,7 @@ import dev.braid.bench.workload.Workload.Surge;
 import dev.braid.bench.workload.Workload.Topic;
 import dev.braid.bench.workload.Workload.Traffic;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
  */
 public final class WorkloadFile {
   private static final int MOST = 10_000_000;
+
+  /** A key's limit, less room for the suffix that {@code beside} adds. */
+  private static final int KEY_BYTES = 1_000;
 
   /** The report's numeric fields, which {@code expect} may bound. */
   private static final Pattern FIGURES =
@@ -121,6 +125,9 @@ public final class WorkloadFile {
     List<Surge> surges = new ArrayList<>();
     for (Yaml surge : list.list()) {
       String key = surge.get("key").text();
+      if (key.getBytes(StandardCharsets.UTF_8).length > KEY_BYTES) {
+        throw surge.get("key").error("must be at most " + KEY_BYTES + " bytes");
+      }
       Yaml beside = surge.get("beside");
       if (beside.isGiven() && (beside.text().equals(key) || !keys.contains(beside.text()))) {
         throw beside.error("must be another surge's key");
