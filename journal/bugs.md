@@ -74,3 +74,4 @@
 | A cluster could take the port of another's node while that was down. `Ports` now binds the UDP port of the same number, which the kernel frees however the process ends; a lock file would need a shared folder. | CI failed beside a chaos run. | `PortsTest` |
 | The runner reported every message lost to a late group whose workers joined during an outage of over 30 s, and gave up. A producer's successor, and `splitting_from_s`, gave up likewise. | A workload that kills `all` for 40 s. | `ProducerPoolTest`; for the rest, only a run with an outage of 66 s |
 | The runner took a group named like its own rereading group for a loss, refused YAML aliases, passed over a second document and a fault due after the drain, took two brokers' disks for two copies, and mixed the histories of several runs. | Odd but legal workloads. | `WorkloadFileTest`, for the first three |
+| Kafka's producers dropped their maps when every broker was down, so the runner failed their sends at once: unfair to Kafka. | A one-broker workload with a kill. | No test; that run |

@@ -93,7 +93,10 @@ final class KafkaClients implements Clients {
                     "max.request.size",
                     2 << 20,
                     "max.block.ms",
-                    0)),
+                    0,
+                    // A send never waits, so a producer must keep its map through an outage.
+                    "metadata.recovery.strategy",
+                    "none")),
             new StringSerializer(),
             new ByteArraySerializer());
 

@@ -24,7 +24,6 @@ final class Fleet implements Brokers {
   private final Consumer<String> onLine;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final List<Child> everStarted = new CopyOnWriteArrayList<>();
-  private int revivals;
 
   Fleet(Workspace workspace, Servers servers, int count, Consumer<String> onLine) {
     this.workspace = workspace;
@@ -94,6 +93,7 @@ final class Fleet implements Brokers {
     private final int id;
     private final List<Action> faults = new ArrayList<>();
     private Child process;
+    private int crashes;
 
     Node(int id) {
       this.id = id;
@@ -165,11 +165,11 @@ final class Fleet implements Brokers {
       Optional<String> crash = process.crash();
       if (crash.isPresent()) {
         process = null;
-        if (revivals++ < REVIVALS) {
+        if (++crashes <= REVIVALS) {
           start(false);
         }
       }
-      return crash;
+      return crashes > 1 ? crash.map(_ -> "node-" + id + " stopped by itself again") : crash;
     }
   }
 }
