@@ -72,7 +72,7 @@ public final class Intake {
   private final Meters meters;
   private final Weaver weaver;
   private final Supplier<Routes> leaderHint;
-  private final Successors successors;
+  private final Redirects redirects;
   private final Map<Long, Queue> queues = new LinkedHashMap<>();
   private final Marks.Durations saves;
   private final Marks.Tally savedBytes;
@@ -83,7 +83,7 @@ public final class Intake {
     this.meters = meters;
     this.weaver = weaver;
     this.leaderHint = leaderHint;
-    this.successors = new Successors(term);
+    this.redirects = new Redirects(term);
     this.saves = term.node().marks().durations("intake.save");
     this.savedBytes = term.node().marks().tally("intake.saved_bytes");
   }
@@ -197,27 +197,21 @@ public final class Intake {
 
   public void close() {
     queues.values().forEach(queue -> drain(queue).forEach(arrival -> arrival.onLost(false)));
+    redirects.close();
   }
 
   private void refuseEnded(Arrival arrival) {
-    // A gone lane's refusal settles only the append that it names, so each of those needs one.
-    if (term.lanes().get(arrival.append.lane()) == null
-        || successors.isNews(arrival.producer, arrival.append)) {
-      arrival.refuse(ended(arrival));
+    Lane lane = term.lanes().get(arrival.append.lane());
+    if (lane == null) {
+      arrival.refuse(gone(arrival.append));
+    } else {
+      redirects.add(arrival.client, lane, arrival.producer, arrival.position, arrival.append);
     }
   }
 
-  /** The answer for a lane that is sealed, or gone. */
-  private Refusal ended(Arrival arrival) {
-    Request.Append append = arrival.append;
-    Lane lane = term.lanes().get(append.lane());
-    if (lane != null) {
-      term.mark("intake.redirected");
-      return new Refusal.Sealed(
-          lane.sequences().next(arrival.producer),
-          term.lanes().forgottenBeforeMillis(),
-          successors.of(lane));
-    } else if (term.lanes().isDeleted(append.topic())) {
+  /** Unlike a sealed lane's, this refusal settles only the append that it names. */
+  private Refusal gone(Request.Append append) {
+    if (term.lanes().isDeleted(append.topic())) {
       return new Refusal.Rejected(new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic was deleted"));
     } else if (term.directory().topic(append.topic()).isEmpty()
         || term.directory().lineage().isOpen(append.lane())) {

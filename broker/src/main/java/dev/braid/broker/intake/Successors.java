@@ -8,15 +8,12 @@ import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.port.Clock;
-import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Works out, for a refusal, where the positions of a lane that has ended go now. */
 final class Successors {
@@ -26,12 +23,9 @@ final class Successors {
   /** Beyond this many steps through lineage, the producer is left to find the rest. */
   private static final int MAX_STEPS = 64;
 
-  /** One round of one outbox. */
-  private record Told(long producer, long lane, long floor, int round) {}
-
   private final Term term;
   private final Map<Long, Routes> recent = new HashMap<>();
-  private final Set<Told> told = new HashSet<>();
+
   private long staleAt;
 
   Successors(Term term) {
@@ -40,22 +34,11 @@ final class Successors {
 
   /** Skips the generations that this node knows to be sealed. */
   Routes of(Lane sealed) {
-    expire();
-    return recent.computeIfAbsent(sealed.id(), id -> find(sealed.info()));
-  }
-
-  /** One refusal settles a whole outbox, so the appends right behind it need none of their own. */
-  boolean isNews(long producer, Request.Append append) {
-    expire();
-    return told.add(new Told(producer, append.lane(), append.floor(), append.round()));
-  }
-
-  private void expire() {
     if (term.nanos() >= staleAt) {
       recent.clear();
-      told.clear();
       staleAt = term.nanos() + FRESH_NANOS;
     }
+    return recent.computeIfAbsent(sealed.id(), id -> find(sealed.info()));
   }
 
   private Routes find(LaneInfo sealed) {

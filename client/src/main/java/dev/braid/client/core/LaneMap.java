@@ -3,9 +3,9 @@ package dev.braid.client.core;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Routes;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Which lane a producer sends each position to.
@@ -17,18 +17,17 @@ import java.util.List;
 final class LaneMap {
   private long[] starts;
   private long[] lanes;
+  private int size;
 
-  LaneMap(List<Routes.ToLane> routes) {
-    set(routes);
+  private LaneMap(int capacity) {
+    starts = new long[capacity];
+    lanes = new long[capacity];
   }
 
-  static boolean covers(List<Routes.ToLane> routes, Range range) {
-    return range.isTiledBy(
-        routes.stream()
-            .map(Routes.ToLane::range)
-            .filter(range::overlaps)
-            .map(range::intersect)
-            .toList());
+  /** Empty unless the routes cover every position. */
+  static Optional<LaneMap> of(List<Routes.ToLane> routes) {
+    LaneMap map = new LaneMap(routes.size());
+    return map.cover(0, Position.END, routes) ? Optional.of(map) : Optional.empty();
   }
 
   long laneOf(long position) {
@@ -39,12 +38,11 @@ final class LaneMap {
   boolean isSplit(long position) {
     int index = indexOf(position);
     Range key = Position.keyRange(position);
-    return starts[index] > key.start()
-        || (index + 1 < starts.length && starts[index + 1] < key.end());
+    return starts[index] > key.start() || endOf(index) < key.end();
   }
 
   private int indexOf(long position) {
-    int found = Arrays.binarySearch(starts, position);
+    int found = Arrays.binarySearch(starts, 0, size, position);
     return found >= 0 ? found : -found - 2;
   }
 
@@ -52,36 +50,48 @@ final class LaneMap {
    * Changes nothing, and returns false, unless the successors cover all that pointed at the lane.
    */
   boolean replace(long sealed, List<Routes.ToLane> successors) {
-    List<Routes.ToLane> next = new ArrayList<>(starts.length + successors.size());
-    for (int i = 0; i < starts.length; i++) {
-      Range range = new Range(starts[i], i + 1 < starts.length ? starts[i + 1] : Position.END);
+    LaneMap next = new LaneMap(size + successors.size());
+    for (int i = 0; i < size; i++) {
       if (lanes[i] != sealed) {
-        next.add(new Routes.ToLane(lanes[i], 0, range));
-      } else if (!covers(successors, range)) {
+        next.add(starts[i], lanes[i]);
+      } else if (!next.cover(starts[i], endOf(i), successors)) {
         return false;
-      } else {
-        for (Routes.ToLane successor : successors) {
-          if (successor.range().overlaps(range)) {
-            next.add(new Routes.ToLane(successor.lane(), 0, successor.range().intersect(range)));
-          }
-        }
       }
     }
-    set(next);
+    starts = next.starts;
+    lanes = next.lanes;
+    size = next.size;
     return true;
   }
 
-  private void set(List<Routes.ToLane> routes) {
-    starts = new long[routes.size()];
-    lanes = new long[routes.size()];
-    int count = 0;
+  /** False if the routes, in their order, leave a gap in these positions or overlap there. */
+  private boolean cover(long start, long end, List<Routes.ToLane> routes) {
+    long covered = start;
     for (Routes.ToLane route : routes) {
-      if (count == 0 || lanes[count - 1] != route.lane()) {
-        starts[count] = route.range().start();
-        lanes[count++] = route.lane();
+      Range range = route.range();
+      if (range.start() < end && start < range.end()) {
+        if (Math.max(range.start(), start) != covered) {
+          return false;
+        }
+        add(covered, route.lane());
+        covered = Math.min(range.end(), end);
       }
     }
-    starts = Arrays.copyOf(starts, count);
-    lanes = Arrays.copyOf(lanes, count);
+    return covered == end;
+  }
+
+  private void add(long start, long lane) {
+    if (size == 0 || lanes[size - 1] != lane) {
+      if (size == starts.length) {
+        starts = Arrays.copyOf(starts, 2 * size);
+        lanes = Arrays.copyOf(lanes, 2 * size);
+      }
+      starts[size] = start;
+      lanes[size++] = lane;
+    }
+  }
+
+  private long endOf(int index) {
+    return index + 1 < size ? starts[index + 1] : Position.END;
   }
 }

@@ -1,6 +1,5 @@
 package dev.braid.client.core;
 
-import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
@@ -83,11 +82,7 @@ public final class ProducerCore implements Link.Listener {
         topic,
         timeoutNanos,
         result -> {
-          if (result instanceof Result.TopicMap fetched
-              && LaneMap.covers(fetched.routes().lanes(), Range.ALL)) {
-            if (stoppedBecause == null) {
-              adopt(fetched);
-            }
+          if (result instanceof Result.TopicMap fetched && adopt(fetched)) {
             done.accept(Optional.empty());
           } else {
             Problem problem = Result.problemOf(result);
@@ -97,13 +92,17 @@ public final class ProducerCore implements Link.Listener {
         });
   }
 
-  private void adopt(Result.TopicMap fetched) {
+  /** False if the map has a gap. */
+  private boolean adopt(Result.TopicMap fetched) {
     topicId = fetched.topic();
-    map = new LaneMap(fetched.routes().lanes());
-    learn(fetched.routes());
-    courier.start();
-    unrouted.forEach(this::send);
-    unrouted.clear();
+    map = LaneMap.of(fetched.routes().lanes()).orElse(null);
+    if (map != null && stoppedBecause == null) {
+      learn(fetched.routes());
+      courier.start();
+      unrouted.forEach(this::send);
+      unrouted.clear();
+    }
+    return map != null;
   }
 
   public void send(Send send) {
@@ -113,7 +112,7 @@ public final class ProducerCore implements Link.Listener {
       unrouted.add(send);
     } else {
       Outbox outbox = enqueue(send);
-      if (!isOverdue(outbox)) {
+      if (!isOverdue(outbox) || !send.sharesKeyWith(outbox.first())) {
         pump(outbox);
       }
     }
@@ -121,7 +120,8 @@ public final class ProducerCore implements Link.Listener {
 
   /**
    * Then more would only pile up at a lane that is being sealed, or a node that is behind. It waits
-   * for the next answer, and goes in one packet.
+   * for the next answer, and goes in one packet. But another key does not wait: a sealed lane
+   * answers its lane-mates first.
    */
   private boolean isOverdue(Outbox outbox) {
     return outbox.link != null
@@ -217,7 +217,9 @@ public final class ProducerCore implements Link.Listener {
       onRefused(outboxes.get(refused.lane()), refused);
     } else if (reply instanceof Reply.Located located) {
       learn(located.routes());
-      located.routes().logs().forEach(route -> followLeader(route.log()));
+      for (Routes.ToLog route : located.routes().logs()) {
+        followLeader(route.log());
+      }
     } else if (reply instanceof Reply.Took took && outboxes.containsKey(took.lane())) {
       outboxes.get(took.lane()).tookNanos = took.millis() * Clock.MILLISECOND;
     } else if (reply instanceof Reply.Reached reached) {
@@ -294,7 +296,9 @@ public final class ProducerCore implements Link.Listener {
       return;
     }
     outboxes.remove(outbox.lane);
-    outbox.drain().stream().map(this::enqueue).distinct().toList().forEach(this::pump);
+    for (Send send : outbox.drain()) {
+      pump(enqueue(send));
+    }
   }
 
   private void onNotLeader(Outbox outbox, Routes routes) {

@@ -1,5 +1,6 @@
 package dev.braid.client.core;
 
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Records;
 
 /** A message on its way, from the call that sends it until it is saved or fails. */
@@ -25,6 +26,10 @@ public abstract class Send {
 
   public final boolean sharesPositionWith(Send other) {
     return position == other.position;
+  }
+
+  final boolean sharesKeyWith(Send other) {
+    return Position.keyStart(position) == Position.keyStart(other.position);
   }
 
   protected abstract void saved();

@@ -9,6 +9,8 @@ import dev.braid.protocol.wire.Request;
 import dev.braid.sim.cluster.Trap;
 import dev.braid.sim.world.Machine;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -119,6 +121,26 @@ class CrowdingTest {
   }
 
   @Test
+  void aCrowdIsRedirectedAtAPaceAndALaneMateAheadOfIt() {
+    Shop shop = new Shop(3, 1);
+    var crowd = Stream.generate(() -> shop.cluster.producer(Shop.TOPIC)).limit(600).toList();
+    splitTheKey(shop);
+    long before = shop.marks("intake.redirected");
+    long start = shop.world.now();
+    var hot =
+        IntStream.range(0, 3_600).mapToObj(i -> crowd.get(i / 6).send(HOT, "order-" + i)).toList();
+    shop.run(0.005);
+    var mate = crowd.getLast().send("mate", "order", 16);
+
+    shop.world.runUntil(mate::isSaved, 200 * MILLISECOND);
+    assertThat(shop.world.now() - start).isLessThan(20 * MILLISECOND);
+    assertThat(shop.marks("intake.redirected") - before).isLessThan(200);
+    shop.world.runUntil(() -> hot.stream().allMatch(it -> it.isSaved()), 500 * MILLISECOND);
+    assertThat(shop.world.now() - start).isBetween(100 * MILLISECOND, 200 * MILLISECOND);
+    shop.close();
+  }
+
+  @Test
   void onlyAFloodThatHasBeenReadLeavesThePageCache() {
     Shop shop = Shop.byHand(3, 1);
     Crew ledger = shop.ledger(1, 2_000);
@@ -138,7 +160,10 @@ class CrowdingTest {
   }
 
   private static Shop shopWithASplitKey() {
-    Shop shop = new Shop(3, 1);
+    return splitTheKey(new Shop(3, 1));
+  }
+
+  private static Shop splitTheKey(Shop shop) {
     shop.ledger(12, MILLISECOND);
     Traffic sale = shop.merchant(HOT).at(100);
     shop.run(4);

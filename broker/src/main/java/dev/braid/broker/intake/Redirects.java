@@ -1,0 +1,119 @@
+package dev.braid.broker.intake;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Refusal;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/**
+ * Tells producers that a lane is sealed, and where to go. Those with a lane-mate's send are told at
+ * once. Those with only the hot key's wait their turn: thousands set free together would stall this
+ * node, and then all the children's. So a cliff, or a crowd that wakes, becomes a ramp.
+ */
+final class Redirects {
+  private static final long TURN_NANOS = 2 * Clock.MILLISECOND;
+
+  /** Counted in sends, since a producer that has many waiting will make a larger burst. */
+  private static final int SENDS_PER_TURN = 60;
+
+  /** A large crowd goes faster, so that none is kept for long. */
+  private static final int TURNS_PER_CROWD = 400;
+
+  /** However many it has, a producer costs only a packet to each node. */
+  private static final int MOST_SENDS_COUNTED = 6;
+
+  private static final long TOLD_NANOS = 20 * Clock.MILLISECOND;
+
+  /** One round of one outbox. One refusal settles all of it. */
+  private record Round(long producer, long lane, long floor, int round) {}
+
+  private record Redirect(Client client, Lane lane, long sequence) {}
+
+  private final Term term;
+  private final Successors successors;
+  private final SequencedMap<Round, Redirect> waiting = new LinkedHashMap<>();
+  private final Set<Round> told = new HashSet<>();
+  private long forgetAt;
+
+  /** For how many more sends there is room before the next turn. */
+  private long room = SENDS_PER_TURN;
+
+  private boolean turning;
+
+  Redirects(Term term) {
+    this.term = term;
+    this.successors = new Successors(term);
+  }
+
+  void add(Client client, Lane sealed, long producer, long position, Request.Append append) {
+    if (term.nanos() >= forgetAt) {
+      forgetAt = term.nanos() + TOLD_NANOS;
+      told.clear();
+    }
+    Round round = new Round(producer, sealed.id(), append.floor(), append.round());
+    if (told.contains(round)) {
+      return;
+    }
+    Redirect redirect = new Redirect(client, sealed, append.sequence());
+    if (isOfSplitKey(sealed, position)) {
+      waiting.put(round, redirect);
+      tellSome();
+    } else {
+      waiting.remove(round);
+      tell(round, redirect);
+    }
+  }
+
+  private static boolean isOfSplitKey(Lane sealed, long position) {
+    for (LaneInfo child : sealed.seal().orElseThrow().children()) {
+      if (child.range().contains(position)) {
+        return child.range().isWithinOneKey();
+      }
+    }
+    return false;
+  }
+
+  private void tellSome() {
+    while (room > 0 && !waiting.isEmpty()) {
+      var first = waiting.pollFirstEntry();
+      room -= Math.min(first.getValue().sequence - first.getKey().floor + 1, MOST_SENDS_COUNTED);
+      tell(first.getKey(), first.getValue());
+    }
+    if (!turning && room <= 0) {
+      turning = true;
+      term.schedule(TURN_NANOS, this::turn);
+    }
+  }
+
+  private void turn() {
+    turning = false;
+    room = Math.max(SENDS_PER_TURN, MOST_SENDS_COUNTED * waiting.size() / TURNS_PER_CROWD);
+    tellSome();
+  }
+
+  private void tell(Round round, Redirect redirect) {
+    term.mark("intake.redirected");
+    told.add(round);
+    Lane lane = redirect.lane;
+    Refusal refusal =
+        new Refusal.Sealed(
+            lane.sequences().next(round.producer),
+            term.lanes().forgottenBeforeMillis(),
+            successors.of(lane));
+    redirect.client.send(new Reply.Refused(lane.id(), redirect.sequence, round.round, refusal));
+  }
+
+  /** A seal is a fact, whoever leads. */
+  void close() {
+    waiting.forEach(this::tell);
+    waiting.clear();
+  }
+}
