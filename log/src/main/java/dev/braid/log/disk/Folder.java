@@ -26,8 +26,8 @@ public interface Folder {
   /** Does nothing if the file is missing. */
   void delete(String file);
 
-  /** Advises that the start of a file will not be read soon, and need not be kept in memory. */
-  default void evict(String file, long bytes) {}
+  /** Advises that a part of a file will not be read soon, and need not be kept in memory. */
+  default void evict(String file, long from, long to) {}
 
   /** Calls back, on the loop and in order, once all that is in this queue is durable. */
   void sync(Runnable done);

@@ -110,7 +110,7 @@ final class Mender {
         next -> {
           scrubbedBytes = next;
           if (archive.isEvicted(part.segment())) {
-            folder.evict(part.name(), Long.MAX_VALUE);
+            folder.evict(part.name(), 0, Long.MAX_VALUE);
           }
           if (next < 0 || next == part.bytes()) {
             if (next < 0 || (int) sum.getValue() != part.checksum()) {

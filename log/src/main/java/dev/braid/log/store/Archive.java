@@ -16,6 +16,9 @@ import java.util.zip.CRC32C;
  * deletes those no longer needed.
  */
 public final class Archive {
+  /** Evictions overlap, since the kernel drops only whole runs of pages. */
+  private static final long EVICTED_BYTES = 4 << 20;
+
   /**
    * What a state machine leaves behind when a segment closes.
    *
@@ -30,6 +33,7 @@ public final class Archive {
   private Checkpoint latest;
   private Checkpoint durable;
   private int evictedBelow;
+  private long evictedFrom = -1;
 
   /** The folder is a queue of its own, so that a checkpoint holds up no entry's sync. */
   public Archive(Folder folder, Tail tail, Checkpoint checkpoint) {
@@ -59,14 +63,17 @@ public final class Archive {
         + tail.openBytes();
   }
 
-  /** Nobody is expected to read the log before this byte again. */
+  /** Nobody is expected to read the flood just before this byte again. */
   public void evict(int segment, long end) {
     if (segment > evictedBelow) {
-      folder.evict(Segment.logFile(evictedBelow), Long.MAX_VALUE);
-      folder.evict(Segment.indexFile(evictedBelow), Long.MAX_VALUE);
+      if (evictedFrom >= 0) {
+        folder.evict(Segment.logFile(evictedBelow), evictedFrom, Long.MAX_VALUE);
+        folder.evict(Segment.indexFile(evictedBelow), 0, Long.MAX_VALUE);
+      }
       evictedBelow = segment;
     }
-    folder.evict(Segment.logFile(segment), end);
+    evictedFrom = Math.max(0, end - EVICTED_BYTES);
+    folder.evict(Segment.logFile(segment), evictedFrom, end);
   }
 
   public boolean isEvicted(int segment) {

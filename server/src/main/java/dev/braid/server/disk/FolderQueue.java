@@ -30,8 +30,6 @@ final class FolderQueue implements Folder {
 
   private record Delete(String file) implements Change {}
 
-  private record Evict(String file, long bytes) implements Change {}
-
   private record Sync(Runnable done) implements Change {}
 
   private record End(boolean remove) implements Change {}
@@ -83,9 +81,10 @@ final class FolderQueue implements Folder {
     changes.add(new Delete(file));
   }
 
+  /** Not in the queue, where a sync would wait for it. */
   @Override
-  public void evict(String file, long bytes) {
-    changes.add(new Evict(file, bytes));
+  public void evict(String file, long from, long to) {
+    disk.offLoop(() -> Kernel.evict(life.path.resolve(file), from, to));
   }
 
   @Override
@@ -145,7 +144,7 @@ final class FolderQueue implements Folder {
       if (life.isGone()) {
         return new End(false);
       }
-      if (!(change instanceof Write || change instanceof Sync || change instanceof Evict)) {
+      if (!(change instanceof Write || change instanceof Sync)) {
         commit(writer, waiting);
       }
       switch (change) {
@@ -156,7 +155,7 @@ final class FolderQueue implements Folder {
         case Truncate(String file, long size) -> writer.truncate(file, size);
         case Rename(String from, String to) -> writer.rename(from, to);
         case Delete(String file) -> writer.delete(file);
-        case Evict(String file, long bytes) -> Kernel.evict(life.path.resolve(file), bytes);
+
         case Sync(Runnable done) -> {
           waiting.add(done);
           if (--syncs == 0) {

@@ -25,15 +25,20 @@ public final class Kernel {
 
   private Kernel() {}
 
-  /** Drops the start of a file from the page cache, so that the next writes reuse its pages. */
-  public static void evict(Path file, long bytes) {
+  /** Drops a part of a file from the page cache, so that the next writes reuse its pages. */
+  public static void evict(Path file, long from, long to) {
     try (Arena arena = Arena.ofConfined()) {
       int descriptor = call(OPEN, arena.allocateFrom(file.toString()), READ_ONLY);
       if (descriptor >= 0) {
-        call(FADVISE, descriptor, 0L, bytes, FADVISE_DONT_NEED);
+        call(FADVISE, descriptor, from, to - from, FADVISE_DONT_NEED);
         call(CLOSE, descriptor);
       }
     }
+  }
+
+  /** Each call is linked when it is first made, which would otherwise be in a sale. */
+  public static void rehearse() {
+    evict(Path.of("/dev/null"), 0, 1);
   }
 
   /** Gives pages to addresses of this process that have none yet. It changes no byte. */

@@ -74,8 +74,8 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
-    public void evict(String file, long bytes) {
-      folder.evict(file, bytes);
+    public void evict(String file, long from, long to) {
+      folder.evict(file, from, to);
     }
 
     @Override
