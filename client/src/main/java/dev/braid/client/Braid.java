@@ -4,8 +4,10 @@ import dev.braid.client.core.Contact;
 import dev.braid.client.core.Maps;
 import dev.braid.client.core.SealRehearsal;
 import dev.braid.client.core.WorkerCore;
+import dev.braid.net.Preload;
 import dev.braid.net.Threads;
 import dev.braid.net.Tls;
+import dev.braid.protocol.Invariant;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.port.Host;
@@ -44,6 +46,13 @@ public final class Braid implements AutoCloseable {
   private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
 
   static {
+    Thread thread = new Thread(Braid::warmUp, "braid-rehearsal");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private static void warmUp() {
+    Preload.packagesOf(Invariant.class, Threads.class, Braid.class);
     SealRehearsal.play();
   }
 

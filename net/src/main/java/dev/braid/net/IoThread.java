@@ -43,6 +43,7 @@ final class IoThread {
   private long eventBytes;
 
   // Owned by the loop.
+  private final Consumer<Shortcut> resume = unused -> resume();
   private List<Consumer<Shortcut>> posted = new ArrayList<>();
 
   IoThread(String name, NettyLoop loop, Ferry ferry, Hoards hoards) {
@@ -125,7 +126,7 @@ final class IoThread {
   private void onHandled(long bytes, boolean anyPaused) {
     outstandingBytes.addAndGet(-bytes);
     if (anyPaused) {
-      post(unused -> resume());
+      post(resume);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.braid.broker.node.Broker;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.ProducerCore;
+import dev.braid.client.core.SealRehearsal;
 import dev.braid.client.core.Send;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.log.LogSettings;
@@ -21,6 +22,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
+import dev.braid.server.memory.Kernel;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.io.OutputStream;
@@ -93,9 +95,16 @@ final class SaleRehearsal {
 
   private static void playUnheard() {
     try {
+      Linking.linkAll();
       Thread.sleep(DELAY);
+      Kernel.rehearse();
+      SealRehearsal.play();
       new SaleRehearsal().play();
-    } catch (InterruptedException | RuntimeException | AssertionError | LinkageError e) {
+    } catch (InterruptedException
+        | ReflectiveOperationException
+        | RuntimeException
+        | AssertionError
+        | LinkageError e) {
       Thread.ofVirtual()
           .start(() -> LOG.warn("the rehearsal failed, so the first split will be slower", e));
     }

@@ -40,9 +40,22 @@ final class Wheel {
   /** Moves to the current step's next entry, if it has one. Nothing may be added to it after. */
   boolean take() {
     if (taken == 0) {
-      Arrays.sort(steps[current], 0, sizes[current]);
+      sort(steps[current], sizes[current]);
     }
     return taken++ < sizes[current];
+  }
+
+  /**
+   * By insertion. A sale would take the library's sort into new code, and it is dear to compile.
+   */
+  private static void sort(long[] entries, int size) {
+    for (int i = 1; i < size; i++) {
+      long entry = entries[i];
+      int found = Arrays.binarySearch(entries, 0, i, entry);
+      int at = found < 0 ? -found - 1 : found;
+      System.arraycopy(entries, at, entries, at + 1, i - at);
+      entries[at] = entry;
+    }
   }
 
   long takenAt() {

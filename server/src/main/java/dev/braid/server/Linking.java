@@ -1,0 +1,43 @@
+package dev.braid.server;
+
+import dev.braid.broker.Tuning;
+import dev.braid.log.LogSettings;
+import dev.braid.net.Preload;
+import dev.braid.protocol.Invariant;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+
+/**
+ * Loads a node's classes, and resolves their references to other classes. HotSpot compiles a {@code
+ * new} that has never run as a trap, which throws the whole method away; and a node's rare branches
+ * all first run at its busiest moment. No public interface does this.
+ */
+final class Linking {
+  private Linking() {}
+
+  /** It needs the two openings that {@code node.options} makes for it. */
+  static void linkAll() throws ReflectiveOperationException {
+    var classes =
+        Preload.packagesOf(
+            Invariant.class, Preload.class, LogSettings.class, Tuning.class, Server.class);
+    Method poolOf = Class.class.getDeclaredMethod("getConstantPool");
+    if (!poolOf.trySetAccessible()) {
+      return;
+    }
+    Method size = poolOf.getReturnType().getMethod("getSize");
+    Method tagAt = poolOf.getReturnType().getMethod("getTagAt", int.class);
+    Method classAt = poolOf.getReturnType().getMethod("getClassAt", int.class);
+    for (Class<?> type : classes) {
+      Object pool = poolOf.invoke(type);
+      for (int i = (int) size.invoke(pool) - 1; i > 0; i--) {
+        try {
+          if (tagAt.invoke(pool, i).toString().equals("CLASS")) {
+            classAt.invoke(pool, i);
+          }
+        } catch (InvocationTargetException unusable) {
+          // Such as an outer class that is only named, and may not be used from here.
+        }
+      }
+    }
+  }
+}
