@@ -24,7 +24,7 @@ The figures after are from the last builds that printed them; the test holds bou
 | A late relayed send went again by another relay, though it was the leader that was slow. | The producer first asks the relay, which knows whether that node is answering anyone. |
 | Relayed appends came on Raft's connections, and so ahead of the limits on clients. | They have connections of their own, with a window, which are read as clients' are (`broker.relay`). |
 | MicroRaft sent an unanswered entry, of up to 1 MB, again every 100 ms. | It gets an empty one, until the follower has answered. |
-| A leader whose network was full took it for faulty, and handed the flood to the next node. | Late echoes are excused while far more is arriving than usual (`Crowd`). So a network that does go bad in a sale's first seconds keeps its leader. |
+| A leader whose network was full took it for faulty, and handed the flood to the next node. | Late echoes are excused while far more is arriving than usual (`Crowd`). So a network that does go bad in a large sale's first seconds keeps its leader. |
 | A lane under its limit stayed on a broker that was full. Worse, such a log reported a sixth of its load, since it saves in bursts. | A lane whose saves are mostly late for 3 s splits to quieter logs. |
 
 ## What failed

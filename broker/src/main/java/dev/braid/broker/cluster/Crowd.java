@@ -8,7 +8,7 @@ public final class Crowd {
   private static final double FACTOR = 1.25;
 
   /** Less than this in a tick fills no network, and varies too much to say. */
-  private static final int LEAST_BYTES = 50_000;
+  private static final int LEAST_BYTES = 100_000;
 
   /** What the headers of its packet add to a frame. */
   private static final int FRAME_BYTES = 64;
@@ -20,6 +20,7 @@ public final class Crowd {
   private static final int LINGERING_TICKS = 100;
 
   private long bytes;
+  private boolean coping;
   private int gatheredTicks;
   private double lately;
   private double usual;
@@ -30,6 +31,7 @@ public final class Crowd {
 
   /** What is usual is learned only while the network is coping. */
   void tick(boolean coping) {
+    this.coping = coping;
     lately += (bytes - lately) / LATELY_TICKS;
     usual += coping ? (bytes - usual) / USUAL_TICKS : 0;
     bytes = 0;
@@ -37,7 +39,8 @@ public final class Crowd {
     gatheredTicks = gathered ? LINGERING_TICKS : Math.max(0, gatheredTicks - 1);
   }
 
-  public boolean hasGathered() {
-    return gatheredTicks > 0;
+  /** A crowd that the network is coping with explains nothing. */
+  public boolean isSwamping() {
+    return gatheredTicks > 0 && !coping;
   }
 }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds out whether this node's own network is slow or lossy, by timing echoes from a few peers.
- * One late peer may be at fault itself. If all are late, the fault may be everyone's: so a leader
+ * One late peer may be at fault itself. If several are, the fault may be everyone's: so a leader
  * gives way only to a replica that is clear.
  *
  * <p>A busy loop would look the same from outside. So a late echo counts for nothing if either end
@@ -71,17 +71,15 @@ public final class Echoes {
   private Reach judge(long now) {
     List<Sounding> late = soundings.values().stream().filter(it -> it.lateEchoes() > 0).toList();
     List<Sounding> prompt = soundings.values().stream().filter(Sounding::wasJustPrompt).toList();
-    boolean cleared = !late.containsAll(prompt);
-    if (late.isEmpty() || (late.size() == 1 && cleared)) {
+    if (late.isEmpty() || (late.size() == 1 && !late.containsAll(prompt))) {
       clearAt = now;
       return Reach.CLEAR;
     }
-    return !cleared
-            && !crowd.hasGathered()
-            && late.size() > 1
+    return late.size() > 1
             && late.stream().mapToInt(Sounding::lateEchoes).sum() >= LATE_ECHOES
             && late.stream().anyMatch(Sounding::wasJustLate)
             && (prompt.isEmpty() || now - clearAt > LOSSY_NANOS)
+            && !crowd.isSwamping()
         ? Reach.POOR
         : Reach.DOUBTFUL;
   }

@@ -71,7 +71,7 @@ public final class Dispatcher {
 
   /** With an excuse, if it may be late for no fault of the network's. */
   PeerMessage.Echo echo() {
-    return new PeerMessage.Echo(node.stalls().hasStalled() || crowd.hasGathered());
+    return new PeerMessage.Echo(node.stalls().hasStalled() || crowd.isSwamping());
   }
 
   void onClosed(Session session) {

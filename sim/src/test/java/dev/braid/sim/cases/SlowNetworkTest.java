@@ -71,6 +71,37 @@ class SlowNetworkTest {
     traffic.keySet().forEach(lane -> assertQuiet(lane, itsLanes.contains(lane) ? goneAt : 0));
   }
 
+  /** In the audit, a sale of a megabyte a second was taken for the cause of the losses. */
+  @Test
+  void aLossyLeaderGivesWayInASmallSaleOfItsOwn() {
+    assertLossesAreNoticedInASale(itsLanes.getFirst(), 1_400_000);
+  }
+
+  /** And its peers' echoes were all excused, though nothing was wrong with their networks. */
+  @Test
+  void aLossyLeaderGivesWayInALargeSaleAtItsPeers() {
+    LaneInfo elsewhere =
+        shop.startingLanes.stream()
+            .filter(
+                lane ->
+                    victim.broker().report().replicas().stream()
+                        .noneMatch(it -> it.log() == lane.log()))
+            .findFirst()
+            .orElseThrow();
+    assertLossesAreNoticedInASale(elsewhere, 5_000_000);
+  }
+
+  private void assertLossesAreNoticedInASale(LaneInfo lane, int bytesPerSecond) {
+    startTraffic(shop.producers);
+    shop.merchants(Shop.keysIn(lane.range(), 1)).ofBytes(1_000).at(bytesPerSecond / 1_000.0);
+    shop.run(1);
+    impair(victim, Trouble.LOSS);
+    shop.run(Trouble.LOSS.secondsToGiveWay);
+
+    assertThat(victim.leads(itsLanes.getFirst().log())).isFalse();
+    shop.close();
+  }
+
   @ParameterizedTest
   @EnumSource
   void relayingThroughItStallsNobody(Trouble trouble) {
