@@ -31,6 +31,10 @@ final class Courier {
 
     /** Likewise, for each node that it could not reach. */
     final Map<Integer, Long> bypassedUntil = new TreeMap<>();
+
+    long bypassedUntil(int other) {
+      return bypassedUntil.getOrDefault(other, 0L);
+    }
   }
 
   private final Host host;
@@ -64,14 +68,8 @@ final class Courier {
     }
     Home home = homeFor(node);
     Link link = links.to(home.node);
-    if (home.node == node) {
-      return link;
-    }
-    Link other = link == null || isBypassed(home, node) || isSuspect(home) ? detour(link) : null;
-    if (other == null || link == null) {
-      return other != null ? other : link;
-    }
-    return isBypassed(homeFor(other.node()), node) && !isBypassed(home, node) ? link : other;
+    boolean sound = link != null && avoidedUntil(home, node) == 0;
+    return sound || home.node == node ? link : bestRelay(node, null);
   }
 
   /**
@@ -85,7 +83,7 @@ final class Courier {
     }
     boolean ofReplica = links.nodes().size() <= FEW_NODES ? question % 4 != 0 : question % 8 == 0;
     int node = ofReplica ? leaders.another(log) : relays() ? Ids.NO_NODE : links.anyNode();
-    Link link = relays() ? detour(null) : links.to(node);
+    Link link = relays() ? bestRelay(Ids.NO_NODE, null) : links.to(node);
     if (link != null) {
       send(link, node == Ids.NO_NODE ? link.node() : node, new Request.Locate(log));
     }
@@ -100,9 +98,9 @@ final class Courier {
    * Whether a send whose relay is silent may go again by another. That is rationed: in a cluster
    * that is only busy, sending everything twice would finish it off.
    */
-  boolean mayHedge(Link link) {
+  boolean mayHedge(Link link, int node) {
     long now = host.loop().nanos();
-    Link other = detour(link);
+    Link other = bestRelay(node, link);
     if (other == null || isSuspect(homeFor(other.node()))) {
       return false;
     } else if (isSuspect(homeFor(link.node()))) {
@@ -126,11 +124,7 @@ final class Courier {
   /** Whether this is a second relay to be tried because the first could not reach the node. */
   boolean isBypass(Link link, int node) {
     Home home = homeFor(node);
-    return home.node != link.node() && isBypassed(home, node);
-  }
-
-  private boolean isBypassed(Home home, int node) {
-    return host.loop().nanos() < home.bypassedUntil.getOrDefault(node, 0L);
+    return home.node != link.node() && host.loop().nanos() < home.bypassedUntil(node);
   }
 
   /** Its relay is alive but cannot reach the node, which is no reason to avoid it for the rest. */
@@ -180,16 +174,24 @@ final class Courier {
     return host.loop().nanos() < home.suspectUntil;
   }
 
-  /** Through the home that is likeliest to work, other than by this link. Null if there is none. */
-  Link detour(Link avoided) {
+  /** Through the home that is likeliest to reach the node. Null if there is no other to try. */
+  Link bestRelay(int node, Link avoided) {
     return homes.values().stream()
         .filter(home -> links.to(home.node) != null && links.to(home.node) != avoided)
         .min(
             Comparator.<Home, Boolean>comparing(home -> !links.to(home.node).wasWelcomed())
-                .thenComparingLong(home -> isSuspect(home) ? home.suspectUntil : 0)
+                .thenComparingLong(home -> avoidedUntil(home, node))
                 .thenComparingLong(home -> -links.to(home.node).heardAt()))
         .map(home -> links.to(home.node))
         .orElse(null);
+  }
+
+  /**
+   * 0 unless it has failed lately, for all nodes or for this one. The oldest failure ranks best.
+   */
+  private long avoidedUntil(Home home, int node) {
+    long until = Math.max(home.suspectUntil, home.bypassedUntil(node));
+    return host.loop().nanos() < until ? until : 0;
   }
 
   private void expectAnswer(Link link) {

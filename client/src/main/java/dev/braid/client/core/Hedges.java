@@ -33,7 +33,7 @@ final class Hedges {
     long unanswered = now - outbox.doubtedAt;
     if (outbox.doubtedAt > Math.max(outbox.progressAt, outbox.vouchedAt)) {
       if (unanswered >= SLOW_RELAY_NANOS
-          || (unanswered >= patience * 2 / 3 && courier.mayHedge(outbox.link))) {
+          || (unanswered >= patience * 2 / 3 && courier.mayHedge(outbox.link, outbox.node))) {
         courier.distrust(outbox.link);
         hedge(outbox);
       }
@@ -63,7 +63,7 @@ final class Hedges {
 
   /** Sends again by another relay. */
   private void hedge(Outbox outbox) {
-    Link other = courier.detour(outbox.link);
+    Link other = courier.bestRelay(outbox.node, outbox.link);
     outbox.rewind(outbox.hedges++ > 0);
     outbox.link = other;
     outbox.progressAt = loop.nanos();
