@@ -75,3 +75,5 @@
 | The runner reported every message lost to a late group whose workers joined during an outage of over 30 s, and gave up. A producer's successor, and `splitting_from_s`, gave up likewise. | A workload that kills `all` for 40 s. | `ProducerPoolTest`; for the rest, only a run with an outage of 66 s |
 | The runner took a group named like its own rereading group for a loss, refused YAML aliases, passed over a second document and a fault due after the drain, took two brokers' disks for two copies, and mixed the histories of several runs. | Odd but legal workloads. | `WorkloadFileTest`, for the first three |
 | Kafka's producers dropped their maps when every broker was down, so the runner failed their sends at once: unfair to Kafka. | A one-broker workload with a kill. | No test; that run |
+| A lossy leader kept the lead whenever a sale had just begun, on it or on a peer ([failover.md](failover.md)). | The audit, then its echoes logged on separate machines. | `SlowNetworkTest.aLossyLeader…`, two cases |
+| A producer whose sends had failed during a partition kept its connection, and stalled on it when the log was handed back. | The audit, on separate machines. | `HandBackTest` |

@@ -17,10 +17,38 @@ the fault is its own: slow followers, a busy machine and a network that is bad f
 Only the last was built. Each node times echoes from three peers, and tells its leaders its `Standing` with every acknowledgement. A leader whose
 peers are all late gives way, and only to a replica whose peers are not. An echo counts for nothing if either loop has been late. The leader is gone within 2 s of
 a delay and 5 s of losses, and gets its log back once it has been clear for a few seconds. Once, on real processes behind a proxy that added 200 ms, it was gone in 1.1 s and
-back 5.0 s after the mending. Loss has been tried only in the simulator.
+back 5.0 s after the mending. 
 
 **Wrong guesses.** We thought that followers would always notice a loss everywhere before a leader gave way. Losses come by chance, and in 7 seeds of 20 they
 did not; so losses must now last 2 s. And one late echo, from a partition that had healed, put off a hand-back for 5 s.
+
+### Why it failed in the audit
+
+A leader with 10% loss led on in two audits of three. We guessed at chance, or at stalls of the VMs. Four more trials on separate machines, with
+each node's echoes logged, showed that it was **the sales**: the audit's loss begins with one.
+
+- A node that a sale had just come to marked its late echoes as excused, though its network was coping. Its prompt ones still counted, so it seemed to prove the leader's network good.
+  It now excuses them only while its own echoes are late too; and two late peers are enough, whatever the third says.
+- The leader took a sale of 1.2 MB a second for the cause of its own losses. The floor is now 2 MB. That is only a better guess: a full queue drops packets just as a bad cable does.
+
+| 10% loss at a leader | before | after |
+| --- | --- | --- |
+| separate machines, four trials of 8 s: it gave way after | never, 2.9 s, 8.0 s, never | 4.8, 3.1, 3.3, 3.1 s |
+| simulated, in a sale, 40 runs: it gave way within 5 s in | 0 | 39 |
+
+No node gave way without cause in those trials, nor in 49 simulated runs with stalling nodes, or with losses everywhere.
+
+## A hand-back to a connection that is backing off
+
+After an 8 s cut, TCP next tries at 12.6 s, but the log comes back at 11. A producer used to hang up on a silent leader as it followed the lead elsewhere.
+That missed one whose sends had just failed at their deadline, so that it had nothing to move.
+
+Now a link that falls silent is probed, and abandoned if that is unanswered for 3 s (`Link.probe`). That one rule replaced two. `TCP_USER_TIMEOUT` would do it in a line,
+but only on Linux, and not when it is the node's answers that are stuck. On separate machines a producer stalled for 0.7 s after two partitions of four before, and after none of four since.
+The simulator had not seen it because its cuts did not back off; in `HandBackTest` they do.
+
+The same change ranks a producer's relays once, by when each last failed. Putting "could not reach this node" above "was silent" made a flooded log
+recover later than `OverloadTest` allows.
 
 ## Elections on a busy machine
 
@@ -80,7 +108,7 @@ The last run says little about delivery: its group is paused so often that 85% o
 
 ## The 51.6 s
 
-[Traced](chaos.md): a restart while a second replica was down. We hunted for any other long wait with 200 single faults and 200 overlapping pairs, of 11 kinds, during
+[Confirmed](chaos.md): a restart while a second replica was down. We hunted for any other long wait with 200 single faults and 200 overlapping pairs, of 11 kinds, during
 a sale. No write waited more than 1.3 s after a pair had ended. In a single fault the longest was 1.5 s, or 3.7 s on a network that was up to a second late.
 
 We looked for a way to let the leader's word alone do for a restarted replica. It is not safe: the other two may have elected a leader and committed, unknown to it,

@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 
@@ -19,20 +20,25 @@ final class Link implements Connection.Listener {
     void onLost(Link link);
   }
 
+  /** No longer than a healed node waits for its logs, so its old links are gone by then. */
+  private static final long DEAD_NANOS = 3 * Clock.SECOND;
+
   private final int node;
-  private final Clock clock;
+  private final Loop loop;
   private final Listener listener;
   private final Connection connection;
   private final Linger linger;
   private long heardAt;
+  private long probesAnswered;
+  private boolean probing;
   private boolean welcomed;
   private boolean closed;
 
   Link(Host host, Contact contact, int node, Address address, Listener listener) {
     this.node = node;
-    this.clock = host.loop();
+    this.loop = host.loop();
     this.listener = listener;
-    this.heardAt = clock.nanos();
+    this.heardAt = loop.nanos();
     this.connection = host.network().connect(address, this);
     this.linger = new Linger(host.loop(), connection);
     send(new Request.Hello(Limits.PROTOCOL_VERSION, Ids.NO_NODE, 0, contact.token()));
@@ -63,6 +69,34 @@ final class Link implements Connection.Listener {
     linger.send(Request.CODEC.encode(request));
   }
 
+  /**
+   * Abandons it unless the node answers. After a cut, TCP backs off for as long again, and would
+   * stall whatever was next sent this way.
+   */
+  void probe() {
+    if (!probing) {
+      probing = true;
+      send(new Request.Reach(node));
+      awaitProbe(probesAnswered, DEAD_NANOS);
+    }
+  }
+
+  /**
+   * Other answers prove only that the way back is open, but the probe may be queued behind them.
+   */
+  private void awaitProbe(long answered, long nanos) {
+    loop.schedule(
+        nanos,
+        () -> {
+          long silence = loop.nanos() - heardAt;
+          if (probesAnswered == answered && silence >= DEAD_NANOS) {
+            abandon();
+          } else if (probesAnswered == answered) {
+            awaitProbe(answered, DEAD_NANOS - silence);
+          }
+        });
+  }
+
   void close() {
     closed = true;
     connection.close();
@@ -81,7 +115,7 @@ final class Link implements Connection.Listener {
     if (closed) {
       return;
     }
-    heardAt = clock.nanos();
+    heardAt = loop.nanos();
     Reply reply;
     try {
       reply = Reply.CODEC.decode(frame);
@@ -90,7 +124,12 @@ final class Link implements Connection.Listener {
       return;
     }
     welcomed |= reply instanceof Reply.Welcome;
-    listener.onReply(this, reply);
+    if (reply instanceof Reply.Reached reached && reached.node() == node) {
+      probing = false;
+      probesAnswered++;
+    } else {
+      listener.onReply(this, reply);
+    }
   }
 
   @Override

@@ -27,7 +27,6 @@ public final class ProducerCore implements Link.Listener {
   private static final long RELAY_TICK_NANOS = 5 * Clock.MILLISECOND;
   private static final long OVERDUE_NANOS = 25 * Clock.MILLISECOND;
   private static final long RESEND_NANOS = 2 * Clock.SECOND;
-  private static final long DEAD_LINK_NANOS = 3 * Clock.SECOND;
   private static final long FIRST_PAUSE_NANOS = Clock.MILLISECOND;
   private static final int MAX_DOUBLINGS = 6;
 
@@ -335,13 +334,6 @@ public final class ProducerCore implements Link.Listener {
   private void followLeader(int log) {
     for (Outbox outbox : List.copyOf(outboxes.values())) {
       if (outbox.log() == log && outbox.node != leaders.of(log)) {
-        Link old = outbox.link;
-        if (old != null
-            && old.node() == outbox.node
-            && loop.nanos() - Math.max(old.heardAt(), outbox.progressAt) >= Leaders.ASK_NANOS) {
-          old.abandon(); // TCP is backing off on it, and it would be slow to wake when its node
-          // leads again.
-        }
         outbox.rewind(true);
         outbox.setbacks = 0; // A new route is owed no more patience than any other.
         outbox.paused = false;
@@ -401,13 +393,14 @@ public final class ProducerCore implements Link.Listener {
     long now = loop.nanos();
     long silence = now - outbox.progressAt;
     Link link = outbox.link;
-    boolean heard = link.node() == outbox.node && now - link.heardAt() < Leaders.ASK_NANOS;
-    if (!heard && silence >= Leaders.ASK_NANOS) {
+    boolean heard = now - link.heardAt() < Leaders.ASK_NANOS;
+    if (silence >= Leaders.ASK_NANOS && !(heard && link.node() == outbox.node)) {
       courier.locate(outbox.log(), leaders);
     }
-    if (silence >= RESEND_NANOS && now - link.heardAt() >= DEAD_LINK_NANOS) {
-      link.abandon();
-    } else if (silence >= RESEND_NANOS) {
+    if (silence >= Leaders.ASK_NANOS && !heard) {
+      link.probe();
+    }
+    if (silence >= RESEND_NANOS) {
       retryLater(outbox, "no answer from node " + outbox.node);
     } else if (link.node() != outbox.node) {
       hedges.onSilence(outbox, now);

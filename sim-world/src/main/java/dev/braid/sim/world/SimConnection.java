@@ -130,7 +130,7 @@ final class SimConnection implements Connection {
       if (getsThrough()) {
         arrive(inFlight.remove().bytes);
       } else if (world.now() - inFlight.element().dueAt < GIVE_UP_NANOS) {
-        world.after(network.retransmitNanos(), this::pump);
+        world.after(network.retransmitNanos(world.now() - inFlight.element().dueAt), this::pump);
         return;
       } else {
         inFlight.clear();

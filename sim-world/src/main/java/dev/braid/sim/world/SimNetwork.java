@@ -38,6 +38,7 @@ public final class SimNetwork {
   private List<Tap> taps = List.of();
   private long latencyNanos = 200_000;
   private double stallChance;
+  private boolean backsOff;
   private int writableBytes = 1 << 20;
   private long connectionCount;
 
@@ -56,6 +57,14 @@ public final class SimNetwork {
    */
   public void stallChance(double chance) {
     stallChance = chance;
+  }
+
+  /**
+   * Makes a cut connection wait twice as long before each retry, as TCP does. It then stays stalled
+   * for seconds after a long cut has healed.
+   */
+  public void backOff() {
+    backsOff = true;
   }
 
   /** How much may be unread before a connection stops being writable. */
@@ -160,6 +169,10 @@ public final class SimNetwork {
 
   long retransmitNanos() {
     return dice.between(10 * Clock.MILLISECOND, 250 * Clock.MILLISECOND);
+  }
+
+  long retransmitNanos(long stalledNanos) {
+    return backsOff ? stalledNanos + RETRANSMISSION_NANOS : retransmitNanos();
   }
 
   /** What the sender's impairment adds. Each further loss of a packet doubles the wait. */

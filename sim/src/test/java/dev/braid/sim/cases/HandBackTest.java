@@ -1,0 +1,93 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
+import static dev.braid.sim.cases.Shop.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.ProducerOptions;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.SimNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A node gets its log back while the connections that it had before a cut are still backing off.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class HandBackTest {
+  private static final int PRODUCERS = 40;
+
+  enum Cut {
+    BOTH_WAYS,
+    DEAF,
+    MUTE
+  }
+
+  private final Shop shop = Shop.byHand(4, 4);
+  private final SimNetwork network = shop.world.network();
+  private final int log = shop.startingLanes.getFirst().log();
+  private final SimNode victim = shop.cluster.leaderOf(log);
+
+  @ParameterizedTest
+  @CsvSource({"BOTH_WAYS, 4", "BOTH_WAYS, 8", "BOTH_WAYS, 14", "DEAF, 8", "MUTE, 8"})
+  void nobodyWaitsForAnOldConnection(Cut cut, int seconds) {
+    network.backOff();
+    Crew ledger = shop.ledger(4, 20_000);
+    List<SimProducer> producers = producersOfEveryPatience();
+    Traffic traffic = shop.everyone().from(producers).at(1_000);
+    shop.run(2);
+    cut(cut, ledger, producers);
+    shop.run(seconds);
+    assertThat(victim.leads(log)).isFalse();
+
+    network.heal();
+    traffic.stop();
+    Traffic later = shop.everyone().from(producers).at(1_000);
+    shop.run(13);
+    later.stop();
+    shop.cluster.finish();
+
+    assertThat(victim.leads(log)).isTrue();
+    assertThat(later.sends()).allMatch(Sent::isSaved);
+    assertThat(later.acknowledgements().longest()).isLessThan(QUIET_MILLIS);
+    assertThat(later.deliveriesTo(ledger).longest()).isLessThan(QUIET_MILLIS);
+  }
+
+  /** Some give up on their sends just before the election, and have none waiting when it comes. */
+  private List<SimProducer> producersOfEveryPatience() {
+    List<SimProducer> producers =
+        Stream.iterate(Duration.ofMillis(300), deadline -> deadline.plusMillis(25))
+            .limit(PRODUCERS)
+            .map(ProducerOptions.DEFAULT::withDeadline)
+            .map(options -> shop.cluster.startProducer(TOPIC, options))
+            .toList();
+    shop.run(1);
+    return producers;
+  }
+
+  private void cut(Cut cut, Crew ledger, List<SimProducer> producers) {
+    List<Machine> others = new ArrayList<>();
+    shop.cluster.nodes().stream()
+        .filter(it -> it != victim)
+        .forEach(it -> others.add(it.machine()));
+    ledger.workers.forEach(it -> others.add(it.machine()));
+    producers.forEach(it -> others.add(it.machine()));
+    for (Machine other : others) {
+      if (cut != Cut.MUTE) {
+        network.cut(other, victim.machine());
+      }
+      if (cut != Cut.DEAF) {
+        network.cut(victim.machine(), other);
+      }
+    }
+  }
+}
