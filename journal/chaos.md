@@ -19,9 +19,24 @@ The same command, on the code of 58946bf: before the last restructuring and the 
 
 **Safe.** 345 faults; 10,908,074 messages sent, none failed, and no violation. Lanes peaked at 72, not 497, after 25 splits.
 
-**Not timely.** The longest wait was 46.3 s, as forecast above, but we did not check that it fell at those two faults. One in a thousand of the
-sends that were not excused waited 17 s.
+**Not timely.** The longest wait was 46.3 s, as forecast above. One in a thousand of the sends that were not excused waited 17 s.
 
 **Two troubles of the rig.** A test's cluster took node 7's port while that node was down, so it failed to start four times, and the run
 reports problems. (The test failed too: each cluster refused the other's nodes, as it should.) Nothing reserves a port for a node that is down.
 And the runner hung at the very end, [stopping its processes](bugs.md), until we killed the nodes by hand; it then checked the history.
+
+## The 46 s, traced
+The report and the progress lines of that hour had survived. They settle it (the report counts faults from 1, so these are its 227 and 228):
+
+| at, s | |
+| --- | --- |
+| 2236.5 | Node 8 is wiped. It starts again about 4 s later |
+| 2238.1 | Node 6 is killed, for 45 s. From this moment a tenth of the quiet sends go unanswered, while the rest take 5 ms |
+| 2283.1 | Node 6 starts. Between 2286 and 2288 all 4,777 are answered |
+
+That is 48.5 s, less the 2.2 s for which both were down. Those sends are 0.17% of their class, so they are its p99.9 too. The first hour has the same stall at the same two faults.
+The log had one replica that was sound, one that was dead, and one that was empty: no majority, and [nothing safe to do](failover.md#the-516-s) but wait.
+
+**The report was wrong to hide that.** It took a node for up as soon as its process was launched. It now lists each outage and its cause, and counts a restarted replica only once its node
+answers and could have heard from both others (`Majorities`). That excuses more time than before. But it excuses fewer sends, only those of the stopped logs, and a chaos run now **fails** if any
+other wait is over 5 s, where it used to judge no time at all.

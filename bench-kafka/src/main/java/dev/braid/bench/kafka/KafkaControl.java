@@ -112,7 +112,7 @@ final class KafkaControl implements Control {
     var quorum = admin.describeMetadataQuorum().quorumInfo();
     Map<Integer, Snapshot.Node> nodes = new TreeMap<>();
     get(admin.describeCluster().nodes())
-        .forEach(node -> nodes.put(node.id(), new Snapshot.Node(node.rack())));
+        .forEach(node -> nodes.put(node.id(), new Snapshot.Node(node.rack(), true)));
     List<TopicPartitionInfo> partitions =
         get(admin.describeTopics(List.of(Target.TOPIC)).allTopicNames())
             .get(Target.TOPIC)

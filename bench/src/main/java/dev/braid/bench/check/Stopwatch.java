@@ -14,6 +14,7 @@ final class Stopwatch {
   private final Timeline timeline;
   private final Tally tally;
   private final Excuses excuses;
+  private final Brevity brevity;
   private final List<Backlog> backlogs;
   private final KeyClass[] classes;
 
@@ -21,6 +22,7 @@ final class Stopwatch {
     this.timeline = timeline;
     this.tally = tally;
     this.excuses = new Excuses(timeline);
+    this.brevity = new Brevity(timeline);
     this.backlogs = Backlog.of(timeline.workload());
     this.classes = classify(timeline);
   }
@@ -63,13 +65,7 @@ final class Stopwatch {
         .cell(cell(send, Cell.ACK, excused, Cell.TICKS_PER_SECOND))
         .record(send.scheduled(), acked);
 
-    long down = 0;
-    for (Span outage : timeline.majorityDown()) {
-      down += outage.overlap(send.scheduled(), send.settled());
-    }
-    // A send may fairly fail while there is no majority. Any other failure is an endless wait.
-    boolean ended = send.isAcked() || down > 0;
-    tally.ackWaited(ended ? send.settled() - send.scheduled() - down : Time.NEVER);
+    tally.ackWaited(brevity.waitOf(send, position), () -> brevity.explain(send, position));
   }
 
   /** Times a first delivery, which may have been at {@link Time#NEVER}. */

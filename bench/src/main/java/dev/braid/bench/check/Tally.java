@@ -7,7 +7,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -54,6 +53,9 @@ public final class Tally {
     }
   }
 
+  /** {@code nanos} may be {@link Time#NEVER}. */
+  public record Wait(long nanos, String explanation) {}
+
   record GroupLane(int group, long lane) {}
 
   record Filled(Cell cell, Latencies latencies) {}
@@ -67,7 +69,7 @@ public final class Tally {
       List<Reading> readings,
       Map<Integer, Long> drainedAt,
       Latencies lag,
-      long longestAckWait) {}
+      Wait longestAckWait) {}
 
   private final Map<Violation, Long> violations = new EnumMap<>(Violation.class);
   private final Map<Violation, List<String>> examples = new EnumMap<>(Violation.class);
@@ -76,7 +78,7 @@ public final class Tally {
   private final Map<GroupLane, Reading> readings = new ConcurrentHashMap<>();
   private final Map<Integer, Long> drainedAt = new ConcurrentHashMap<>();
   private final Latencies lag = new Latencies();
-  private final AtomicLong longestAckWait = new AtomicLong();
+  private volatile Wait longestAckWait = new Wait(0, "");
 
   public Tally() {
     for (Count count : Count.values()) {
@@ -116,10 +118,14 @@ public final class Tally {
     }
   }
 
-  void ackWaited(long nanos) {
-    if (nanos > longestAckWait.get()) {
-      longestAckWait.accumulateAndGet(nanos, Math::max);
+  void ackWaited(long nanos, Supplier<String> explanation) {
+    if (nanos > longestAckWait.nanos()) {
+      keepIfLongest(new Wait(nanos, explanation.get()));
     }
+  }
+
+  private synchronized void keepIfLongest(Wait wait) {
+    longestAckWait = wait.nanos() > longestAckWait.nanos() ? wait : longestAckWait;
   }
 
   Map<GroupLane, Reading> readings() {
@@ -152,9 +158,8 @@ public final class Tally {
     return lag;
   }
 
-  /** May be {@link Time#NEVER}. */
-  public long longestAckWait() {
-    return longestAckWait.get();
+  public Wait longestAckWait() {
+    return longestAckWait;
   }
 
   public synchronized Part part() {
@@ -179,6 +184,6 @@ public final class Tally {
     part.readings().forEach(this::read);
     part.drainedAt().forEach(this::backlogRead);
     lag.add(part.lag());
-    ackWaited(part.longestAckWait());
+    keepIfLongest(part.longestAckWait());
   }
 }

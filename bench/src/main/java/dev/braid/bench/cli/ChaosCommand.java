@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
     name = "chaos",
     description =
         "Draw faults at random while keys split and merge. Exits 0 if nothing was unsafe, no node"
-            + " crashed, and the cluster always healed.")
+            + " crashed, the cluster always healed, and no write waited 5 s while its log had a"
+            + " majority.")
 public final class ChaosCommand implements Callable<Integer> {
   @Option(
       names = "--minutes",
@@ -48,6 +49,6 @@ public final class ChaosCommand implements Callable<Integer> {
             .execute()
             .orElseThrow();
     outputs.publish(report);
-    return report.isSound() ? 0 : 1;
+    return report.isSound() && report.isBrief() ? 0 : 1;
   }
 }

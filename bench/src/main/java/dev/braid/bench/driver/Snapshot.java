@@ -26,7 +26,7 @@ public record Snapshot(
     boolean whole) {
   public static final int NO_NODE = 0;
 
-  public record Node(String zone) {}
+  public record Node(String zone, boolean answered) {}
 
   public record Log(int leader, List<Integer> replicas) {}
 
@@ -43,6 +43,10 @@ public record Snapshot(
   public boolean hasUnread() {
     return lineage.open().stream().anyMatch(lane -> activityOf(lane).unread())
         || activity.values().stream().anyMatch(Activity::unread);
+  }
+
+  public boolean hasAnswered(int node) {
+    return nodes.containsKey(node) && nodes.get(node).answered();
   }
 
   public Log log(int id) {

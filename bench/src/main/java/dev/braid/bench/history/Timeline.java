@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param salted whether the target places messages by {@link Positions#salted}
  * @param keys every key, the workload's hot keys first and in its order
  * @param neighbours the ranges that shared a broker or a worker with a hot key's children
- * @param majorityDown the times in which some log had no majority
+ * @param outages in order, and never overlapping
  * @param drainedAt when the groups had finished; the reread came after
  * @param clockError the most by which any machine's clock differed from the first's
  * @param notes what a reader of the report should know
@@ -29,7 +29,7 @@ public record Timeline(
     Lineage lineage,
     Set<Span> neighbours,
     List<Strike> strikes,
-    List<Span> majorityDown,
+    List<Outage> outages,
     long drainedAt,
     long rereadEndedAt,
     long clockError,
@@ -49,6 +49,23 @@ public record Timeline(
       String what, long at, long undoneAt, boolean everything, Set<Integer> logs, Set<Long> lanes) {
     public Strike undone(long now) {
       return new Strike(what, at, now, everything, logs, lanes);
+    }
+  }
+
+  /**
+   * A time in which some logs had no majority.
+   *
+   * @param waiting the nodes that had restarted, and needed to hear from one that was down
+   */
+  public record Outage(Span time, Set<Integer> logs, Set<Integer> down, Set<Integer> waiting) {
+    public Outage endedAt(long now) {
+      return new Outage(new Span(time.start(), now), logs, down, waiting);
+    }
+
+    public String what() {
+      return "logs %s had no majority: nodes %s were down%s"
+          .formatted(
+              logs, down, waiting.isEmpty() ? "" : ", and " + waiting + " had restarted meanwhile");
     }
   }
 

@@ -17,6 +17,7 @@ import dev.braid.bench.history.Timeline;
 import dev.braid.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -53,7 +54,7 @@ public final class Report {
         .put("target", timeline.target())
         .put("seed", timeline.workload().seed());
     // The verdicts come first for the reader, and are filled in last.
-    json.putNull("passed").putNull("safe").putNull("timely");
+    json.putNull("passed").putNull("safe").putNull("brief").putNull("timely");
     addViolations();
     addLatencies();
     addCounts();
@@ -80,7 +81,7 @@ public final class Report {
             .flatMap(Optional::stream)
             .max(Double::compare)
             .orElse(null));
-    put(json, "longest_ack_wait_ms", seconds(tally.longestAckWait(), 0) * 1e3);
+    put(json, "longest_ack_wait_ms", seconds(tally.longestAckWait().nanos(), 0) * 1e3);
     Workload workload = timeline.workload();
     put(
         json,
@@ -106,6 +107,10 @@ public final class Report {
 
   private static double seconds(long until, long from) {
     return until == Time.NEVER ? Double.POSITIVE_INFINITY : Time.seconds(until - from);
+  }
+
+  private static double seconds(Timeline.Outage outage) {
+    return seconds(outage.time().end(), outage.time().start());
   }
 
   private void addDistribution(ObjectNode into, KeyClass keyClass, boolean delivery) {
@@ -190,7 +195,9 @@ public final class Report {
   }
 
   private void addVerdict() {
-    boolean timely = require("longest_ack_wait_ms", value -> value <= BRIEF_MILLIS, "at most 5000");
+    boolean brief = require("longest_ack_wait_ms", value -> value <= BRIEF_MILLIS, "at most 5000");
+    json.put("brief", brief);
+    boolean timely = brief;
     timely &= require("quiet_worst_second_p99_ms", value -> value < QUIET_MILLIS, "under 50");
     timely &=
         require(
@@ -210,7 +217,36 @@ public final class Report {
     misses.forEach(json.putArray("misses")::add);
     problems.forEach(json.putArray("problems")::add);
     explanations().forEach(json.putArray("explanations")::add);
-    timeline.notes().forEach(json.putArray("notes")::add);
+    notes().forEach(json.putArray("notes")::add);
+    addFaults();
+  }
+
+  /** With whatever explains a long wait. */
+  private List<String> notes() {
+    List<String> notes = new ArrayList<>(timeline.notes());
+    timeline.outages().stream()
+        .max(Comparator.comparingDouble(Report::seconds))
+        .ifPresent(
+            it ->
+                notes.add(
+                    "the longest outage, from %s for %s: %s"
+                        .formatted(
+                            Time.show(it.time().start()),
+                            Time.show(it.time().overlap(0, timeline.drainedAt())),
+                            it.what())));
+    if (!isBrief()) {
+      notes.add("the longest wait was of " + tally.longestAckWait().explanation());
+    }
+    return notes;
+  }
+
+  private void addFaults() {
+    ArrayNode outages = json.putArray("outages");
+    for (Timeline.Outage outage : timeline.outages()) {
+      ObjectNode entry = outages.addObject().put("what", outage.what());
+      put(entry, "at_s", Time.seconds(outage.time().start()));
+      put(entry, "for_s", seconds(outage));
+    }
     ArrayNode faults = json.putArray("faults");
     timeline
         .strikes()
@@ -247,6 +283,11 @@ public final class Report {
   /** Safe, with nothing else gone wrong, though perhaps slow. */
   public boolean isSound() {
     return figure("safe").booleanValue() && problems.isEmpty();
+  }
+
+  /** Whether promise 5 held. */
+  public boolean isBrief() {
+    return figure("brief").booleanValue();
   }
 
   /** Sound, timely, and within what the workload expects. */

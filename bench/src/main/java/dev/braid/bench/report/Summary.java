@@ -70,7 +70,9 @@ public final class Summary {
             .collect(Collectors.joining(", "));
     return (violations.isEmpty() ? "safe" : "NOT SAFE (" + violations + ")")
         + ", "
-        + (report.figure("timely").booleanValue() ? "timely" : "not timely")
+        + (report.figure("timely").booleanValue()
+            ? "timely"
+            : report.isBrief() ? "brief but not timely" : "not brief")
         + ", "
         + report.figure("faults").size()
         + " faults"

@@ -123,7 +123,7 @@ final class Fleet implements Brokers {
     }
 
     private void settle(Action changed) {
-      if (faults.stream().anyMatch(fault -> fault == Action.KILL || fault.destroysData())) {
+      if (faults.stream().anyMatch(Action::endsTheProcess)) {
         if (process != null) {
           process.kill();
           process = null;

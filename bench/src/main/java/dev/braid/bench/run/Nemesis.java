@@ -2,8 +2,8 @@ package dev.braid.bench.run;
 
 import dev.braid.bench.driver.Snapshot;
 import dev.braid.bench.history.Lineage.Lane;
-import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
+import dev.braid.bench.history.Timeline.Outage;
 import dev.braid.bench.history.Timeline.Strike;
 import dev.braid.bench.load.Instruction;
 import dev.braid.bench.load.Plan;
@@ -13,7 +13,6 @@ import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Fault.Action;
 import dev.braid.bench.workload.Fault.Victim;
 import dev.braid.bench.workload.Workload;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -23,7 +22,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Picks each fault's victims at the moment that it strikes, undoes it in time, and keeps the
@@ -32,6 +30,9 @@ import java.util.stream.Stream;
 final class Nemesis {
   /** How long a fault waits for its target to exist, as during an election. */
   private static final int AIMING_TRIES = 100;
+
+  /** A restarted broker is down until it first answers, but is excused no longer than this. */
+  private static final long LONGEST_START = 15 * Time.SECOND;
 
   private final Plan plan;
   private final RunClock clock;
@@ -42,10 +43,9 @@ final class Nemesis {
   private final Random random;
   private final List<Strike> strikes = new CopyOnWriteArrayList<>();
   private final List<Integer> down = new CopyOnWriteArrayList<>();
-  private final List<Span> outages = new ArrayList<>();
+  private final Majorities majorities = new Majorities();
   private final List<Armed> armed = new CopyOnWriteArrayList<>();
   private final AtomicInteger underWay = new AtomicInteger();
-  private long outageSince = Time.NEVER;
 
   /** A fault that waits for its trigger, and how many matching seals it has yet to see. */
   private record Armed(Fault fault, AtomicInteger toGo) {}
@@ -144,13 +144,25 @@ final class Nemesis {
     down.addAll(felled);
     brokers.begin(fault.action(), victims);
     int index = record(brokerStrike(fault, victims, before, at));
-    noteMajorities(at);
+    majorities.onDown(felled, before.logs(), at);
     if (fault.forSeconds() != null) {
       clock.sleepUntil(at + Time.ofSeconds(fault.forSeconds()));
       brokers.end(fault.action(), victims);
       felled.forEach(down::remove);
       strikes.set(index, strikes.get(index).undone(clock.now()));
-      noteMajorities(clock.now());
+      boolean restarted = fault.action().endsTheProcess();
+      if (restarted) {
+        awaitStart(victims);
+      }
+      majorities.onUp(felled, restarted, observer.latest().logs(), clock.now());
+    }
+  }
+
+  private void awaitStart(List<Integer> nodes) {
+    long until = clock.now() + LONGEST_START;
+    while (clock.now() < until
+        && observer.look().filter(seen -> nodes.stream().allMatch(seen::hasAnswered)).isEmpty()) {
+      Time.sleep(100 * Time.MILLISECOND);
     }
   }
 
@@ -267,28 +279,11 @@ final class Nemesis {
     return strikes.size() - 1;
   }
 
-  private synchronized void noteMajorities(long now) {
-    boolean lost =
-        observer.latest().logs().values().stream()
-            .anyMatch(
-                log ->
-                    2 * log.replicas().stream().filter(down::contains).count()
-                        > log.replicas().size());
-    if (lost && outageSince == Time.NEVER) {
-      outageSince = now;
-    } else if (!lost && outageSince != Time.NEVER) {
-      outages.add(new Span(outageSince, now));
-      outageSince = Time.NEVER;
-    }
-  }
-
   List<Strike> strikes() {
     return List.copyOf(strikes);
   }
 
-  synchronized List<Span> outages() {
-    return Stream.concat(outages.stream(), Stream.of(new Span(outageSince, Time.NEVER)))
-        .filter(outage -> outage.start() != Time.NEVER)
-        .toList();
+  List<Outage> outages() {
+    return majorities.outages();
   }
 }

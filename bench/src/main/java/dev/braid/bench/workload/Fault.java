@@ -28,6 +28,10 @@ public record Fault(Double atSeconds, Trigger trigger, Action action, Aim aim, D
       return this == WIPE || this == CORRUPT || this == ROLLBACK;
     }
 
+    public boolean endsTheProcess() {
+      return this == KILL || destroysData();
+    }
+
     /** Whether the victim is of no use to a majority while it lasts. */
     public boolean takesDown() {
       return this != SLOW_DISK && this != ADD_BROKER;

@@ -49,7 +49,7 @@ final class Story {
   final List<Send> sends = new ArrayList<>();
   final List<Sighting> sightings = new ArrayList<>();
   final List<Strike> strikes = new ArrayList<>();
-  final List<Span> majorityDown = new ArrayList<>();
+  final List<Timeline.Outage> outages = new ArrayList<>();
   final Set<Span> neighbours = new HashSet<>();
   final List<Lane> lanes =
       new ArrayList<>(
@@ -211,7 +211,7 @@ final class Story {
             new Lineage(lanes, seals),
             neighbours,
             strikes,
-            majorityDown,
+            outages,
             millis(90_000),
             millis(200_000),
             clockError,

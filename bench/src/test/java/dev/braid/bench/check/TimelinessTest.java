@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.bench.history.Send.Outcome;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
+import dev.braid.bench.history.Timeline.Outage;
 import dev.braid.bench.history.Timeline.Strike;
 import dev.braid.bench.report.Page;
 import dev.braid.bench.report.Report;
@@ -104,8 +105,25 @@ class TimelinessTest {
   @Test
   void timeWithAMajorityDownIsNotPartOfAWait() throws IOException {
     story.settle(6, OTHER, Outcome.ACKED, 9_400);
-    story.majorityDown.add(new Span(millis(1_000), millis(7_000)));
+    outage(2);
     assertThat(figure("longest_ack_wait_ms")).isEqualTo(3_000);
+    assertThat(report.isBrief()).isTrue();
+    assertThat(report.figure("notes").toString()).contains("logs [2] had no majority");
+  }
+
+  @Test
+  void anotherLogsOutageExcusesNothing() throws IOException {
+    story.settle(6, OTHER, Outcome.ACKED, 9_400);
+    outage(1);
+    strike(300, 1);
+    assertThat(figure("longest_ack_wait_ms")).isEqualTo(9_000);
+    assertThat(report.isBrief()).isFalse();
+    assertThat(report.figure("notes").toString()).contains("message 6 ", "the faults were [kill]");
+  }
+
+  private void outage(int log) {
+    story.outages.add(
+        new Outage(new Span(millis(1_000), millis(7_000)), Set.of(log), Set.of(1, 2), Set.of()));
   }
 
   @Test

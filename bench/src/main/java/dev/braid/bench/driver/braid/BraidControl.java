@@ -126,7 +126,13 @@ final class BraidControl implements Control {
             .map(Snapshot.Log::leader)
             .orElse(Snapshot.NO_NODE);
     Map<Integer, Snapshot.Node> nodes = new TreeMap<>();
-    seen.nodes().forEach(node -> nodes.put(node.id(), new Snapshot.Node(node.info().zone())));
+    Set<Integer> answered = reports.stream().map(NodeReport::node).collect(Collectors.toSet());
+    seen.nodes()
+        .forEach(
+            node ->
+                nodes.put(
+                    node.id(),
+                    new Snapshot.Node(node.info().zone(), answered.contains(node.id()))));
     return new Snapshot(
         lineage(seen), nodes, logs, controller, activity(reports), isWhole(seen, reports));
   }
