@@ -5,8 +5,7 @@ code and tests, and the bench's checker, were not read. (The client's public pac
 There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the second check](#the-second-check).
 A third did the same after the next round of work: [the last check](#the-last-check). A fourth repeated it [after the crash's fix](#after-the-crashs-fix).
 
-`audit/run` repeats it on one machine. On several, start the nodes with `--merge-quiet-millis 3000`, run
-`./braid audit HISTORY --seeds ... --faults FILE --timed` on another, and add a line to that file for each fault that you cause.
+`audit/run` repeats it on one machine. [Its README](../audit/README.md) has the plan of faults for several.
 
 ## What is promised
 
