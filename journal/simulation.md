@@ -68,3 +68,6 @@ fixed, and scripted in `WrongClocksTest`: see [clocks.md](clocks.md).
 - Threads: Netty, the real disk, and the clients' threaded shells. A handler's turn is atomic.
 - Faults while a cluster is first formed; seeks under faults; TLS and access rules.
 - Damage to two disks in one run, which promise 1 does not cover, since damage can lie unnoticed.
+- An upgrade, since there is only one version; a wall clock that jumps under a running process, which reads it once; and frames that
+  are repeated or reordered within a connection, which TCP rules out.
+- CI plants a bug for every check in `Promise` but `INTACT`. With checksums turned off a seed did break that one, but too slowly for CI.

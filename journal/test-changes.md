@@ -106,5 +106,5 @@ By someone who wrote none of the originals. These changes await a second reader.
 | `SeedsTest`'s bare seed 4346 is replaced by `CalledOffTest` | The seed had drifted. The script fails without `Replicas.votersOf`, with a log that waits for ever. No bare seed is left |
 | `RankingTest` is deleted with `Ranking`, for `NetworkTest.aNodesClockStandsStill…` | It covered two sorts, and [the held clock](clocks.md) covers all. The new test fails if the clock is not held |
 | `MapsTest` and `BufferedProducerTest` share `FakeHost` | Not fault tests. The same steps and assertions |
-| Every seed has one more producer, which hears no answers; and one more bug is planted | Only additions, but every seed now tells another story. [Why](clocks.md) |
+| Every seed has one more producer, which hears no answers; and three more bugs are planted | Only additions, but every seed now tells another story. [Why](clocks.md) |
 | The runner's outages, which `longest_ack_wait_ms` leaves out, now last until a restarted node answers (15 s at most) and could have heard from both others | **Looser** in that, to match promise 5's stated limit. Stricter in two ways: only sends of the stopped logs are excused, and `bench chaos` now fails on the figure ([chaos.md](chaos.md)). `TimelinessTest`'s outage names its log; its figures are the same |

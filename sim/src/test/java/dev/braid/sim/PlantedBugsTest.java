@@ -96,6 +96,17 @@ class PlantedBugsTest {
         new Mutant().replace("broker.seal.Sealer", "resolve", CodeBuilder::return_), "RECOVERS");
   }
 
+  @Test
+  void aSealThatTheDirectoryIgnores() throws ReflectiveOperationException {
+    assertCaught(
+        new Mutant().replace("broker.cluster.Lineage", "seal", CodeBuilder::return_), "OWNED");
+  }
+
+  @Test
+  void aMessageThatIsAcknowledgedAndNeverIndexed() throws ReflectiveOperationException {
+    assertCaught(new Mutant().replace("broker.lane.Lane", "add", CodeBuilder::return_), "SAVED");
+  }
+
   private static void assertCaught(Mutant mutant, String invariant)
       throws ReflectiveOperationException {
     assertCaught(mutant, false, invariant);
