@@ -105,7 +105,8 @@ final class Balancer {
             feed.lane,
             behind.stream().mapToLong(flow -> flow.handled).min().orElseThrow(),
             sample -> {
-              behind.forEach(flow -> flow.cutAgainAt = term.nanos() + SETTLE_NANOS);
+              long again = sample.length > 0 ? 0 : term.nanos() + SETTLE_NANOS;
+              behind.forEach(flow -> flow.cutAgainAt = again);
               if (!term.isOver() && sample.length > 0) {
                 cut(
                     feed,
@@ -126,6 +127,10 @@ final class Balancer {
     long work = behind.stream().mapToLong(Balancer::workOf).sum();
     for (Flow flow :
         behind.stream().sorted(Comparator.comparingLong(Balancer::workOf).reversed()).toList()) {
+      if (helpers.isEmpty()) {
+        return; // The rest are first in line for the next to come.
+      }
+      flow.cutAgainAt = term.nanos() + SETTLE_NANOS;
       int due =
           (int) Math.max(1, Math.round((double) workOf(flow) / Math.max(1, work) * helpers.size()));
       work -= workOf(flow);
@@ -185,12 +190,18 @@ final class Balancer {
     return helpers;
   }
 
+  /** Whether several workers share its backlog. They look idle while they wait for each other. */
+  private static boolean isShared(Feed feed) {
+    return feed.flows().size() > 1
+        && feed.flows().stream().anyMatch(flow -> flow.workNanos() > BEHIND_NANOS);
+  }
+
   /**
    * Moves one of the feed's slices to a worker that is clearly better placed, and says whether it
    * did.
    */
   boolean rebalance(Feed feed) {
-    if (feed.lane.isSealed() || term.nanos() - feed.reslicedAt < SETTLE_NANOS) {
+    if (feed.lane.isSealed() || isShared(feed) || term.nanos() - feed.reslicedAt < SETTLE_NANOS) {
       return false;
     }
     Random random = term.node().host().random();

@@ -46,11 +46,11 @@ final class Feed {
   private long stopAt = NO_STOP;
   private boolean started;
 
-  Feed(Term term, Roster roster, Lane lane, GroupInfo group) {
+  Feed(Term term, Roster roster, Throttle throttle, Lane lane, GroupInfo group) {
     this.term = term;
     this.roster = roster;
     this.reader = new PageReader(term.replica());
-    this.sweep = new Sweep(term, this, new Dealer(term.replica(), roster));
+    this.sweep = new Sweep(term, this, new Dealer(term.replica(), roster), throttle);
     this.lane = lane;
     this.group = group;
     if (!cursor().released()) {

@@ -42,6 +42,7 @@ public final class Feeds {
   private final Gate gate;
   private final Balancer balancer;
   private final Recalls recalls;
+  private final Throttle throttle;
   private final Map<Long, List<Feed>> byLane = new TreeMap<>();
   private final Map<Long, Flow> byGrant = new LinkedHashMap<>();
 
@@ -58,6 +59,7 @@ public final class Feeds {
     this.roster = roster;
     this.gate = new Gate(term, this::feedOf);
     this.recalls = new Recalls(term);
+    this.throttle = new Throttle(term);
     this.balancer = new Balancer(term, messagesPerSecond);
   }
 
@@ -67,6 +69,11 @@ public final class Feeds {
 
   private List<Feed> feedsOf(long lane) {
     return byLane.getOrDefault(lane, List.of());
+  }
+
+  /** The entry in flight has just been committed. */
+  public void onCommitted() {
+    throttle.onCommit(term.nanos() - term.proposals().confirmedAt());
   }
 
   /** An entry has been applied, or the term has begun. */
@@ -101,7 +108,7 @@ public final class Feeds {
         if (lane.cursor(group.id()) != null && feedOf(lane.id(), group.id()) == null) {
           byLane
               .computeIfAbsent(lane.id(), id -> new ArrayList<>())
-              .add(new Feed(term, roster, lane, group));
+              .add(new Feed(term, roster, throttle, lane, group));
         }
       }
     }

@@ -24,6 +24,10 @@ final class Flow {
   private static final long RESEND_NANOS = Clock.SECOND;
   private static final long ANNOUNCE_NANOS = 20 * Clock.MILLISECOND;
 
+  // How long it may have pages and handle nothing.
+  private static final long PAUSING_NANOS = 60 * Clock.MILLISECOND;
+  private static final long STUCK_NANOS = 150 * Clock.MILLISECOND;
+
   final long grant;
   final Range range;
   final long worker;
@@ -47,6 +51,9 @@ final class Flow {
 
   /** Its {@link Pack} has gone on without it, and will not wait for it before this offset. */
   long apartUntil;
+
+  /** When its pack was last held up by a hiccup, which says nothing of anyone's pace. */
+  long waitedAt;
 
   private Client client;
   private long sent;
@@ -228,10 +235,6 @@ final class Flow {
     return sent;
   }
 
-  int reads() {
-    return reads;
-  }
-
   boolean needsDisk() {
     return behind && successors == null && !returned && !replaced && sent < feed.limit();
   }
@@ -240,9 +243,16 @@ final class Flow {
     return credit.used() < 1 && client.isWritable();
   }
 
-  /** How long it has had pages, and has handled nothing. */
-  long stalledNanos() {
-    return term.nanos() - handledAt;
+  boolean isPausing() {
+    return hasStoodFor(PAUSING_NANOS);
+  }
+
+  boolean isStuck() {
+    return hasStoodFor(STUCK_NANOS);
+  }
+
+  private boolean hasStoodFor(long nanos) {
+    return !hasRoom() && reads == 0 && term.nanos() - handledAt > nanos;
   }
 
   /** Whether its worker is about to say that it knows of it, which is worth a short wait. */
@@ -267,6 +277,7 @@ final class Flow {
   /** A read has ended, perhaps short of what was asked. */
   void onRead(PageRequest asked, long reached, int bytes) {
     reads--;
+    handledAt = handled >= asked.from() ? term.nanos() : handledAt;
     receivedAt = term.nanos();
     if (reached > asked.from()) {
       bytesPerOffset = (double) bytes / (reached - asked.from());

@@ -10,33 +10,34 @@ import java.util.function.Predicate;
  * Slices of one backlog that are close together, and share each read. The hindmost are read for
  * until they draw level, and then all move as one; so however many they are, they cost one scan.
  *
- * <p>When waiting for the slowest leaves many workers idle, the pack parts in two. That costs
- * another scan, so it is done only a few times, or to leave stuck slices behind. Parts that are
- * still close after a while had only a hiccup between them, and are one pack again.
+ * <p>A stuck slice is in no pack, and is waited for again once it moves. When waiting for the
+ * slowest leaves many workers idle, the pack parts in two. That costs another scan, so it is done
+ * only a few times; and parts that are still close after a while are one pack again.
  *
  * @param flows the hindmost first
  */
 record Pack(List<Flow> flows, double messageBytes) {
   private static final int MOST_PACKS = 4;
-  private static final long STUCK_NANOS = 250 * Clock.MILLISECOND;
-  private static final long LONG_STUCK_NANOS = Clock.SECOND;
+
+  /** Workers that have waited for a slice to draw level take a while to fill up again. */
+  private static final long SETTLE_NANOS = Clock.SECOND;
 
   /** A slice this many times lighter than another is quiet, and must not wait for it. */
   private static final int LIGHTER = 4;
 
   // As shares of a slice's credit.
-  private static final double APART = 4;
-  private static final double CLOSE = 2;
+  private static final double APART = 8;
+  private static final double CLOSE = 4;
   private static final double KEEPING_PACE = 0.5;
   private static final double DRY = 0.125;
 
-  private static final double IDLE_BELOW = 0.75;
+  private static final double IDLE_BELOW = 0.6;
 
   /** The share of a pack that must be idle before it parts. */
   private static final double MANY = 0.25;
 
   static List<Pack> of(List<Flow> flows, double messageBytes) {
-    List<Flow> rest = new ArrayList<>(flows);
+    List<Flow> rest = new ArrayList<>(those(flows, flow -> !flow.isStuck()));
     rest.sort(Comparator.comparingLong(Pack::party).thenComparingLong(Flow::sent));
     List<Pack> packs = new ArrayList<>();
     while (!rest.isEmpty()) {
@@ -81,40 +82,30 @@ record Pack(List<Flow> flows, double messageBytes) {
     return count < flows.size() ? flows.get(count).sent() : Long.MAX_VALUE;
   }
 
-  boolean isMoving() {
-    return flows.stream().anyMatch(flow -> flow.stalledNanos() <= STUCK_NANOS);
-  }
-
   /** Leaves its slower slices behind, if that is worth it, and says whether it did. */
-  boolean part(long movingPacks) {
-    List<Flow> full = those(flows, flow -> !flow.hasRoom());
-    List<Flow> dry = those(flows, flow -> flow.hasRoom() && flow.credit.used() < DRY);
-    long patience = movingPacks < MOST_PACKS ? STUCK_NANOS : LONG_STUCK_NANOS;
-    List<Flow> left = List.of();
-    if (!dry.isEmpty() && full.stream().allMatch(flow -> flow.stalledNanos() > patience)) {
-      left = full;
-    } else if (movingPacks < MOST_PACKS
-        && nextLevel() == Long.MAX_VALUE
-        && flows.stream().noneMatch(this::hasJustRejoined)
-        && those(dry, Pack::hasIdleWorker).size() >= MANY * flows.size()) {
-      left = those(flows, flow -> !flow.hasRoom() || flow.credit.used() >= KEEPING_PACE);
+  boolean part(int packs, long now) {
+    if (nextLevel() != Long.MAX_VALUE || flows.stream().anyMatch(Flow::isPausing)) {
+      flows.forEach(flow -> flow.waitedAt = now);
+    }
+    if (packs >= MOST_PACKS
+        || flows.stream().anyMatch(flow -> now - flow.waitedAt < SETTLE_NANOS)
+        || those(flows, Pack::isStarved).size() < MANY * flows.size()) {
+      return false;
     }
     Flow front = flows.getLast();
     long apart = (long) Math.min(Integer.MAX_VALUE, APART * offsetsInCredit(front, messageBytes));
     long until = Math.max(front.sent() + apart, party(front)) + 1;
-    left.forEach(flow -> flow.apartUntil = until);
-    return !left.isEmpty();
+    those(flows, flow -> !flow.hasRoom() || flow.credit.used() >= KEEPING_PACE)
+        .forEach(flow -> flow.apartUntil = until);
+    return true;
   }
 
-  /** The others' workers were idle while it drew level, which says nothing of their pace. */
-  private boolean hasJustRejoined(Flow flow) {
-    return flow.apartUntil > 0
-        && flow.sent() < flow.apartUntil + APART * offsetsInCredit(flow, messageBytes);
-  }
-
-  private static boolean hasIdleWorker(Flow flow) {
+  private static boolean isStarved(Flow flow) {
     Member member = flow.member();
-    return member != null && member.status().busy() < IDLE_BELOW;
+    return flow.hasRoom()
+        && flow.credit.used() < DRY
+        && member != null
+        && member.status().busy() < IDLE_BELOW;
   }
 
   private static List<Flow> those(List<Flow> flows, Predicate<Flow> test) {

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * way at once, and workers put their pages back in order.
  */
 final class Sweep {
-  /** For each slice: two for each replica, so that none waits to be asked. */
-  private static final int MOST_READS = 6;
+  /** A slice that is no further behind has only slipped out of memory, and waits for no backlog. */
+  private static final long NEARLY_LIVE_MILLIS = 500;
 
   /** A backlog of fewer offsets is not worth asking a follower to read. */
   private static final long SHARED_READ_OFFSETS = 2_048;
@@ -36,30 +36,33 @@ final class Sweep {
   private final Term term;
   private final Feed feed;
   private final Dealer dealer;
+  private final Throttle throttle;
   private final Map<Long, Read> reads = new LinkedHashMap<>();
 
   /** When each node that has failed a read may be asked again. */
   private final Map<Integer, Long> shunnedUntil = new HashMap<>();
 
-  private boolean pumping;
-
-  Sweep(Term term, Feed feed, Dealer dealer) {
+  Sweep(Term term, Feed feed, Dealer dealer, Throttle throttle) {
     this.term = term;
     this.feed = feed;
     this.dealer = dealer;
+    this.throttle = throttle;
   }
 
-  /** Asks for what credit allows. */
+  /** Asks, when its turn comes, for what credit allows. */
   void pump() {
-    if (!pumping) {
-      pumping = true;
-      while (advance()) {}
-      pumping = false;
-    }
+    throttle.askForTurn(this);
+  }
+
+  boolean isNearlyLive() {
+    long since = term.logMillis() - NEARLY_LIVE_MILLIS;
+    return reads.isEmpty()
+        && feed.flows().stream()
+            .noneMatch(flow -> flow.needsDisk() && feed.lane.index().millisAt(flow.sent()) < since);
   }
 
   /** Takes one step, if any can be taken. */
-  private boolean advance() {
+  boolean advance() {
     List<Flow> behind = feed.flows().stream().filter(Flow::needsDisk).toList();
     if (behind.isEmpty()) {
       return false;
@@ -70,16 +73,13 @@ final class Sweep {
     for (Pack pack : packs) {
       List<Flow> next = pack.hindmost();
       if (next.stream().allMatch(Flow::hasRoom)
-          ? mayRead(next) && read(next, Math.min(pack.nextLevel(), feed.limit()))
-          : pack.part(packs.stream().filter(Pack::isMoving).count())) {
+          ? next.stream().noneMatch(Flow::isBeingAnnounced)
+              && read(next, Math.min(pack.nextLevel(), feed.limit()))
+          : pack.part(packs.size(), term.nanos())) {
         return true;
       }
     }
     return false;
-  }
-
-  private static boolean mayRead(List<Flow> pack) {
-    return pack.stream().allMatch(flow -> flow.reads() < MOST_READS && !flow.isBeingAnnounced());
   }
 
   private boolean read(List<Flow> pack, long limit) {
@@ -98,6 +98,7 @@ final class Sweep {
     PeerMessage.ReadFor message = message(flows, from, to);
     flows.forEach(flow -> flow.onAsked(to, stretch));
     reads.put(message.id(), new Read(message, flows, node, term.nanos()));
+    throttle.onReadBegun(message.id());
     if (node == term.node().id()) {
       dealer.deal(feed.lane, message, this::onWasRead);
     } else {
@@ -142,6 +143,7 @@ final class Sweep {
     if (read == null || term.isOver()) {
       return;
     }
+    throttle.onReadEnded(answer.id());
     PageRequest request = read.message.request();
     boolean own = read.node == term.node().id();
     if (answer.bytes().contains(PeerMessage.WasRead.NOT_SENT)) {

@@ -64,6 +64,7 @@ final class Leader {
 
   void apply(Entry entry, byte[] frame) {
     term.proposals().onCommitted();
+    feeds.onCommitted();
     term.lanes().apply(entry, frame, term.proposals());
     feeds.onApplied();
     if (shape != term.lanes().shape()) {

@@ -79,11 +79,28 @@ class SweepTest {
     shop.run(0.6);
     ledger.workers.getFirst().machine().resume();
     shop.run(4);
-    double before = scans();
-    int handled = ledger.sharesDuring(() -> shop.run(4)).stream().mapToInt(it -> it).sum();
 
-    // Messages this small, with their index, take a third more than their values.
-    assertThat((scans() - before) * sale.count() / handled).isLessThan(1.6);
+    assertThat(scansDuring(4)).isLessThan(1.6);
+  }
+
+  @Test
+  void workersThatAllStallAndWakeOneByOneShareReadsAgain() {
+    fill(32 * MESSAGES, VALUE_BYTES / 32);
+    ledger.hire(WORKERS, COST_NANOS / 16);
+    shop.run(0.25);
+    for (SimWorker worker : ledger.workers) {
+      worker.machine().pause();
+    }
+    shop.run(0.3);
+    for (SimWorker worker : ledger.workers) {
+      worker.machine().resume();
+      shop.run(0.15);
+    }
+    shop.run(1);
+
+    assertThat(scansDuring(1.5)).isLessThan(1.6);
+    ledger.awaitCaughtUp();
+    assertThat(scans()).isLessThan(2); // Each that woke late had to be read for until level.
   }
 
   @Test
@@ -193,6 +210,13 @@ class SweepTest {
     long bytes =
         shop.cluster.nodes().stream().mapToLong(it -> it.machine().disk().bytesRead()).sum();
     return (double) bytes / (MESSAGES * VALUE_BYTES);
+  }
+
+  /** Of what is handled meanwhile. The smallest messages, with their index, weigh a third more. */
+  private double scansDuring(double seconds) {
+    double before = scans();
+    int handled = ledger.sharesDuring(() -> shop.run(seconds)).stream().mapToInt(it -> it).sum();
+    return (scans() - before) * sale.count() / handled;
   }
 
   private long nanosToDrain() {

@@ -1,0 +1,97 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.port.Clock;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * Gives one log's {@linkplain Sweep sweeps} their turns, so that backlogs take only what live
+ * traffic leaves: a moment of the leader's loop now and then, and a window of reads. The window
+ * starts at one, grows with each read, and halves when a commit is slower than it was before the
+ * reading.
+ */
+final class Throttle {
+  /** Two for each replica, so that none waits to be asked. */
+  private static final int MOST_READS = 6;
+
+  private static final double GROWTH_PER_READ = 0.125;
+  private static final long SLOWER_NANOS = 10 * Clock.MILLISECOND;
+
+  /** The usual time of a commit follows about this many of them. */
+  private static final int USUAL_COMMITS = 16;
+
+  /** With no read for this long, a commit's time is not a backlog's doing. */
+  private static final long AT_REST_NANOS = 200 * Clock.MILLISECOND;
+
+  /** A read whose end goes unheard, as when its group is deleted, gives up its place. */
+  private static final long LOST_NANOS = Clock.SECOND;
+
+  /** Between rounds of turns. Planning a read for forty slices costs as much as 100 appends. */
+  private static final long REST_NANOS = 2 * Clock.MILLISECOND;
+
+  private final Term term;
+  private final SequencedSet<Sweep> waiting = new LinkedHashSet<>();
+
+  /** When each read under way began, by its ID. */
+  private final Map<Long, Long> reads = new HashMap<>();
+
+  private double window = 1;
+  private long readAt;
+  private long usualCommitNanos;
+  private boolean roundDue;
+
+  Throttle(Term term) {
+    this.term = term;
+  }
+
+  /** Costs next to nothing, so every worker's every report may ask. */
+  void askForTurn(Sweep sweep) {
+    waiting.add(sweep);
+    if (!roundDue) {
+      roundDue = true;
+      term.schedule(REST_NANOS, this::giveTurns);
+    }
+  }
+
+  private void giveTurns() {
+    reads.values().removeIf(at -> term.nanos() - at > LOST_NANOS);
+    for (var round = new ArrayDeque<>(waiting); !round.isEmpty(); ) {
+      Sweep sweep = round.poll();
+      if (reads.size() < (int) window || sweep.isNearlyLive()) {
+        waiting.remove(sweep);
+        if (sweep.advance()) {
+          waiting.add(sweep);
+          round.add(sweep);
+        }
+      }
+    }
+    roundDue = false;
+  }
+
+  void onReadBegun(long id) {
+    reads.put(id, term.nanos());
+  }
+
+  void onReadEnded(long id) {
+    reads.remove(id);
+    readAt = term.nanos();
+    window = Math.min(MOST_READS, window + GROWTH_PER_READ);
+    if (!waiting.isEmpty()) {
+      askForTurn(waiting.getFirst());
+    }
+  }
+
+  void onCommit(long nanos) {
+    if (reads.isEmpty() && term.nanos() - readAt > AT_REST_NANOS) {
+      usualCommitNanos += (nanos - usualCommitNanos) / USUAL_COMMITS;
+      window = 1;
+    } else if (nanos > 2 * usualCommitNanos + SLOWER_NANOS) {
+      term.mark("group.yielded");
+      window = Math.max(1, window / 2);
+    }
+  }
+}
