@@ -62,6 +62,8 @@ After the work on overload, seeds 1 to 100,020 ran twice, on 480 cores, in about
 Neither was unsafe: a send that was in doubt across a change of leader was refused as too old, and ended as "unknown". Both are
 fixed, and scripted in `WrongClocksTest`: see [clocks.md](clocks.md).
 
+Then 30,000 fresh seeds ran, between 200,001 and 232,000: 8,000 at 81ec832, 10,000 at 440bb95 and 12,000 at b151e86. None failed.
+
 ## What it does not cover
 
 - Time. Computing is free here, so promises 5 and 6 are measured on real processes.
