@@ -23,6 +23,9 @@ final class Link implements Connection.Listener {
   /** No longer than a healed node waits for its logs, so its old links are gone by then. */
   private static final long DEAD_NANOS = 3 * Clock.SECOND;
 
+  /** So that a node that is only slow is not pestered. */
+  private static final long PROBE_NANOS = 2 * Clock.SECOND;
+
   private final int node;
   private final Loop loop;
   private final Listener listener;
@@ -30,6 +33,7 @@ final class Link implements Connection.Listener {
   private final Linger linger;
   private long heardAt;
   private long probesAnswered;
+  private long probedAt = Long.MIN_VALUE;
   private boolean probing;
   private boolean welcomed;
   private boolean closed;
@@ -76,7 +80,8 @@ final class Link implements Connection.Listener {
   void probe() {
     if (!probing) {
       probing = true;
-      send(new Request.Reach(node));
+      probedAt = Math.max(loop.nanos(), probedAt + PROBE_NANOS);
+      loop.schedule(probedAt - loop.nanos(), () -> send(new Request.Reach(node)));
       awaitProbe(probesAnswered, DEAD_NANOS);
     }
   }
