@@ -12,6 +12,8 @@ class ScaleTest {
   void sixtyFourBrokersStayWithinBounds() {
     Map<String, Double> figures = Survey.of(64);
 
+    assertThat(figures.get("forming, ms")).isLessThan(1_300);
+    assertThat(figures.get("a broker's connections to peers, idle")).isLessThan(32);
     assertThat(figures.get("a producer's connections")).isEqualTo(32);
     assertThat(figures.get("peers that a broker sends to, after 75 sends a producer"))
         .isLessThan(16);

@@ -35,6 +35,11 @@ public final class Peers {
    */
   private static final long SILENCE_NANOS = 2 * Clock.SECOND;
 
+  /** A cluster this small keeps its connections, so that a split waits for no handshake. */
+  private static final int FEW_NODES = 32;
+
+  private static final long IDLE_NANOS = 60 * Clock.SECOND;
+
   private final Host host;
   private final NodeInfo self;
   private final Directory directory;
@@ -103,6 +108,14 @@ public final class Peers {
     bySeed
         .computeIfAbsent(seed, address -> new Line(address, Ids.NO_NODE))
         .send(PeerMessage.CODEC.encode(message));
+  }
+
+  /** Without this, a node would in time be connected to every other. */
+  public void closeIdle() {
+    bySeed.values().forEach(line -> line.hangUpIfIdle(SILENCE_NANOS));
+    if (directory.nodes().size() > FEW_NODES) {
+      byNode.values().forEach(line -> line.hangUpIfIdle(IDLE_NANOS));
+    }
   }
 
   /** The node that has answered at a seed's address, or {@link Ids#NO_NODE}. */
@@ -177,6 +190,12 @@ public final class Peers {
       if (connection != null) {
         connection.close();
         connection = null;
+      }
+    }
+
+    void hangUpIfIdle(long nanos) {
+      if (host.loop().nanos() - sentAt > nanos) {
+        hangUp();
       }
     }
 

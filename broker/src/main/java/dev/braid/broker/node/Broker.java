@@ -34,6 +34,7 @@ import java.util.Map;
  */
 public final class Broker implements Connection.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
+  private static final long TIDY_NANOS = Clock.SECOND;
   private static final long HAND_OVER_NANOS = 3 * Clock.SECOND;
 
   /** Until clients have dialled a restarted node again, it is no place to hand a lead to. */
@@ -82,6 +83,7 @@ public final class Broker implements Connection.Listener {
         () -> {
           started = true;
           tick();
+          tidy();
         });
   }
 
@@ -138,6 +140,11 @@ public final class Broker implements Connection.Listener {
     long untilNext = node.loop().untilNext(TICK_NANOS);
     node.stalls().onTick(untilNext);
     node.loop().schedule(untilNext, this::tick);
+  }
+
+  private void tidy() {
+    dispatcher.closeIdle();
+    node.loop().schedule(node.loop().untilNext(TIDY_NANOS), this::tidy);
   }
 
   private void onRefused(int peer) {

@@ -142,10 +142,13 @@ public final class DirectoryCopy {
           .ifPresent(log -> log.replicas().forEach(replica -> targets.add(replica.node())));
       List<Integer> known = node.peers().known();
       targets.add(known.isEmpty() ? Ids.NO_NODE : known.get(Math.floorMod(turn, known.size())));
+      // The first seeds found a cluster, so they are the first to know of it.
       List<Address> seeds = node.settings().seeds();
-      for (int i = 0; i < Math.min(FOUNDERS, seeds.size()); i++) {
-        node.peers()
-            .sendToSeed(seeds.get(Math.floorMod(turn * FOUNDERS + i, seeds.size())), heartbeat);
+      for (int i = 0; i < seeds.size(); i++) {
+        if (i < FOUNDERS
+            || i == FOUNDERS + Math.floorMod(node.id() + turn, seeds.size() - FOUNDERS)) {
+          node.peers().sendToSeed(seeds.get(i), heartbeat);
+        }
       }
       turn++;
     }

@@ -74,6 +74,11 @@ public final class Dispatcher {
     return new PeerMessage.Echo(node.stalls().hasStalled() || crowd.isSwamping());
   }
 
+  void closeIdle() {
+    node.peers().closeIdle();
+    relays.closeIdle();
+  }
+
   void onClosed(Session session) {
     relays.forget(session.id());
   }

@@ -26,6 +26,7 @@ final class Flight {
   private boolean filled;
   private long quickest = Clock.SECOND;
   private long quickestAt;
+  private long queuedNanos;
 
   boolean isEmpty() {
     return sentWeight == takenWeight;
@@ -35,13 +36,18 @@ final class Flight {
     return sentWeight - takenWeight < window;
   }
 
+  /** Whether requests are queueing at the other end. */
   boolean isCrowded() {
+    return queuedNanos >= CROWDED_NANOS && isWellUsed();
+  }
+
+  private boolean isWellUsed() {
     return sentWeight - takenWeight > window / 2;
   }
 
   void onSent(long now, int weight) {
     sentWeight += weight;
-    filled |= isCrowded();
+    filled |= isWellUsed();
     if (timedWeight == 0) {
       timedWeight = sentWeight;
       timedAt = now;
@@ -57,9 +63,10 @@ final class Flight {
     long trip = now - timedAt;
     quickest = Math.min(trip, quickest + (now - quickestAt) / FORGETTING);
     quickestAt = now;
-    if (trip - quickest > 2 * CROWDED_NANOS) {
+    queuedNanos = trip - quickest;
+    if (queuedNanos > 2 * CROWDED_NANOS) {
       window = Math.max(NARROWEST, window / 2);
-    } else if (filled && trip - quickest < CROWDED_NANOS) {
+    } else if (filled && queuedNanos < CROWDED_NANOS) {
       window = Math.min(WIDEST, 2 * window);
     }
     timedWeight = 0;

@@ -30,6 +30,8 @@ final class Outlet implements Connection.Listener {
   /** A node that is silent for this long has lost the connection. */
   private static final long LOST_NANOS = 2 * Clock.SECOND;
 
+  private static final long IDLE_NANOS = 60 * Clock.SECOND;
+
   private record Waiting(PeerMessage.Relayed request, long since) {}
 
   private final NodeContext node;
@@ -51,10 +53,14 @@ final class Outlet implements Connection.Listener {
     this.replies = replies;
   }
 
-  boolean hasRoom() {
-    return waiting.isEmpty()
-        || (waitingWeight < WAITING_WEIGHT && node.nanos() - waiting.peek().since < WAITING_NANOS)
-        || silentNanos() > LOST_NANOS;
+  /** Whether the node is reading, but too slowly. If it is silent, another way may do better. */
+  boolean isBackedUp() {
+    return isFull() && silentNanos() < EXCUSED_NANOS;
+  }
+
+  private boolean isFull() {
+    return waitingWeight >= WAITING_WEIGHT
+        || (!waiting.isEmpty() && node.nanos() - waiting.peek().since >= WAITING_NANOS);
   }
 
   /** It may be lost, as it may on any connection. */
@@ -65,7 +71,7 @@ final class Outlet implements Connection.Listener {
     if (connection == null && node.nanos() >= redialAt) {
       dial();
     }
-    if (connection == null) {
+    if (connection == null || isFull()) {
       lostAt = node.nanos();
     } else {
       waiting.add(new Waiting(request, node.nanos()));
@@ -79,6 +85,15 @@ final class Outlet implements Connection.Listener {
     long silent = crowded && silentNanos() < EXCUSED_NANOS ? 0 : silentNanos();
     return new Reply.Reached(
         to, (node.nanos() - lostAt) / Clock.MILLISECOND, silent / Clock.MILLISECOND);
+  }
+
+  /** Whether it has been closed, and can be forgotten. */
+  boolean closeIfIdle() {
+    boolean idle = node.nanos() - Math.max(silentSince, lostAt) > IDLE_NANOS;
+    if (idle && connection != null) {
+      hangUp();
+    }
+    return idle;
   }
 
   private long silentNanos() {

@@ -32,7 +32,7 @@ public final class Relays {
     Outlet outlet = outletTo(relay.node());
     if (outlet == null) {
       return;
-    } else if (outlet.hasRoom()) {
+    } else if (!outlet.isBackedUp()) {
       clients.put(client, replies);
       outlet.send(new PeerMessage.Relayed(client, relay.request()));
     } else if (Request.CODEC.decode(relay.request()) instanceof Request.Append append) {
@@ -47,6 +47,11 @@ public final class Relays {
   public Reply.Reached reach(int to) {
     Outlet outlet = outlets.get(to);
     return outlet == null ? new Reply.Reached(to, 0, 0) : outlet.reach();
+  }
+
+  /** Detours would otherwise leave a relay connected to every node. */
+  public void closeIdle() {
+    outlets.values().removeIf(Outlet::closeIfIdle);
   }
 
   public void forget(long client) {

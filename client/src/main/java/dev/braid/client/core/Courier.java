@@ -20,7 +20,6 @@ final class Courier {
   private static final long SUSPECT_NANOS = Clock.SECOND;
   private static final long ANSWER_NANOS = Clock.SECOND;
   private static final long HEDGE_NANOS = Clock.SECOND;
-  private static final int SAVED_HEDGES = 2;
   private static final int FEW_NODES = 8;
 
   private static final class Home {
@@ -108,7 +107,9 @@ final class Courier {
     } else if (now < hedgeAt) {
       return false;
     }
-    hedgeAt = Math.max(hedgeAt, now - SAVED_HEDGES * HEDGE_NANOS) + HEDGE_NANOS;
+    // Enough are saved up for the homes that a zone would take with it.
+    int saved = Math.max(2, districts / 2);
+    hedgeAt = Math.max(hedgeAt, now - saved * HEDGE_NANOS) + HEDGE_NANOS;
     return true;
   }
 

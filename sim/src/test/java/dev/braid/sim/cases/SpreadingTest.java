@@ -57,6 +57,25 @@ class SpreadingTest {
   }
 
   @Test
+  void theConnectionsOfASplitAndOfRelayingAreClosedOnceIdle() {
+    Shop shop = Shop.byHand(40, 1);
+    shop.admin.split(shop.startingLanes.getFirst().id(), 32);
+    SimProducer relayed =
+        shop.cluster.startProducer(Shop.TOPIC, ProducerOptions.DEFAULT.withDirectConnections(1));
+    shop.everyone().from(List.of(relayed)).burst(200);
+    shop.run(1);
+    int busiest = connections(shop);
+    shop.run(65);
+
+    assertThat(busiest).as("of 40 nodes").isGreaterThan(40 * 35);
+    assertThat(connections(shop)).isLessThan(40 * 25);
+  }
+
+  private static int connections(Shop shop) {
+    return shop.cluster.nodes().stream().mapToInt(node -> node.machine().connections()).sum();
+  }
+
+  @Test
   void aLargeSplitTakesMostOfTheLogsThatThereAre() {
     Shop shop = new Shop(24, 1);
     shop.ledger(24, MILLISECOND);
