@@ -103,6 +103,7 @@ final class Redirects {
     term.mark("intake.redirected");
     told.add(round);
     Lane lane = redirect.lane;
+    successors.companionsOf(lane).ifPresent(redirect.client::send);
     Refusal refusal =
         new Refusal.Sealed(
             lane.sequences().next(round.producer),

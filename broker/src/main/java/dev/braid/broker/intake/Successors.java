@@ -8,6 +8,7 @@ import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,9 +24,12 @@ final class Successors {
   /** Beyond this many steps through lineage, the producer is left to find the rest. */
   private static final int MAX_STEPS = 64;
 
+  private static final long TOGETHER_MILLIS = 1_000;
+  private static final int MAX_COMPANIONS = 64;
+
   private final Term term;
   private final Map<Long, Routes> recent = new HashMap<>();
-
+  private final Map<Long, Optional<Reply.Moved>> companions = new HashMap<>();
   private long staleAt;
 
   Successors(Term term) {
@@ -34,14 +38,54 @@ final class Successors {
 
   /** Skips the generations that this node knows to be sealed. */
   Routes of(Lane sealed) {
-    if (term.nanos() >= staleAt) {
-      recent.clear();
-      staleAt = term.nanos() + FRESH_NANOS;
-    }
-    return recent.computeIfAbsent(sealed.id(), id -> find(sealed.info()));
+    expire();
+    return recent.computeIfAbsent(sealed.id(), id -> routesTo(find(sealed.info())));
   }
 
-  private Routes find(LaneInfo sealed) {
+  private void expire() {
+    if (term.nanos() >= staleAt) {
+      recent.clear();
+      companions.clear();
+      staleAt = term.nanos() + FRESH_NANOS;
+    }
+  }
+
+  /**
+   * The other lanes that moved when this one did. A refusal costs about as much as a save, so a log
+   * that sheds many lanes would gain little until each producer had tried each of them.
+   */
+  Optional<Reply.Moved> companionsOf(Lane sealed) {
+    expire();
+    return hasMoved(sealed)
+        ? companions.computeIfAbsent(sealed.id(), _ -> findCompanions(sealed))
+        : Optional.empty();
+  }
+
+  private Optional<Reply.Moved> findCompanions(Lane moved) {
+    List<LaneInfo> lanes =
+        term.lanes().all().stream()
+            .filter(lane -> lane != moved && lane.info().topic() == moved.info().topic())
+            .filter(
+                lane ->
+                    hasMoved(lane) && Math.abs(sealedAt(lane) - sealedAt(moved)) < TOGETHER_MILLIS)
+            .limit(MAX_COMPANIONS)
+            .map(Lane::info)
+            .toList();
+    Routes routes = routesTo(lanes.stream().flatMap(lane -> find(lane).stream()).toList());
+    return lanes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Reply.Moved(lanes.stream().map(LaneInfo::id).toList(), routes));
+  }
+
+  private static boolean hasMoved(Lane lane) {
+    return lane.seal().filter(seal -> seal.kind() == Seal.Kind.MOVE).isPresent();
+  }
+
+  private static long sealedAt(Lane lane) {
+    return lane.seal().orElseThrow().timeMillis();
+  }
+
+  private List<Routes.ToLane> find(LaneInfo sealed) {
     List<Routes.ToLane> found = new ArrayList<>();
     ArrayDeque<Routes.ToLane> todo =
         new ArrayDeque<>(List.of(new Routes.ToLane(sealed.id(), sealed.epoch(), sealed.range())));
@@ -63,9 +107,13 @@ final class Successors {
         }
       }
     }
+    return found;
+  }
+
+  private Routes routesTo(List<Routes.ToLane> lanes) {
     List<Routes.ToLog> logs =
-        found.stream().map(lane -> Ids.logOf(lane.lane())).distinct().map(this::routeTo).toList();
-    return term.directory().routing().to(found, logs);
+        lanes.stream().map(lane -> Ids.logOf(lane.lane())).distinct().map(this::routeTo).toList();
+    return term.directory().routing().to(lanes, logs);
   }
 
   private Routes.ToLog routeTo(int log) {

@@ -12,9 +12,8 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * Decides what a strained log sheds: its heaviest lanes, large ones in pieces, until it has no more
- * than the logs that take them. Only a log with under half of its load takes any, so where all are
- * equally busy nothing moves.
+ * Decides what a strained log sheds: its heaviest lanes, the large ones in pieces. Only a log with
+ * under half of its load takes any, so where all are equally busy nothing moves.
  */
 final class Relief {
   /** The backlog is in the producers, so the load may be several times what the log sees. */
@@ -54,21 +53,24 @@ final class Relief {
       return List.of();
     }
     List<Plan> plans = new ArrayList<>();
+    // Half of a fair share, since it must still refuse all that was on its way to it.
+    double kept = load / (takers.size() + 1) / 2;
     double left = load;
     for (Lane lane : heaviest(open)) {
       double rate = meters.messagesPerSecond(lane);
       String reason = Math.round(rate) + REASON;
       var quietest = Collections.min(takers.entrySet(), Map.Entry.comparingByValue());
-      if (rate == 0 || quietest.getValue() >= left) {
+      if (rate == 0 || left <= kept) {
         break;
-      } else if (rate <= LARGE_LANE * load && quietest.getValue() + rate < left) {
+      } else if (rate <= LARGE_LANE * load
+          && quietest.getValue() + rate < Math.max(left, load / 2)) {
         plans.add(merges.lend(lane, quietest.getKey(), reason));
         takers.merge(quietest.getKey(), rate, Double::sum);
         left -= rate;
       } else if (rate > LARGE_LANE * load && splits.isAllowed(lane)) {
         int ways = Math.min((int) Math.ceil(WAYS * rate / load), takers.size() + 1);
         splits.inPieces(lane, ways, reason).ifPresent(plans::add);
-        left -= rate - rate / ways;
+        left -= rate;
       }
     }
     return plans;

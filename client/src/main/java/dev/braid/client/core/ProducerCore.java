@@ -214,6 +214,8 @@ public final class ProducerCore implements Link.Listener {
       onSaved(link, outboxes.get(saved.lane()), saved.sequence());
     } else if (reply instanceof Reply.Refused refused) {
       onRefused(outboxes.get(refused.lane()), refused);
+    } else if (reply instanceof Reply.Moved moved) {
+      onMoved(moved);
     } else if (reply instanceof Reply.Located located) {
       learn(located.routes());
       for (Routes.ToLog route : located.routes().logs()) {
@@ -298,6 +300,14 @@ public final class ProducerCore implements Link.Listener {
     for (Send send : outbox.drain()) {
       pump(enqueue(send));
     }
+  }
+
+  /** A lane that has unanswered sends must settle them itself, or later ones would overtake. */
+  private void onMoved(Reply.Moved moved) {
+    learn(moved.successors());
+    moved.lanes().stream()
+        .filter(lane -> !outboxes.containsKey(lane))
+        .forEach(lane -> map.replace(lane, moved.successors().lanes()));
   }
 
   private void onNotLeader(Outbox outbox, Routes routes) {

@@ -71,4 +71,11 @@ public sealed interface Reply {
   /** The lane's next {@link Saved} took the leader this long, for which the way is not to blame. */
   @Tag(14)
   record Took(long lane, long millis) implements Reply {}
+
+  /**
+   * Precedes the refusal for a lane that has moved, and names those that left its log with it. It
+   * settles nothing, so it is only for lanes with no unanswered sends.
+   */
+  @Tag(15)
+  record Moved(List<Long> lanes, Routes successors) implements Reply {}
 }

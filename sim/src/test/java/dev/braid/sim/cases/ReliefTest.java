@@ -8,6 +8,7 @@ import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimProducer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -41,6 +42,27 @@ class ReliefTest {
   }
 
   @Test
+  void aProducerLearnsOfAllTheLanesThatWereShedFromOneRefusal() {
+    start(new Shop(24, 24 * 20), 1_000);
+    Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(5_000);
+    shop.run(9);
+
+    assertRecovered(crowd);
+    assertThat(shop.marks("intake.redirected")).isLessThan(6L * producers.size());
+  }
+
+  @Test
+  void newsOfAMoveLetsNoSendOvertakeOneThatIsWaiting() {
+    start(new Shop(16, 16 * 20), 100);
+    shop.ledger(16, 1_000);
+    from(shop.merchants(aKeyForEachLaneOfOneLog())).ofOrdersAtOnce(100).at(4_000);
+    shop.run(4);
+    shop.close();
+
+    assertThat(shop.marks("seal.move")).isGreaterThan(10);
+  }
+
+  @Test
   void aKeyOfOverTwiceWhatABrokerCanTakeIsSpreadInTime() {
     start(new Shop(24, 24), 1_000);
     Traffic sale = from(shop.merchant("hot")).at(6_000);
@@ -55,16 +77,26 @@ class ReliefTest {
     Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(4_000);
     shop.run(6);
     long relieved = shop.world.now();
-    long reliefs = shop.marks("seal.relief");
     shop.run(10);
     crowd.stop();
     shop.run(8);
     shop.close();
 
-    assertThat(shop.marks("seal.relief")).isPositive().isEqualTo(reliefs);
+    assertThat(shop.marks("seal.relief")).isOne();
     assertThat(crowd.acknowledgements().since(relieved).worstSecondP99())
         .isLessThan(Shop.QUIET_MILLIS);
     assertThat(logsOf(shop.openLanes())).isEqualTo(logsOf(shop.startingLanes));
+  }
+
+  @Test
+  void lanesThatFallQuietTogetherAreNotAllLetHome() {
+    start(new Shop(3, 3 * 20, TopicSettings.DEFAULT, LogSettings.DEFAULT, quietAfter(3)), 100);
+    int home = shop.startingLaneOf("hot").log();
+    from(shop.merchants(aKeyForEachLaneOfOneLog())).at(3_000);
+    shop.run(9);
+
+    assertThat(logsOf(shop.openLanes())).filteredOn(log -> log == home).hasSizeLessThan(10);
+    shop.close();
   }
 
   @Test
@@ -80,14 +112,26 @@ class ReliefTest {
   }
 
   @Test
-  void aFloodThatTriesEveryRelayDoesNotDeposeItsLeader() {
+  void aFloodThatTriesEveryRelayCostsNoElectionAndLittleThroughput() {
     start(Shop.byHand(48, 48), 2_000);
-    shop.cluster.nodes().forEach(it -> it.machine().narrow(PACKETS_PER_SECOND, 4_500 << 10));
     int terms = terms();
-    from(shop.merchant("hot")).ofBytes(200).at(10_000);
+    Traffic flood = from(shop.merchant("hot")).ofBytes(450).at(10_000);
     shop.run(10);
 
     assertThat(terms() - terms).as("elections").isZero();
+    assertThat(flood.sends()).filteredOn(Sent::isSaved).hasSizeGreaterThan(30_000);
+  }
+
+  /** So little gets in that it may pass for a faulty network, and the first leader give way. */
+  @Test
+  void aFloodOfPacketsDoesNotDeposeOneLeaderAfterAnother() {
+    start(Shop.byHand(48, 48), 2_000);
+    shop.cluster.nodes().forEach(it -> it.machine().narrow(8_000, 14_000 << 10));
+    int terms = terms();
+    from(shop.merchant("hot")).ofBytes(450).at(10_000);
+    shop.run(9);
+
+    assertThat(terms() - terms).as("elections").isLessThanOrEqualTo(1);
   }
 
   private void start(Shop opened, int producerCount) {
