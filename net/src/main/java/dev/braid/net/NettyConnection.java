@@ -262,9 +262,13 @@ final class NettyConnection implements Connection, FrameReader.Sink {
         return;
       }
       if (last) {
-        to.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(done -> to.close());
-        to.eventLoop().schedule(() -> to.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+        closeWhenSent();
       }
+    }
+
+    private void closeWhenSent() {
+      to.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(done -> to.close());
+      to.eventLoop().schedule(() -> to.close(), LINGER_SECONDS, TimeUnit.SECONDS);
     }
 
     private void writeThroughPipeline(int from) {

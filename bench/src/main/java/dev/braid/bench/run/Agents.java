@@ -80,7 +80,8 @@ final class Agents {
         -Xms%dm -Xmn%dm -Xmx8g -XX:InitialTenuringThreshold=1 -XX:MaxTenuringThreshold=1
         -XX:MetaspaceSize=256m -XX:SweeperThreshold=90 -XX:+ExitOnOutOfMemoryError
         -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders
-        -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0
+        -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation
+        -XX:FreqInlineSize=80 -XX:InlineSmallCode=800 -XX:MaxInlineLevel=6 -XX:CICompilerCount=3
         -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=5
         -Dio.netty.leakDetection.level=disabled -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
         """

@@ -155,11 +155,12 @@ public final class Dispatcher {
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);
-      case PeerMessage.ReadFor read ->
-          replicas
-              .laneLog(Ids.logOf(read.request().lane()))
-              .ifPresent(log -> log.readFor(from, read));
+      case PeerMessage.ReadFor read -> onReadFor(from, read);
       case PeerMessage.OfRelay _ -> throw new MalformedException("only a relay hears that");
     }
+  }
+
+  private void onReadFor(int from, PeerMessage.ReadFor read) {
+    replicas.laneLog(Ids.logOf(read.request().lane())).ifPresent(log -> log.readFor(from, read));
   }
 }

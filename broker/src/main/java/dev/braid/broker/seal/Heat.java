@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * Reads a lane's meter against what the lane can take. A heat of 1 is all of it: one worker never
  * idle, or the most that one lane may ask of its broker.
  *
- * <p>The hotter a lane, the sooner it is believed: a flood in 20 ms, a creep in five seconds.
+ * <p>The hotter a lane, the sooner it is believed: a cliff in 10 ms, a creep in five seconds.
  */
 record Heat(Meter meter, double perMessage, double perByte) {
   /** A lane is hot if it was above {@code limit} in each of the last two spans of so many steps. */
@@ -23,6 +23,8 @@ record Heat(Meter meter, double perMessage, double perByte) {
           new Span(5, 0.85),
           new Span(25, 0.7),
           new Span(250, 0.6));
+  private static final double CLIFF_LIMIT = 2.5;
+  private static final int CLIFF_MESSAGES = 1_000;
   private static final double URGENT = 0.8;
   private static final double FLOWING_LIMIT = 1.5;
   private static final int LONG_STEPS = 25;
@@ -61,10 +63,25 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * @param inherited whether the lane is older than its meter, as it is under a new leader
    */
   Optional<Alarm> alarm(boolean shared, boolean inherited) {
-    double now = over(0, SLOPE_STEPS);
     double growth = shared ? growth(inherited) : 0;
     boolean sudden = growth > SUDDEN_FACTOR;
     double slope = sudden && isRising() ? slope(SLOPE_STEPS) : 0;
+    return (sudden ? cliff() : Optional.<Alarm>empty())
+        .or(() -> sustained(shared, sudden, slope))
+        .or(() -> growth > BEHIND_FACTOR ? behind(slope) : Optional.empty())
+        .or(() -> rising(slope))
+        .or(this::flowing);
+  }
+
+  /** One step is enough, if it had far too much and is no mere batch. */
+  private Optional<Alarm> cliff() {
+    double heat = over(0, 1);
+    return heat > CLIFF_LIMIT && meter.messages(0, 1) > CLIFF_MESSAGES
+        ? Optional.of(new Alarm(heat, 1, true, describe(heat, 1)))
+        : Optional.empty();
+  }
+
+  private Optional<Alarm> sustained(boolean shared, boolean sudden, double slope) {
     for (Span span : SPANS) {
       if (Math.min(surely(0, span.steps), surely(span.steps, span.steps)) > span.limit
           && (span.steps >= LONG_STEPS || sudden)) {
@@ -78,22 +95,28 @@ record Heat(Meter meter, double perMessage, double perByte) {
                 describe(heat, span.steps)));
       }
     }
-    for (int third = 1; growth > BEHIND_FACTOR && third <= SLOPE_STEPS; third++) {
+    return Optional.empty();
+  }
+
+  private Optional<Alarm> behind(double slope) {
+    for (int third = 1; third <= SLOPE_STEPS; third++) {
       if (hasFallenBehind(third)) {
         double heat = over(0, 3 * third);
         return Optional.of(
             new Alarm(ahead(heat, slope), 3 * third, true, describe(heat, 3 * third)));
       }
     }
-    if (sudden && now > SLOPE_FROM && now + slope * SOON_SECONDS > SOON_LIMIT && slope > 0) {
-      return Optional.of(
-          new Alarm(
-              ahead(now, slope),
-              SLOPE_STEPS,
-              now > URGENT,
-              describe(now, SLOPE_STEPS) + ", and rising"));
+    return Optional.empty();
+  }
+
+  /** Not too much yet, but it soon will be. */
+  private Optional<Alarm> rising(double slope) {
+    double now = over(0, SLOPE_STEPS);
+    if (slope == 0 || now <= SLOPE_FROM || now + slope * SOON_SECONDS <= SOON_LIMIT) {
+      return Optional.empty();
     }
-    return flowing();
+    String reason = describe(now, SLOPE_STEPS) + ", and rising";
+    return Optional.of(new Alarm(ahead(now, slope), SLOPE_STEPS, now > URGENT, reason));
   }
 
   /**
@@ -104,11 +127,12 @@ record Heat(Meter meter, double perMessage, double perByte) {
     long latest = meter.savedInFact(2 * LONG_STEPS);
     long least = Math.min(latest, meter.savedInFact(4 * LONG_STEPS) - latest);
     double heat = least * perMessage / seconds(2 * LONG_STEPS);
+    if (heat <= FLOWING_LIMIT) {
+      return Optional.empty();
+    }
     String reason =
         Math.round(least / seconds(2 * LONG_STEPS)) + " messages a second, much of it held up";
-    return heat > FLOWING_LIMIT
-        ? Optional.of(new Alarm(heat, 4 * LONG_STEPS, true, reason))
-        : Optional.empty();
+    return Optional.of(new Alarm(heat, 4 * LONG_STEPS, true, reason));
   }
 
   /**

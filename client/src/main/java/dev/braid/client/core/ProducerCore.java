@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 public final class ProducerCore implements Link.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long RELAY_TICK_NANOS = 5 * Clock.MILLISECOND;
-  private static final long OVERDUE_NANOS = 25 * Clock.MILLISECOND;
+  private static final long OVERDUE_NANOS = 12 * Clock.MILLISECOND;
   private static final long RESEND_NANOS = 2 * Clock.SECOND;
   private static final long FIRST_PAUSE_NANOS = Clock.MILLISECOND;
   private static final int MAX_DOUBLINGS = 6;
