@@ -4,7 +4,7 @@ package dev.braid.broker;
  * Limits and paces. The defaults are meant for all traffic; the simulator shrinks them.
  *
  * @param logsPerNode how many logs each node should lead
- * @param commitPaceNanos the least time between a log's entries, which trades latency for CPU
+ * @param commitPaceNanos the least time between a busy log's entries, which trades latency for CPU
  * @param laneMessagesPerSecond with {@code laneBytesPerSecond}, the most that one lane may ask of
  *     its broker
  * @param mergeQuietMillis how long lanes must be quiet before they merge
@@ -22,5 +22,5 @@ public record Tuning(
     long replaceAfterMillis,
     long diskReserveBytes) {
   public static final Tuning DEFAULT =
-      new Tuning(1, 2_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, 256 << 20);
+      new Tuning(1, 4_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, 256 << 20);
 }

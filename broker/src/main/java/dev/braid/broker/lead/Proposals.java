@@ -21,6 +21,9 @@ public final class Proposals implements Lanes.Outcomes {
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 16;
 
+  /** With fewer in an entry the pace is quicker, for a caller that awaits each answer. */
+  private static final int BUSY_ITEMS = 4;
+
   /** What deferred appends are owed of each entry, however much else there is. */
   private static final int DEFERRED_BYTES = ENTRY_BYTES / 4;
 
@@ -52,6 +55,7 @@ public final class Proposals implements Lanes.Outcomes {
   private boolean hurried;
   private long wakeAt = Long.MAX_VALUE;
   private long proposedAt;
+  private long paceNanos;
   private long confirmedAt;
   private boolean closed;
 
@@ -108,7 +112,7 @@ public final class Proposals implements Lanes.Outcomes {
   }
 
   private long dueAt() {
-    return hurried || queuedBytes >= ENTRY_BYTES ? 0 : proposedAt + node.tuning().commitPaceNanos();
+    return hurried || queuedBytes >= ENTRY_BYTES ? 0 : proposedAt + paceNanos;
   }
 
   /** Proposes an entry, if one is wanted, due and possible. */
@@ -134,6 +138,8 @@ public final class Proposals implements Lanes.Outcomes {
     wanted = isAnyQueued();
     hurried = wanted;
     proposedAt = node.nanos();
+    paceNanos =
+        node.tuning().commitPaceNanos() * Math.clamp(proposed.size(), 1, BUSY_ITEMS) / BUSY_ITEMS;
     replica.propose(batch.finish());
   }
 
