@@ -24,6 +24,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [One scan for all slices](backlogs.md) of a backlog
 - [What grows with the cluster](scale.md)
 - [Overload must not feed itself](overload.md)
+- [A broker that is full, though no lane is](relief.md)
 
 **Evidence**
 - [Bugs](bugs.md), and how each was found

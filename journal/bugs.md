@@ -77,3 +77,6 @@
 | Kafka's producers dropped their maps when every broker was down, so the runner failed their sends at once: unfair to Kafka. | A one-broker workload with a kill. | No test; that run |
 | A lossy leader kept the lead whenever a sale had just begun, on it or on a peer ([failover.md](failover.md)). | The audit, then its echoes logged on separate machines. | `SlowNetworkTest.aLossyLeader…`, two cases |
 | A producer whose sends had failed during a partition kept its connection, and stalled on it when the log was handed back. | The audit, on separate machines. | `HandBackTest` |
+| A broker that was filled by many small lanes shed none, and detours through every relay deposed its leaders in turn ([relief.md](relief.md)). | The run at full size. | `ReliefTest` |
+| A relay that was cut off from its peers answered `Busy`, and so kept its producers for over a second. | The runner, once it cut relays' connections too. | `LostRelaysTest` |
+| Every producer probed a replica that had no leader twice in each round. | `OverloadTest`, once its story changed; other seeds failed already. | `OverloadTest.producersDoNotPester…` |

@@ -25,7 +25,7 @@ The figures after are from the last builds that printed them; the test holds bou
 | Relayed appends came on Raft's connections, and so ahead of the limits on clients. | They have connections of their own, with a window, which are read as clients' are (`broker.relay`). |
 | MicroRaft sent an unanswered entry, of up to 1 MB, again every 100 ms. | It gets an empty one, until the follower has answered. |
 | A leader whose network was full took it for faulty, and handed the flood to the next node. | Late echoes are excused while far more is arriving than usual (`Crowd`). So a network that does go bad in a large sale's first seconds keeps its leader. |
-| A lane under its limit stayed on a broker that was full. Worse, such a log reported a sixth of its load, since it saves in bursts. | A lane whose saves are mostly late for 3 s splits to quieter logs. |
+| A lane under its limit stayed on a broker that was full. Worse, such a log reported a sixth of its load, since it saves in bursts. | A log whose saves are mostly late sheds lanes to quieter ones ([relief.md](relief.md)). |
 
 ## What failed
 - **A window that trusts its quickest round trip for long.** A path that merely grows 200 ms longer then looks crowded, and the window stays at one.
@@ -38,4 +38,4 @@ The figures after are from the last builds that printed them; the test holds bou
 
 ## What is left
 A producer's window cannot go below one send for each lane. Tens of thousands of direct producers could still fill one machine's network.
-At 300 brokers, one log changed leader 25 times, for a reason not traced; nothing spread ([scale](../docs/scale.md)).
+At 300 brokers, one log changed leader 25 times, and nothing spread: see [relief.md](relief.md).

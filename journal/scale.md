@@ -29,6 +29,20 @@ A relay that does not answer for itself is avoided for a second, through whichev
 The first version could not replace a silent relay at all: each resend reset the timer that would have. `RelayTest` failed on that
 before the change. When a send goes again, and whom a stalled producer asks, are in [overload.md](overload.md).
 
+### Relays that go together
+| keys whose own leader is well (`LostRelaysTest`) | before | after |
+| --- | --- | --- |
+| a zone of 96 nodes loses power: sends over 50 ms, of 12,000; the longest | 505; 624 ms | 6; 89 ms |
+| one of two relays is cut off from its peers: the longest | 1,285 ms | 22 ms |
+
+A producer could hedge only three times at once, and a zone takes ten of its homes. It now saves up enough for half of them, at the same one a second.
+Asking every home at once who is alive would find them sooner, but nearly doubles the packets of a cluster that is only busy.
+The relay that was cut off answered `Busy` once its queue was full, which kept its producers on it. It now says that only of a node that is reading.
+
+### Connections
+A new node tried its seeds in turn, though only the first three know of a new cluster. It now asks those each time, and one more. Connections to seeds close after 2 s
+idle; those of relays, and of peers in a cluster of over 32, after a minute. The idle controller's time is spread over its heartbeats and reviews, grows with the nodes alone, and was left.
+
 ## On real machines
 - **Resending after 20 ms collapsed the first relayed sale.** Once the cluster was merely busy, every send went twice: 400,000 a second
   were offered and about 270,000 saved. Each producer may now start one early resend a second. The next run, on more machines, saved about
@@ -45,6 +59,5 @@ before the change. When a send goes again, and whom a stalled producer asks, are
 - **Wrong guess: a wider split would pass the tenth.** With 24 lanes in place of 14 the busiest broker took 35,000 packets a second in place of
   51,000, and the worst second went from 187 to 148 ms; but on other machines, whose differences are as large. Eight cores in place of four do not
   help, since each of the tunnel's processes uses one. What is left is packets: three for each message, one of them a bare TCP acknowledgement.
-- **Open: a split that hears from no other log.** It puts its children where it can, and if each is under a quarter of a full log, none is moved.
-  Relief should shed several lanes at once. And quiet lanes go home to a log that is strained: a move should be refused there, and not be retried every 250 ms.
+- **A split that heard from no other log** kept its children, and nothing moved them: see [relief.md](relief.md).
 - Sixty nodes and 20,000 producers on one shared 32-core machine drove its load to 240. That run was safe, and measured nothing else.
