@@ -29,7 +29,8 @@ each node's echoes logged, showed that it was **the sales**: the audit's loss be
 
 - A node that a sale had just come to marked its late echoes as excused, though its network was coping. Its prompt ones still counted, so it seemed to prove the leader's network good.
   It now excuses them only while its own echoes are late too; and two late peers are enough, whatever the third says.
-- The leader took a sale of 1.2 MB a second for the cause of its own losses. The floor is now 2 MB. That is only a better guess: a full queue drops packets just as a bad cable does.
+- The leader took a sale of 1.2 MB a second for the cause of its own losses. While most echoes are prompt, it now takes 2 MB. That is only a better guess: a full queue drops packets just as a bad cable does.
+  At first we raised the floor for all lateness, and a narrow network's flood went from leader to leader (`ReliefTest`).
 
 | 10% loss at a leader | before | after |
 | --- | --- | --- |

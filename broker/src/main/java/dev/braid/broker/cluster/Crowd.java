@@ -8,7 +8,10 @@ public final class Crowd {
   private static final double FACTOR = 1.25;
 
   /** Less than this in a tick fills no network, and varies too much to say. */
-  private static final int LEAST_BYTES = 100_000;
+  private static final int LEAST_BYTES = 50_000;
+
+  /** It takes more to explain stray losses, among echoes that are prompt. */
+  private static final int LOSING_BYTES = 100_000;
 
   /** What the headers of its packet add to a frame. */
   private static final int FRAME_BYTES = 64;
@@ -35,8 +38,17 @@ public final class Crowd {
     lately += (bytes - lately) / LATELY_TICKS;
     usual += coping ? (bytes - usual) / USUAL_TICKS : 0;
     bytes = 0;
-    boolean gathered = lately > Math.max(LEAST_BYTES, FACTOR * usual);
+    boolean gathered = exceeds(gatheredTicks > 0 ? LEAST_BYTES : LOSING_BYTES);
     gatheredTicks = gathered ? LINGERING_TICKS : Math.max(0, gatheredTicks - 1);
+  }
+
+  /** No echo is prompt, as when all wait in one queue. */
+  void onJam() {
+    gatheredTicks = exceeds(LEAST_BYTES) ? LINGERING_TICKS : gatheredTicks;
+  }
+
+  private boolean exceeds(int least) {
+    return lately > Math.max(least, FACTOR * usual);
   }
 
   /** A crowd that the network is coping with explains nothing. */

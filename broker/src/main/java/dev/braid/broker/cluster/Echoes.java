@@ -74,6 +74,8 @@ public final class Echoes {
     if (late.isEmpty() || (late.size() == 1 && !late.containsAll(prompt))) {
       clearAt = now;
       return Reach.CLEAR;
+    } else if (prompt.isEmpty()) {
+      crowd.onJam();
     }
     return late.size() > 1
             && late.stream().mapToInt(Sounding::lateEchoes).sum() >= LATE_ECHOES
