@@ -24,6 +24,7 @@ add switches to the product. Do this again at any upgrade of MicroRaft.
 | segments before their checkpoint | `aFollowerHoldsTheSegmentsBeforeItTakesTheirCheckpoint` |
 | put the ring's head back | `aRestoredLeaderDoesNotOfferEntriesThatItNeverLoaded` |
 | the faster clock | `aLostLeaderIsReplacedWithinASecondAndAHalf` |
+| the clock leaves out the replica's own stalls | `SlowNetworkTest.aStallOfEveryNodeElectsNobody` |
 | wait for both witnesses | `itWaitsForBothOthers` |
 | do not vote, or stand, behind them (each alone) | `itHelpsElectNoLogBehindTheirs` |
 | testify to what is written, once synced | `aTestimonyCoversWhatIsStillBeingSynced` |

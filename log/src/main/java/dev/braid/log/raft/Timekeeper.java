@@ -28,6 +28,9 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   private static final int LEADER_TIMEOUT_SECONDS = 7;
   private static final int MAX_DOUBLINGS = 3;
 
+  /** Longer than the heartbeat's period, so a task is due in any such time. */
+  private static final long STALL_NANOS = 150 * Clock.MILLISECOND;
+
   /** The most entries that may be uncommitted. One is usual. */
   static final int PENDING_ENTRIES = 256;
 
@@ -39,6 +42,8 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   private int failedTerms;
   private long termBegan;
   private long skippedMillis;
+  private long readAt;
+  private long awakeNanos;
   private boolean running;
   private boolean stopped;
 
@@ -47,6 +52,7 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
     this.context = context;
     this.afterTasks = afterTasks;
     this.transfer = transfer;
+    this.readAt = context.nanos();
   }
 
   /**
@@ -107,6 +113,7 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
     if (stopped || task instanceof FlushTask) {
       return;
     }
+    advance();
     tasks.add(task);
     if (!running) {
       running = true;
@@ -148,7 +155,15 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
 
   @Override
   public long millis() {
-    return (1L << 40) + skippedMillis + context.nanos() / (Clock.MILLISECOND / SPEED);
+    advance();
+    return (1L << 40) + skippedMillis + awakeNanos / (Clock.MILLISECOND / SPEED);
+  }
+
+  /** Guard: a replica that has been stalled heard nothing, and would blame its peers for that. */
+  private void advance() {
+    long now = context.nanos();
+    awakeNanos += Math.min(now - readAt, STALL_NANOS);
+    readAt = now;
   }
 
   @Override

@@ -142,6 +142,19 @@ class SlowNetworkTest {
   }
 
   @Test
+  void aStallOfEveryNodeElectsNobody() {
+    startTraffic(shop.producers);
+    long elections = shop.marks("log.elected");
+    shop.cluster.nodes().forEach(it -> it.machine().pause());
+    shop.run(1.5);
+    shop.cluster.nodes().forEach(it -> it.machine().resume());
+    shop.run(3);
+    shop.close();
+
+    assertThat(shop.marks("log.elected")).isEqualTo(elections);
+  }
+
+  @Test
   void aStallOfEveryDiskElectsNobody() {
     startTraffic(shop.producers);
     long elections = shop.marks("log.elected");
