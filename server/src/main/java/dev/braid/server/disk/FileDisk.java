@@ -151,6 +151,10 @@ public final class FileDisk implements Disk, AutoCloseable {
     lock.close();
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   void offLoop(Runnable task) {
     if (!closed) {
       readers.execute(

@@ -1,18 +1,24 @@
 package dev.braid.server.disk;
 
+import dev.braid.protocol.port.Clock;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** One life of a folder, from its creation to its removal, shared by all of its queues. */
 final class FolderLife {
   private static final String REMOVED = ".removed-";
+  private static final long SHAVING_BYTES = 4 << 20;
+  private static final long SHAVING_NANOS = 20 * Clock.MILLISECOND;
 
   final Path path;
 
@@ -51,7 +57,7 @@ final class FolderLife {
   }
 
   /** Renamed first, so that a crash leaves the folder whole or not at all. */
-  synchronized void remove(OpenFiles openFiles) throws IOException {
+  synchronized void remove(OpenFiles openFiles, BooleanSupplier hurried) throws IOException {
     if (isGone()) {
       return;
     }
@@ -59,8 +65,22 @@ final class FolderLife {
     Shortage.outwait(path, () -> Files.move(path, removed, StandardCopyOption.ATOMIC_MOVE));
     sync(path.getParent());
     openFiles.forget(path);
+    for (String name : names(removed)) {
+      whittle(removed.resolve(name), hurried);
+    }
     delete(removed);
     gone.complete(null);
+  }
+
+  /** Freeing a whole segment at once holds up every sync on the disk, for 10 to 30 ms. */
+  private static void whittle(Path file, BooleanSupplier hurried) throws IOException {
+    try (FileChannel channel =
+        Shortage.outwait(file, () -> FileChannel.open(file, StandardOpenOption.WRITE))) {
+      while (channel.size() > SHAVING_BYTES && !hurried.getAsBoolean()) {
+        channel.truncate(channel.size() - SHAVING_BYTES);
+        LockSupport.parkNanos(SHAVING_NANOS);
+      }
+    }
   }
 
   static void finishRemovals(Path root) throws IOException {

@@ -123,7 +123,7 @@ final class FolderQueue implements Folder {
         end = carryOut(batch, writer);
       }
       if (end.remove()) {
-        life.remove(disk.openFiles);
+        life.remove(disk.openFiles, disk::isClosed);
       }
     } catch (NoSuchFileException missing) {
       if (!life.isDoomed()) { // Or else another queue has removed the folder, as it was told.
