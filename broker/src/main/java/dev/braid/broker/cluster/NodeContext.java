@@ -4,6 +4,7 @@ import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.Tuning;
 import dev.braid.log.Marks;
 import dev.braid.log.disk.Disk;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 
@@ -16,6 +17,9 @@ public record NodeContext(
     Directory directory,
     Peers peers,
     Stalls stalls) {
+  /** For about this long, a node that has started is compiling, and slow. */
+  public static final long COLD_NANOS = 7 * Clock.SECOND;
+
   public int id() {
     return settings.self().id();
   }

@@ -163,7 +163,9 @@ final class Governor {
       return changes;
     }
     quietest = quietestLogs();
-    Homes.nextMove(directory, node.host().random()).ifPresent(node.peers()::sendToLeader);
+    if (!rollCall.isAnyCold(now)) {
+      Homes.nextMove(directory, node.host().random()).ifPresent(node.peers()::sendToLeader);
+    }
     changes.addAll(adoptions.endedLeases(now));
     Set<Integer> lost = rollCall.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);
     changes.addAll(new Placement(directory, node.tuning().logsPerNode(), lost).decide());

@@ -2,6 +2,7 @@ package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.NodeContext;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.port.Clock;
@@ -34,6 +35,7 @@ final class RollCall {
   private final Directory directory;
   private final long since;
   private final Map<Integer, Pulse> pulses = new TreeMap<>();
+  private long coldUntil = Long.MIN_VALUE;
 
   RollCall(Directory directory, long now) {
     this.directory = directory;
@@ -60,6 +62,7 @@ final class RollCall {
       if (isAlive(pulse, now)
           && known.filter(it -> it.up() && it.info().equals(pulse.info)).isEmpty()) {
         LOG.info("node {} is up at {}", pulse.info.id(), pulse.info.address());
+        coldUntil = now + NodeContext.COLD_NANOS;
         boolean draining = known.filter(NodeStatus::draining).isPresent();
         changes.add(new Change.NodeChanged(new NodeStatus(pulse.info, true, draining)));
       }
@@ -71,6 +74,10 @@ final class RollCall {
       }
     }
     return changes;
+  }
+
+  boolean isAnyCold(long now) {
+    return now < coldUntil;
   }
 
   /** The nodes that have been down so long that they are not expected back. */

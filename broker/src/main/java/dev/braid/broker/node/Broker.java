@@ -55,6 +55,7 @@ public final class Broker implements Connection.Listener {
   private long lastSession;
   private boolean started;
   private long foundAt;
+  private long warmAt;
   private boolean stopping;
 
   public Broker(Host host, Disk disk, BrokerSettings settings) {
@@ -77,7 +78,9 @@ public final class Broker implements Connection.Listener {
   }
 
   public void start() {
-    foundAt = node.nanos() + (node.settings().formatNodes() > 0 ? 0 : REDIAL_NANOS);
+    boolean founding = node.settings().formatNodes() > 0;
+    foundAt = node.nanos() + (founding ? 0 : REDIAL_NANOS);
+    warmAt = node.nanos() + (founding ? 0 : NodeContext.COLD_NANOS);
     directoryCopy.start(
         replicas,
         () -> {
@@ -133,7 +136,8 @@ public final class Broker implements Connection.Listener {
         echoes.tick(
             replicas.all().mapToLong(Replica::appliedIndex).sum(),
             replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
-    Standing standing = new Standing(willing, reach);
+    boolean cold = node.nanos() < warmAt && reach == Standing.Reach.CLEAR;
+    Standing standing = new Standing(willing, cold ? Standing.Reach.DOUBTFUL : reach);
     replicas.all().forEach(replica -> replica.setStanding(standing));
     directoryCopy.tick();
     roster.prune();

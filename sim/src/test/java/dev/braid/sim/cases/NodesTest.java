@@ -235,6 +235,26 @@ class NodesTest {
     assertNobodyStalled(0, List.of());
   }
 
+  /** Its code is cold, and their keys would wait for it. */
+  @Test
+  void aNewNodeIsGivenNoLanesInItsFirstSeconds() {
+    startTraffic(shop.producers);
+    shop.cluster.addNode();
+    shop.run(6);
+    assertThat(shop.seals()).isEmpty();
+  }
+
+  @Test
+  void norIsARestartedOneGivenItsLogs() {
+    startTraffic(shop.producers);
+    SimNode node = shop.cluster.nodes().getLast();
+    node.machine().kill();
+    shop.run(2);
+    node.start();
+    shop.run(6);
+    assertThat(leadsByNode()).doesNotContainKey(node.id());
+  }
+
   @ParameterizedTest(name = "node {0}")
   @ValueSource(ints = {1, 2, 3, 4})
   void aDrainEmptiesANodeLive(int id) {
