@@ -27,7 +27,7 @@ final class Sweep {
   /** A backlog of fewer offsets is not worth asking a follower to read. */
   private static final long SHARED_READ_OFFSETS = 2_048;
 
-  private static final long FOLLOWER_PATIENCE_NANOS = 500 * Clock.MILLISECOND;
+  private static final long FOLLOWER_PATIENCE_NANOS = 250 * Clock.MILLISECOND;
   private static final long SHUN_FOLLOWER_NANOS = 5 * Clock.SECOND;
   private static final long SHUN_SELF_NANOS = 200 * Clock.MILLISECOND;
 
@@ -133,9 +133,13 @@ final class Sweep {
         mayShare(pack) ? term.replica().keepingUp().stream().map(ReplicaId::node) : Stream.empty();
     List<Integer> nodes =
         Stream.concat(Stream.of(term.node().id()), followers)
-            .filter(node -> term.nanos() >= shunnedUntil.getOrDefault(node, Long.MIN_VALUE))
+            .filter(node -> !isShunned(node))
             .toList();
     return nodes.isEmpty() ? Ids.NO_NODE : nodes.get((int) (stretch.number() % nodes.size()));
+  }
+
+  private boolean isShunned(int node) {
+    return term.nanos() < shunnedUntil.getOrDefault(node, Long.MIN_VALUE);
   }
 
   void onWasRead(PeerMessage.WasRead answer) {
@@ -159,10 +163,11 @@ final class Sweep {
     }
   }
 
-  /** Gives up on followers that have not answered. */
+  /** Gives up on a follower that has not answered, and on all that it was asked for since. */
   void chase() {
     for (Read read : new ArrayList<>(reads.values())) {
-      if (read.node != term.node().id() && term.nanos() - read.askedAt > FOLLOWER_PATIENCE_NANOS) {
+      boolean overdue = term.nanos() - read.askedAt > FOLLOWER_PATIENCE_NANOS;
+      if (read.node != term.node().id() && (overdue || isShunned(read.node))) {
         term.mark("group.resent");
         onWasRead(Dealer.failure(read.message));
       }
