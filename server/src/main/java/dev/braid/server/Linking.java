@@ -4,6 +4,7 @@ import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.net.Preload;
 import dev.braid.protocol.Invariant;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 
@@ -20,6 +21,7 @@ final class Linking {
     var classes =
         Preload.packagesOf(
             Invariant.class, Preload.class, LogSettings.class, Tuning.class, Server.class);
+    classes.stream().filter(Class::isRecord).forEach(Linking::prepareConstructors);
     Method poolOf = Class.class.getDeclaredMethod("getConstantPool");
     if (!poolOf.trySetAccessible()) {
       return;
@@ -37,6 +39,17 @@ final class Linking {
         } catch (InvocationTargetException unusable) {
           // Such as an outer class that is only named, and may not be used from here.
         }
+      }
+    }
+  }
+
+  /** The codec makes records by reflection, which spins classes for the first of each shape. */
+  private static void prepareConstructors(Class<?> record) {
+    for (Constructor<?> constructor : record.getConstructors()) {
+      try {
+        constructor.newInstance(new Object[constructor.getParameterCount() + 1]);
+      } catch (ReflectiveOperationException | IllegalArgumentException expected) {
+        // It is prepared before its arguments are counted.
       }
     }
   }
