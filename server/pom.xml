@@ -4,6 +4,7 @@
   <parent><groupId>dev.braid</groupId><artifactId>braid</artifactId><version>0.1.0</version></parent>
   <artifactId>braid-server</artifactId>
   <description>A broker as a process: real disks, sockets, settings and signals.</description>
+  <properties><argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED</argLine></properties>
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-broker</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-net</artifactId><version>${project.version}</version></dependency>

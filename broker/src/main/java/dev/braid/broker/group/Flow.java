@@ -26,7 +26,7 @@ final class Flow {
 
   // How long it may have pages and handle nothing.
   private static final long PAUSING_NANOS = 60 * Clock.MILLISECOND;
-  private static final long STUCK_NANOS = 150 * Clock.MILLISECOND;
+  private static final long STUCK_NANOS = 100 * Clock.MILLISECOND;
 
   final long grant;
   final Range range;
@@ -52,7 +52,7 @@ final class Flow {
   /** Its {@link Pack} has gone on without it, and will not wait for it before this offset. */
   long apartUntil;
 
-  /** When its pack was last held up by a hiccup, which says nothing of anyone's pace. */
+  /** When its pack last waited for a slice to draw level, which says nothing of anyone's pace. */
   long waitedAt;
 
   private Client client;

@@ -26,12 +26,12 @@ record Pack(List<Flow> flows, double messageBytes) {
   private static final int LIGHTER = 4;
 
   // As shares of a slice's credit.
-  private static final double APART = 8;
+  private static final double APART = 12;
   private static final double CLOSE = 4;
   private static final double KEEPING_PACE = 0.5;
   private static final double DRY = 0.125;
 
-  private static final double IDLE_BELOW = 0.6;
+  private static final double IDLE_BELOW = 0.75;
 
   /** The share of a pack that must be idle before it parts. */
   private static final double MANY = 0.25;
@@ -84,11 +84,11 @@ record Pack(List<Flow> flows, double messageBytes) {
 
   /** Leaves its slower slices behind, if that is worth it, and says whether it did. */
   boolean part(int packs, long now) {
-    if (nextLevel() != Long.MAX_VALUE || flows.stream().anyMatch(Flow::isPausing)) {
+    if (nextLevel() != Long.MAX_VALUE) {
       flows.forEach(flow -> flow.waitedAt = now);
     }
     if (packs >= MOST_PACKS
-        || flows.stream().anyMatch(flow -> now - flow.waitedAt < SETTLE_NANOS)
+        || flows.stream().anyMatch(flow -> flow.isPausing() || now - flow.waitedAt < SETTLE_NANOS)
         || those(flows, Pack::isStarved).size() < MANY * flows.size()) {
       return false;
     }

@@ -21,11 +21,11 @@ import java.util.stream.Stream;
  * way at once, and workers put their pages back in order.
  */
 final class Sweep {
-  /** A slice that is no further behind has only slipped out of memory, and waits for no backlog. */
+  /**
+   * A slice that is no further behind has only just slipped out of memory. The leader reads for it,
+   * and it waits for no backlog.
+   */
   private static final long NEARLY_LIVE_MILLIS = 500;
-
-  /** A backlog of fewer offsets is not worth asking a follower to read. */
-  private static final long SHARED_READ_OFFSETS = 2_048;
 
   private static final long FOLLOWER_PATIENCE_NANOS = 250 * Clock.MILLISECOND;
   private static final long SHUN_FOLLOWER_NANOS = 5 * Clock.SECOND;
@@ -55,10 +55,11 @@ final class Sweep {
   }
 
   boolean isNearlyLive() {
-    long since = term.logMillis() - NEARLY_LIVE_MILLIS;
-    return reads.isEmpty()
-        && feed.flows().stream()
-            .noneMatch(flow -> flow.needsDisk() && feed.lane.index().millisAt(flow.sent()) < since);
+    return reads.isEmpty() && feed.flows().stream().filter(Flow::needsDisk).noneMatch(this::isOld);
+  }
+
+  private boolean isOld(Flow flow) {
+    return term.logMillis() - feed.lane.index().millisAt(flow.sent()) > NEARLY_LIVE_MILLIS;
   }
 
   /** Takes one step, if any can be taken. */
@@ -123,8 +124,7 @@ final class Sweep {
 
   /** A follower's page must not overtake the news of its slice: the worker would drop it. */
   private boolean mayShare(List<Flow> pack) {
-    return feed.limit() - pack.getFirst().sent() >= SHARED_READ_OFFSETS
-        && pack.stream().allMatch(Flow::isKnownToWorker);
+    return isOld(pack.getFirst()) && pack.stream().allMatch(Flow::isKnownToWorker);
   }
 
   /** The same for every pack, so that a later one finds the stretch in that node's page cache. */

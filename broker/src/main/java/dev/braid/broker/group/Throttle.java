@@ -11,14 +11,17 @@ import java.util.SequencedSet;
 /**
  * Gives one log's {@linkplain Sweep sweeps} their turns, so that backlogs take only what live
  * traffic leaves: a moment of the leader's loop now and then, and a window of reads. The window
- * starts at one, grows with each read, and halves when a commit is slower than it was before the
- * reading.
+ * starts at one, grows while reads go on, and halves when a commit is slower than before they
+ * began.
  */
 final class Throttle {
   /** Two for each replica, so that none waits to be asked. */
   private static final int MOST_READS = 6;
 
-  private static final double GROWTH_PER_READ = 0.125;
+  /** It grows by one in this time, which lets the reading code be compiled before it is busy. */
+  private static final double GROWTH_NANOS = 300 * Clock.MILLISECOND;
+
+  /** A commit has slowed if it takes this much more than twice the usual time. */
   private static final long SLOWER_NANOS = 10 * Clock.MILLISECOND;
 
   /** The usual time of a commit follows about this many of them. */
@@ -30,7 +33,7 @@ final class Throttle {
   /** A read whose end goes unheard, as when its group is deleted, gives up its place. */
   private static final long LOST_NANOS = Clock.SECOND;
 
-  /** Between rounds of turns. Planning a read for forty slices costs as much as 100 appends. */
+  /** Between rounds of turns. Planning for forty slices at every report would fill the loop. */
   private static final long REST_NANOS = 2 * Clock.MILLISECOND;
 
   private final Term term;
@@ -73,25 +76,30 @@ final class Throttle {
   }
 
   void onReadBegun(long id) {
+    readAt = isAtRest() ? term.nanos() : readAt;
     reads.put(id, term.nanos());
   }
 
   void onReadEnded(long id) {
     reads.remove(id);
+    window = Math.min(MOST_READS, window + (term.nanos() - readAt) / GROWTH_NANOS);
     readAt = term.nanos();
-    window = Math.min(MOST_READS, window + GROWTH_PER_READ);
     if (!waiting.isEmpty()) {
       askForTurn(waiting.getFirst());
     }
   }
 
   void onCommit(long nanos) {
-    if (reads.isEmpty() && term.nanos() - readAt > AT_REST_NANOS) {
+    if (isAtRest()) {
       usualCommitNanos += (nanos - usualCommitNanos) / USUAL_COMMITS;
       window = 1;
     } else if (nanos > 2 * usualCommitNanos + SLOWER_NANOS) {
       term.mark("group.yielded");
       window = Math.max(1, window / 2);
     }
+  }
+
+  private boolean isAtRest() {
+    return reads.isEmpty() && term.nanos() - readAt > AT_REST_NANOS;
   }
 }

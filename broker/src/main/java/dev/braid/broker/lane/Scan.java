@@ -64,6 +64,7 @@ final class Scan {
   Optional<Pages> fromDisk(PageRequest request, Files files) {
     long end = select(request, files);
     String file = Segment.logFile(run.segment());
+    files.expectJumps(file);
     byte[] span = new byte[0];
     for (int first = 0, next; first < items.size(); first = next) {
       next = endOfSpan(first);

@@ -33,7 +33,15 @@ public final class Cuts {
 
   private Cuts(Range whole, long[] positions, int ways) {
     this.whole = whole;
-    this.sample = Arrays.stream(positions).filter(whole::contains).sorted().toArray();
+    // Boxed: the sort for primitives is seldom run, so a sale's first cut would wait on its
+    // compiling.
+    this.sample =
+        Arrays.stream(positions)
+            .filter(whole::contains)
+            .boxed()
+            .sorted()
+            .mapToLong(it -> it)
+            .toArray();
     this.fairCount = (double) sample.length / ways;
   }
 

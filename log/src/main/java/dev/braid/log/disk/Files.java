@@ -20,6 +20,9 @@ public interface Files {
    */
   void settle(String file);
 
+  /** Says that parts of a file will be read here and there, so that no more need be fetched. */
+  default void expectJumps(String file) {}
+
   default Optional<byte[]> readAll(String file) {
     long size = size(file);
     if (size < 0 || size > Integer.MAX_VALUE - 8) {

@@ -78,6 +78,15 @@ final class FolderReader implements Files, AutoCloseable {
   }
 
   @Override
+  public void expectJumps(String file) {
+    try {
+      open(file).stopReadingAhead();
+    } catch (IOException unreadable) {
+      // The read will say so.
+    }
+  }
+
+  @Override
   public void settle(String file) {
     try {
       open(file).channel.force(false);

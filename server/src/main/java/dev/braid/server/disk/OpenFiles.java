@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.braid.server.memory.Kernel;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -33,10 +35,17 @@ final class OpenFiles {
     /** Whether its folder has been synced since it was opened, whoever created it. */
     volatile boolean nameIsDurable;
 
+    private final AtomicBoolean readsAhead = new AtomicBoolean(true);
     private final AtomicInteger users = new AtomicInteger(1);
 
     private Handle(FileChannel channel) {
       this.channel = channel;
+    }
+
+    void stopReadingAhead() {
+      if (readsAhead.getAndSet(false)) {
+        Kernel.stopReadingAhead(channel);
+      }
     }
 
     private Handle share() {

@@ -4,16 +4,21 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.FileDescriptor;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** Advice to Linux for which Java has no call. Elsewhere, or if it is refused, nothing happens. */
 public final class Kernel {
   private static final int READ_ONLY = 0;
+  private static final int FADVISE_RANDOM = 1;
   private static final int FADVISE_DONT_NEED = 4;
   private static final int MADVISE_POPULATE_WRITE = 23;
 
@@ -33,6 +38,22 @@ public final class Kernel {
         call(FADVISE, descriptor, from, to - from, FADVISE_DONT_NEED);
         call(CLOSE, descriptor);
       }
+    }
+  }
+
+  /**
+   * Has a file read only what is asked for. The kernel would fetch megabytes more, which may be
+   * another replica's to read, and a sync would wait behind them. It needs {@code sun.nio.ch} open.
+   */
+  public static void stopReadingAhead(FileChannel file) {
+    try {
+      Field field = file.getClass().getDeclaredField("fd");
+      Method number = Class.forName("sun.nio.ch.IOUtil").getMethod("fdVal", FileDescriptor.class);
+      if (field.trySetAccessible()) {
+        call(FADVISE, number.invoke(null, field.get(file)), 0L, 0L, FADVISE_RANDOM);
+      }
+    } catch (ReflectiveOperationException anotherJdk) {
+      // Then the kernel does as it likes.
     }
   }
 
