@@ -19,7 +19,14 @@ backlog reports once for each quarter of it.
 - Letting the quick go on only while their workers were idle. They crawled. A parting is now one decision.
 - Making it permanent. One cold start of the workers left eleven slices reading alone. Parts that stay close now join again.
 
-A dead worker holds its pack for up to 250 ms, less what the others have in hand.
+- Keeping a slice apart for a fixed distance because it had been stuck. Now a stuck slice is in no pack, and is waited for once it moves.
+- The balancer "evening out" a backlog's slices. Workers look idle while they wait for each other, so it gave one two slices, and they
+  never kept pace again: 3.1 scans after one pause. It now leaves a shared backlog alone.
+- Making every slice wait 500 ms after a cut that had too few helpers. The next helpers all went to the pieces just cut: 2.8 scans.
+- Parting only when workers are 40% idle, not 25%. No pack parted by mistake, but the lightest slices' workers lost 30% of their time.
+
+A dead worker holds its pack for up to 100 ms, less what the others have in hand. Parting still goes by a worker's own figure for how
+busy it has just been, and now and then errs: with seeds 1 to 10, one run of `SweepTest` in 130 read twice for a while, and in one a survivor lost 176 ms.
 
 **Measured**, in single runs, all safe, on a shared VM whose host took up to a third of its cores:
 
@@ -31,12 +38,32 @@ A dead worker holds its pack for up to 250 ms, less what the others have in hand
 | after: `slow-drain` itself, with 8 cores taken | **6.4 s** | 1,183 ms, then 726, 409, 175 |
 | the same, with 12 taken: it had collapsed 13 s before the drain | **28 s** | 23,000 ms |
 
-**Live traffic is still hurt**, with or without a split. I guessed that the scans were the cause; they were not the only one.
-- In the drain's first second the nodes' optimising compilers take 5 to 11 cores, and syncs slow down. A backlog in the rehearsal,
-  and turning type speculation off, did not cure that. Fewer compiler threads were not tried.
-- From a cold disk, a quiet lane's scattered records took up to 860 ms a page, and the disk read about 2.5 times the backlog.
-  The kernel's read-ahead (8 MB there) is the suspect.
-- Nothing yet makes a sweep yield to live traffic. The next thing to try is a window of reads for each log, which shrinks when its commits slow.
-- Before any drain, 125,000 messages a second in one unsplit lane nearly fill its leader's loop.
+## Live traffic comes first
+
+**Wrong guesses.** That the scans hurt live traffic; then that the compilers did, or first touches of memory, or copying pages on the loop.
+We sampled every thread's time and every sync, and binned acknowledgements by log and by 100 ms. Only the backlog's own log waited a second, and
+its commits were nearly empty: appends were queueing *before* the loop. Each worker's report had the sweep sort its forty slices into packs
+again, on cold code. That starved the workers, and a starved worker reports every millisecond.
+
+| step | run | other keys' worst p99 in the drain's first second | drained in |
+| --- | --- | --- | --- |
+| before | `slow-drain` | 436 and 1,065 ms | 3.8 and 4.5 s |
+| [less compiling in a sale](../server/src/main/resources/dev/braid/server/node.options) | `slow-drain` | 107 | 3.7 |
+| **a `Throttle` for each log** | `slow-drain` | 64, then 36 | 4.05 |
+| that, and records' constructors prepared | 2 million, 90,000 a second arriving | 54 | 1.9 |
+| that, and **no read-ahead** | 1.7 million, most of them evicted from the page cache; 60,000 a second | 44 (all other keys together; the run's worst class and second, 72) | 2.2 |
+
+These are single runs, all safe. The cold one gave 32 when warm, but 219 as its sale began. Two more, in which the host took 8 to 17 cores, had collapsed before their drains began.
+
+- **The throttle** plans at most once in 2 ms, however many reports come. Its window of reads starts at one, and halves when a commit takes
+  10 ms more than twice the usual. It first grew by an eighth with each read, as in the table. That was full speed within 0.3 s, just when the
+  compilers are busiest, and far too slow on a cold disk; so it now grows by one in 300 ms. A slice that has only just slipped out of memory needs no place in it.
+- **Read-ahead** fetched the other replicas' stretches too. Without it the disk read about 1.2 times the backlog, not 2.5, and no sync took over 12 ms.
+  The throttle had a part in the latter: they were not measured apart. Recovery reads in order, so it keeps its read-ahead.
+- **Not built:** sending pages without the loop or the heap. Encoding them is 3% of the leader's loop, and collections took 11 ms at most.
+  Nor direct reads, which would take a warm backlog from the disk too.
+
+**What is left.** No one stall, but a fuller machine: at 1.7 million messages a second, everyone's median goes from 7 ms to 20. From a cold disk, quiet lanes'
+scattered records filled the window for the first second. And before any drain, 125,000 messages a second in one unsplit lane nearly fill its leader's loop.
 
 **A seek** waited out a whole lease. Each log now tells the controller when the old group's slices have come back (`Recalls`).

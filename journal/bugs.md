@@ -80,3 +80,5 @@
 | A broker that was filled by many small lanes shed none, and detours through every relay deposed its leaders in turn ([relief.md](relief.md)). | The run at full size. | `ReliefTest` |
 | A relay that was cut off from its peers answered `Busy`, and so kept its producers for over a second. | The runner, once it cut relays' connections too. | `LostRelaysTest` |
 | Every producer probed a replica that had no leader twice in each round. | `OverloadTest`, once its story changed; other seeds failed already. | `OverloadTest.producersDoNotPester…` |
+| Every report from a backlog's worker had the leader plan the whole sweep again, and appends waited a second behind them ([backlogs.md](backlogs.md)). | A profile of the leader's loop, with latency by log. | No test, since computing is free in the simulator; `slow-drain` |
+| The balancer moved a backlog's slice to a worker that was only waiting for it, and gave late helpers to the slices just cut. Each cost about three scans. | `SweepTest` with other seeds. | `SweepTest`, with seeds 2 and 3 |

@@ -21,7 +21,7 @@ gave 48 ms, where it used to give seconds.
 
 **What went wrong.** At first everything that had been read was dropped. Reading it again then came from the disk, and while it did,
 syncs took 100 to 180 ms. So only a flood (over 7 MB a second in one log) is dropped now. A group that replays a sale still reads
-it from the disk, and [that still hurts live traffic](backlogs.md). And once workers fall behind nothing is dropped, so an overload
+it from the disk, [at a pace that spares live traffic](backlogs.md). And once workers fall behind nothing is dropped, so an overload
 brings this cost back.
 
 **Wrong guess.** That this was all of it. With the heap touched and the cache dropped by hand, the sale still fell 2.5 s behind.

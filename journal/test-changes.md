@@ -110,3 +110,16 @@ By someone who wrote none of the originals. These changes await a second reader.
 | The runner's outages, which `longest_ack_wait_ms` leaves out, now last until a restarted node answers (15 s at most) and could have heard from both others | **Looser** in that, to match promise 5's stated limit. Stricter in two ways: only sends of the stopped logs are excused, and `bench chaos` now fails on the figure ([chaos.md](chaos.md)). `TimelinessTest`'s outage names its log; its figures are the same |
 | `ReliefTest.aFloodThatTriesEveryRelayDoesNotDeposeItsLeader`, half an hour old, is replaced by two tests | Its network was full at 1.5 MB a second, and `SlowNetworkTest` now requires a leader with late echoes at that rate to give way: no code could pass both. The first new test has messages and a network about twice as large, still allows no election, and also bounds throughput. The second is short of packets, and **allows one** change of leader; it has 16 without the fix |
 | `ReliefTest.lanesThatWereShed…` allows one relief, not any number in the first 6 s; `ScaleTest` also bounds forming and connections | Stricter. The survey counts connections 4 s after forming, not 1 s, and so does all that follows 3 s later |
+
+## `SweepTest`, restored
+
+By someone who wrote none of the originals. These changes await a second reader.
+
+| Change | Why, and how it was checked |
+| --- | --- |
+| 81a1c09 eased eight paused workers to one of two | **Weaker. Restored** beside it, as `workersThatAllStallAndWakeOneByOne…`, with the first fault exactly. Its first bound was `< 0`, which nothing could pass. It now has the eased case's 1.6 scans from a second after the last wakes, and 2 in all. The system took 2.4 to 3.4 in all, and [was mended](backlogs.md): 1.4 to 1.7 |
+| `slicesThatAHiccupParted…` failed with seeds 2 and 4 | The system was at fault. The test only shares its sum with the new case. Seeds 1 to 10 pass |
+| 4b2bb4c leaves scrubbing out of the count of reads | As strict. In the three older cases that count scans, no segment is scrubbed: seed 1 gives 1.13, 1.16 and 1.06 either way. In the hiccup cases scrubbing reads 12 MB a second whatever the slices do, so even one pack counts as 3.9 scans |
+
+Not mended: `aSilentFollower…` finds no resend with seed 4, where no read was under way at the follower when it paused. `workersThatAllStall…` fails with seed 7,
+and `deathsCost…` with seed 3; those two are the system's.
