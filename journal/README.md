@@ -20,7 +20,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The baseline](baseline.md)
 - [The cost of a message](cost-of-a-message.md): where a flash sale's time goes
 - [A sale must need no new memory](fresh-memory.md)
-- [When to believe that a lane is hot](noticing.md), and what a cliff still costs
+- [When to believe that a lane is hot](noticing.md)
+- [Sudden events](sudden-events.md): six reasons why a cliff cost 200 ms
 - [One scan for all slices](backlogs.md) of a backlog
 - [What grows with the cluster](scale.md)
 - [Overload must not feed itself](overload.md)

@@ -17,7 +17,8 @@ The price: workers that really slow down are believed two seconds late, and a se
 **Considered, not built.** Metering by the producers' stamps would hide a broker's stalls, but not a client's. Comparing a lane
 with the others in its log would hide both, but says nothing where one lane has all the traffic.
 
-## A cliff still costs about 200 ms
+## A cliff cost about 200 ms
+(It [no longer does](sudden-events.md).)
 From 400 to 250,000 a second at once, with 2,000 producers. The seal commits about 35 ms in. What follows is the cost:
 
 | design | other keys' first second |

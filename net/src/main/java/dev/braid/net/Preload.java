@@ -25,13 +25,26 @@ public final class Preload {
     for (Class<?> member : members) {
       for (String name : classesBeside(member)) {
         try {
-          loaded.add(Class.forName(name, true, member.getClassLoader()));
+          Class<?> type = Class.forName(name, false, member.getClassLoader());
+          initialize(type);
+          loaded.add(type);
         } catch (ClassNotFoundException | LinkageError optional) {
           // If it is ever needed, it will fail there, where that can be told.
         }
       }
     }
     return loaded;
+  }
+
+  /** Supertypes first: one may be making this class on another thread, and each would wait. */
+  private static void initialize(Class<?> type) throws ClassNotFoundException {
+    if (type.getSuperclass() != null) {
+      initialize(type.getSuperclass());
+    }
+    for (Class<?> parent : type.getInterfaces()) {
+      initialize(parent);
+    }
+    Class.forName(type.getName(), true, type.getClassLoader());
   }
 
   private static List<String> classesBeside(Class<?> member) {
