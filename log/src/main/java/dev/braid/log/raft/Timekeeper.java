@@ -93,7 +93,7 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
 
   /** Whether an election may still be under way, which a new one would only spoil. */
   boolean isElecting() {
-    return failedTerms > 1
+    return failedTerms > 0
         && context.nanos() - termBegan < patience() * ELECTION_MILLIS * Clock.MILLISECOND;
   }
 

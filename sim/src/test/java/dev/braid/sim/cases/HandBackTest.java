@@ -1,10 +1,14 @@
 package dev.braid.sim.cases;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static dev.braid.sim.cases.Shop.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.ProducerOptions;
+import dev.braid.log.LogMessage;
+import dev.braid.protocol.codec.MalformedException;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
@@ -14,14 +18,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * A node gets its log back while the connections that it had before a cut are still backing off.
- */
+/** A node gets its log back, though its code is cold, or its old connections are backing off. */
 @Execution(ExecutionMode.CONCURRENT)
 class HandBackTest {
   private static final int PRODUCERS = 40;
@@ -60,6 +63,33 @@ class HandBackTest {
     assertThat(later.sends()).allMatch(Sent::isSaved);
     assertThat(later.acknowledgements().longest()).isLessThan(QUIET_MILLIS);
     assertThat(later.deliveriesTo(ledger).longest()).isLessThan(QUIET_MILLIS);
+  }
+
+  /** A node that has never led is slow to begin, and its voters must not start again meanwhile. */
+  @Test
+  void aWinnerThatIsSlowToCountItsVotesIsElectedOnce() {
+    shop.everyone().at(200);
+    victim.machine().kill();
+    shop.run(2);
+    victim.start();
+    int term = shop.admin.view().log(log).orElseThrow().term();
+    shop.cluster.aim().atPeerFrame(this::isVoteForVictim).always().hold(120 * MILLISECOND);
+    shop.run(10);
+    shop.close();
+
+    assertThat(victim.leads(log)).isTrue();
+    assertThat(shop.admin.view().log(log).orElseThrow().term()).isEqualTo(term + 1);
+  }
+
+  private boolean isVoteForVictim(SimNetwork.Frame frame) {
+    try {
+      return frame.to() == victim.machine()
+          && PeerMessage.CODEC.decode(frame.bytes()) instanceof PeerMessage.OfLog ofLog
+          && ofLog.message() instanceof LogMessage.Ballot ballot
+          && !ballot.trial();
+    } catch (MalformedException greeting) {
+      return false;
+    }
   }
 
   /** Some give up on their sends just before the election, and have none waiting when it comes. */
