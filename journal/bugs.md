@@ -82,3 +82,6 @@
 | Every producer probed a replica that had no leader twice in each round. | `OverloadTest`, once its story changed; other seeds failed already. | `OverloadTest.producersDoNotPester…` |
 | Every report from a backlog's worker had the leader plan the whole sweep again, and appends waited a second behind them ([backlogs.md](backlogs.md)). | A profile of the leader's loop, with latency by log. | No test, since computing is free in the simulator; `slow-drain` |
 | The balancer moved a backlog's slice to a worker that was only waiting for it, and gave late helpers to the slices just cut. Each cost about three scans. | `SweepTest` with other seeds. | `SweepTest`, with seeds 2 and 3 |
+| Nodes that stalled together blamed each other, and held elections. | A scripted test, once the commit pace shifted its timing. | `SlowNetworkTest.aStallOfEveryNodeElectsNobody` |
+| A new node was given lanes while its code was cold, and removing a replica stalled the disk: 79 and 128 ms ([failover.md](failover.md)). | Planned changes under load, on real processes. | `NodesTest.aNewNodeIsGivenNoLanes…`; the removal's pace has no test |
+| Voters started a new election if their candidate was slow, as a node is that has never led. | A rolling restart on real processes. | `HandBackTest.aWinnerThatIsSlow…` |

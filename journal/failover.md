@@ -59,6 +59,9 @@ The tests that a stalling node is *not* taken for a slow network failed, but nev
 - A follower answered only after its sync. When both followers' disks stalled for 700 ms, as a shared disk does, the leader stepped down. They now say at once
   that they are `Syncing`; and a replica whose disk has just been slow is not handed the lead.
 
+A third came later. When one machine carries every node and stalls, each woke to find its peers silent, and called an election. Raft's clock now counts at most
+150 ms of any gap between a replica's own tasks. A replica that was not listening has learned nothing about the others.
+
 ## A leader that is known to have gone
 
 Every millisecond without a leader comes back as a burst of resends, on a survivor that now leads two logs. So `Succession` cuts the wait short when there is evidence.
@@ -89,6 +92,24 @@ need it. A restart still shows, but there a new JVM shares the machine with all 
 The last row is not about catching up, and these runs came before any remedy for it. A new leader started with empty meters, and did not know that the lane was about to split. It split 0.5 s after
 its election in one run, and 1.2 s after the kill in the other, by when the sale had built a backlog that its children's neighbours felt.
 
+## Planned changes
+
+On real processes, at 20,000 messages a second with nobody excused, we added a node, stopped another for good, added one more, drained one, and restarted three.
+The simulator had passed all of these, since computing and deleting are free there. Each column is one run, with the fixes so far; all were safe.
+
+| worst second's p99, ms | at first | slow removal; lanes wait | leads wait too |
+| --- | ---: | ---: | ---: |
+| an ordinary second | 21 | 14 | 13 |
+| a new node | **79** | 40 | 43 |
+| a replica is replaced | 40 | 30 | under 25 |
+| a drain | **128** | 28 | 30 |
+| a rolling restart | **58** | **78** | **75** |
+
+- A new node was given lanes a second after it started, in the midst of compiling. It now gets neither lanes nor leads for 7 s, unless a leader has nobody better.
+- Deleting a replaced replica held up every sync on the disk, for 10 to 30 ms a segment. Its files are now shaved 4 MB at a time.
+- We expected the wait to mend the rolling restart too, and it did not. In all three runs a node was handed two logs at once, and one of them took three terms to settle.
+  A voter whose candidate is slow stood itself at its next heartbeat. It now waits out the first election, as it did any later one.
+
 ## Faults at splits, merges and drains
 
 Each workload ran once, on real processes, while other measurements had priority on the machine. `faults-at-splits` struck 13 times and was safe, but **not timely**: a write
@@ -103,6 +124,9 @@ The auditor then ran each once at baa391f, unchanged, alone on an 8-core VM that
 | `faults-at-splits` | 1,268,718 | yes | 812 ms | 30.8 ms |
 | `faults-at-merges` | 1,426,597 | yes | 783 ms | **54.5 ms: a miss**, cause not traced |
 | `faults-at-drains` | 1,794,317 | yes | 808 ms | 40.7 ms |
+
+The miss came 7 s after a wiped node's restart, in a sale, which is about when it would have been given its log back. That half of the workload, cut out and run once on 32 cores
+after the changes above, had a worst second of 36 ms.
 
 All 39 faults struck. The long waits did not come back, which fits starvation; but the code had changed too, so it is not proof.
 The last run says little about delivery: its group is paused so often that 85% of deliveries are excused.
