@@ -37,6 +37,9 @@ each node's echoes logged, showed that it was **the sales**: the audit's loss be
 | separate machines, four trials of 8 s: it gave way after | never, 2.9 s, 8.0 s, never | 4.8, 3.1, 3.3, 3.1 s |
 | simulated, in a sale, 40 runs: it gave way within 5 s in | 0 | 39 |
 
+With 72 ms of delay as well, echoes go half as often, and it took 5.4 s (`OverlapTest`). An echo is now prompt only under 50 ms, and when none is, 2 s of doubt will do. (Three late echoes
+would not: a network that slowed for everyone then moved every lead.)
+
 No node gave way without cause in those trials, nor in 49 simulated runs with stalling nodes, or with losses everywhere.
 
 ## A hand-back to a connection that is backing off

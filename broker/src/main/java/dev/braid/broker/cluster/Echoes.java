@@ -77,10 +77,11 @@ public final class Echoes {
     } else if (prompt.isEmpty()) {
       crowd.onJam();
     }
+    boolean many = late.stream().mapToInt(Sounding::lateEchoes).sum() >= LATE_ECHOES;
+    boolean lasting = now - clearAt > LOSSY_NANOS;
     return late.size() > 1
-            && late.stream().mapToInt(Sounding::lateEchoes).sum() >= LATE_ECHOES
             && late.stream().anyMatch(Sounding::wasJustLate)
-            && (prompt.isEmpty() || now - clearAt > LOSSY_NANOS)
+            && (prompt.isEmpty() ? many || lasting : many && lasting)
             && !crowd.isSwamping()
         ? Reach.POOR
         : Reach.DOUBTFUL;

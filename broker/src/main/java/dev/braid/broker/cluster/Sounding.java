@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
  * later packet hides a lost one, so they feel a loss just as a quiet client does.
  */
 final class Sounding implements Connection.Listener {
+  private static final long PROMPT_NANOS = 50 * Clock.MILLISECOND;
   private static final long LATE_NANOS = 75 * Clock.MILLISECOND;
   private static final long MEMORY_NANOS = 5 * Clock.SECOND;
   private static final long LONE_MEMORY_NANOS = 1_500 * Clock.MILLISECOND;
@@ -87,9 +88,9 @@ final class Sounding implements Connection.Listener {
 
   private void onEcho(PeerMessage.Echo echo) {
     long now = node.nanos();
-    if (now - askedAt < LATE_NANOS) {
+    if (now - askedAt < PROMPT_NANOS) {
       promptUntil = now + JUST_NANOS;
-    } else if (!echo.stalled() && !node.stalls().hasStalled()) {
+    } else if (now - askedAt >= LATE_NANOS && !echo.stalled() && !node.stalls().hasStalled()) {
       lateAt.add(now);
     }
     waiting = false;
