@@ -40,6 +40,8 @@ final class Courier {
   private final Links links;
   private final int districts;
   private final Map<Integer, Home> homes = new TreeMap<>();
+  private Link asked;
+  private long askedAt;
   private long hedgeAt = Long.MIN_VALUE;
 
   Courier(Host host, Links links, int connections) {
@@ -82,10 +84,26 @@ final class Courier {
     }
     boolean ofReplica = links.nodes().size() <= FEW_NODES ? question % 4 != 0 : question % 8 == 0;
     int node = ofReplica ? leaders.another(log) : relays() ? Ids.NO_NODE : links.anyNode();
-    Link link = relays() ? bestRelay(Ids.NO_NODE, null) : links.to(node);
+    Link link = relays() ? relayToAsk() : links.to(node);
     if (link != null) {
       send(link, node == Ids.NO_NODE ? link.node() : node, new Request.Locate(log));
     }
+  }
+
+  /**
+   * A home that has died unnoticed would go on ranking best, so it must answer to be asked again.
+   */
+  private Link relayToAsk() {
+    Link link = bestRelay(Ids.NO_NODE, null);
+    long now = host.loop().nanos();
+    if (link != asked || (link != null && link.heardAt() > askedAt)) {
+      asked = link;
+      askedAt = now;
+    } else if (link != null && now - askedAt >= Leaders.ASK_NANOS) {
+      distrust(link);
+      return bestRelay(Ids.NO_NODE, null);
+    }
+    return link;
   }
 
   static void send(Link link, int node, Request request) {
