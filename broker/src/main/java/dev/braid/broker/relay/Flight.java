@@ -26,7 +26,6 @@ final class Flight {
   private boolean filled;
   private long quickest = Clock.SECOND;
   private long quickestAt;
-  private long queuedNanos;
 
   boolean isEmpty() {
     return sentWeight == takenWeight;
@@ -36,18 +35,14 @@ final class Flight {
     return sentWeight - takenWeight < window;
   }
 
-  /** Whether requests are queueing at the other end. */
+  /** Seldom so for long unless requests queue, since a prompt window that is crowded widens. */
   boolean isCrowded() {
-    return queuedNanos >= CROWDED_NANOS && isWellUsed();
-  }
-
-  private boolean isWellUsed() {
     return sentWeight - takenWeight > window / 2;
   }
 
   void onSent(long now, int weight) {
     sentWeight += weight;
-    filled |= isWellUsed();
+    filled |= isCrowded();
     if (timedWeight == 0) {
       timedWeight = sentWeight;
       timedAt = now;
@@ -63,7 +58,7 @@ final class Flight {
     long trip = now - timedAt;
     quickest = Math.min(trip, quickest + (now - quickestAt) / FORGETTING);
     quickestAt = now;
-    queuedNanos = trip - quickest;
+    long queuedNanos = trip - quickest;
     if (queuedNanos > 2 * CROWDED_NANOS) {
       window = Math.max(NARROWEST, window / 2);
     } else if (filled && queuedNanos < CROWDED_NANOS) {

@@ -3,6 +3,8 @@ package dev.braid.broker.seal;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -76,16 +78,22 @@ final class Relief {
     return plans;
   }
 
-  /** At random, since other logs may be shedding too. */
+  /** At random, since other logs may be shedding too; last, those whose leaders follow this one. */
   private Map<Integer, Double> takers(double load) {
     List<PeerMessage.Load> logs = new ArrayList<>(quietestLogs.get());
     Collections.shuffle(logs, term.node().host().random());
     Map<Integer, Double> takers = new TreeMap<>();
     logs.stream()
         .filter(log -> log.log() != term.log() && log.messagesPerSecond() < load / 2)
+        .sorted(Comparator.comparing(log -> isLedByAFollower(log.log())))
         .limit(WAYS)
         .forEach(log -> takers.put(log.log(), log.messagesPerSecond()));
     return takers;
+  }
+
+  private boolean isLedByAFollower(int log) {
+    int leader = term.directory().log(log).map(LogInfo::leader).orElse(Ids.NO_NODE);
+    return term.replica().voters().stream().anyMatch(voter -> voter.node() == leader);
   }
 
   private List<Lane> heaviest(List<Lane> open) {

@@ -41,7 +41,7 @@ final class Room {
   boolean admit(double messagesPerSecond) {
     double load = logMessagesPerSecond.getAsDouble() + arriving;
     double ceiling = tooMuch / 2 * (1 + (double) (term.nanos() - tooMuchAt) / FORGETTING_NANOS);
-    if (strain.isBehind()
+    if (strain.isResting()
         || load > BUSY_LOG * term.tuning().laneMessagesPerSecond()
         || (load + messagesPerSecond > ceiling && messagesPerSecond > TRICKLE * ceiling)) {
       term.mark("seal.move_declined");

@@ -15,7 +15,11 @@ final class Strain {
   /** Producers that back off make lulls, so a prompt beat does not undo all the late ones. */
   private static final int PROMPT_BEAT_WORTH = 2;
 
+  /** Of logs that were all full, the first to catch up is no quieter than the rest. */
+  private static final int RESTING_BEATS = 20;
+
   private int lateBeats;
+  private int restBeats;
 
   /**
    * A beat in which messages waited and none was saved may be a stall, so it cannot be the first.
@@ -23,6 +27,7 @@ final class Strain {
   void onBeat(long saves, long lateSaves, boolean waiting) {
     boolean late = saves == 0 ? waiting && lateBeats > 0 : 2 * lateSaves > saves;
     lateBeats = Math.clamp(lateBeats + (late ? 1 : -PROMPT_BEAT_WORTH), 0, STRAINED_BEATS);
+    restBeats = isBehind() ? RESTING_BEATS : Math.max(0, restBeats - 1);
   }
 
   /** What it has shed needs time to leave. */
@@ -30,7 +35,11 @@ final class Strain {
     lateBeats = BEHIND_BEATS;
   }
 
-  /** Enough to take on nothing more. */
+  /** Whether it has been behind lately, and should take on nothing more. */
+  boolean isResting() {
+    return restBeats > 0;
+  }
+
   boolean isBehind() {
     return lateBeats >= BEHIND_BEATS;
   }

@@ -296,18 +296,27 @@ public final class ProducerCore implements Link.Listener {
       fail(outbox, "its lane was sealed, and no longer remembers it");
       return;
     }
+    reroute(outbox);
+  }
+
+  private void reroute(Outbox outbox) {
     outboxes.remove(outbox.lane);
     for (Send send : outbox.drain()) {
       pump(enqueue(send));
     }
   }
 
-  /** A lane that has unanswered sends must settle them itself, or later ones would overtake. */
+  /** A lane that may have written a send must settle it itself, or later ones would overtake. */
   private void onMoved(Reply.Moved moved) {
     learn(moved.successors());
-    moved.lanes().stream()
-        .filter(lane -> !outboxes.containsKey(lane))
-        .forEach(lane -> map.replace(lane, moved.successors().lanes()));
+    for (long lane : moved.lanes()) {
+      Outbox outbox = outboxes.get(lane);
+      if (outbox == null) {
+        map.replace(lane, moved.successors().lanes());
+      } else if (outbox.first().doubts == 0 && map.replace(lane, moved.successors().lanes())) {
+        reroute(outbox);
+      }
+    }
   }
 
   private void onNotLeader(Outbox outbox, Routes routes) {

@@ -74,7 +74,7 @@ public sealed interface Reply {
 
   /**
    * Precedes the refusal for a lane that has moved, and names those that left its log with it. It
-   * settles nothing, so it is only for lanes with no unanswered sends.
+   * settles nothing, so it is only for lanes with no sends in doubt.
    */
   @Tag(15)
   record Moved(List<Long> lanes, Routes successors) implements Reply {}

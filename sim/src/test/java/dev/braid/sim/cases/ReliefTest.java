@@ -8,6 +8,7 @@ import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimProducer;
 import java.util.List;
@@ -48,6 +49,10 @@ class ReliefTest {
     shop.run(9);
 
     assertRecovered(crowd);
+    System.out.println(
+        +shop.marks("intake.redirected")
+            + " "
+            + producers.stream().mapToLong(it -> it.core().redirects()).sum());
     assertThat(shop.marks("intake.redirected")).isLessThan(6L * producers.size());
   }
 
@@ -97,6 +102,20 @@ class ReliefTest {
 
     assertThat(logsOf(shop.openLanes())).filteredOn(log -> log == home).hasSizeLessThan(10);
     shop.close();
+  }
+
+  @Test
+  void aLogCountsTheLanesThatAreOnTheirWayToIt() {
+    shop = Shop.byHand(3, 3 * 10);
+    int from = shop.startingLaneOf("hot").log();
+    List<LaneInfo> lanes = shop.startingLanes.stream().filter(it -> it.log() == from).toList();
+    shop.merchants(aKeyForEach(lanes)).ofOrdersAtOnce(100_000).at(60_000);
+    shop.run(0.3);
+    int to = from % 3 + 1;
+    lanes.forEach(lane -> shop.admin.start(new Operation.MoveLane(lane.id(), to), _ -> {}));
+    shop.run(0.3);
+
+    assertThat(shop.marks("seal.move")).as("of 6,000 a second each").isEqualTo(6);
   }
 
   @Test
