@@ -37,11 +37,12 @@ before the change. When a send goes again, and whom a stalled producer asks, are
 
 A producer could hedge only three times at once, and a zone takes ten of its homes. It now saves up enough for half of them, at the same one a second.
 Asking every home at once who is alive would find them sooner, but nearly doubles the packets of a cluster that is only busy.
+A producer that is mostly idle also went on asking one dead home who led, for 3 s. It now distrusts a home that leaves a question unanswered; only the survey shows that.
 The relay that was cut off answered `Busy` once its queue was full, which kept its producers on it. It now says that only of a node that is reading.
 
 ### Connections
 A new node tried its seeds in turn, though only the first three know of a new cluster. It now asks those each time, and one more. Connections to seeds close after 2 s
-idle; those of relays, and of peers in a cluster of over 32, after a minute. The idle controller's time is spread over its heartbeats and reviews, grows with the nodes alone, and was left.
+idle; those of relays, and of peers in a cluster of over 32, after a minute. The idle controller's time is spread over its heartbeats and reviews, and was left.
 
 ## On real machines
 - **Resending after 20 ms collapsed the first relayed sale.** Once the cluster was merely busy, every send went twice: 400,000 a second
@@ -60,4 +61,6 @@ idle; those of relays, and of peers in a cluster of over 32, after a minute. The
   51,000, and the worst second went from 187 to 148 ms; but on other machines, whose differences are as large. Eight cores in place of four do not
   help, since each of the tunnel's processes uses one. What is left is packets: three for each message, one of them a bare TCP acknowledgement.
 - **A split that heard from no other log** kept its children, and nothing moved them: see [relief.md](relief.md).
+- **The tenth again, on the mended code** (runs 7 and 8; 60 VMs of 4 cores, 41 core-hours): cold at the full rate, with a leader killed at the peak. No send failed, none waited a
+  second, and the only changes of leader were the kill and its hand-back. The tunnels had room, but stolen time kept other keys over 50 ms even before the sale.
 - Sixty nodes and 20,000 producers on one shared 32-core machine drove its load to 240. That run was safe, and measured nothing else.
