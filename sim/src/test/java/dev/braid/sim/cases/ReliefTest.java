@@ -49,10 +49,6 @@ class ReliefTest {
     shop.run(9);
 
     assertRecovered(crowd);
-    System.out.println(
-        +shop.marks("intake.redirected")
-            + " "
-            + producers.stream().mapToLong(it -> it.core().redirects()).sum());
     assertThat(shop.marks("intake.redirected")).isLessThan(6L * producers.size());
   }
 
@@ -128,6 +124,17 @@ class ReliefTest {
 
     assertThat(all.acknowledgements().longest()).as("they were full").isGreaterThan(500);
     assertThat(shop.seals()).isEmpty();
+  }
+
+  @Test
+  void aFloodThatTriesEveryRelayDoesNotDeposeItsLeader() {
+    start(Shop.byHand(48, 48), 2_000);
+    shop.cluster.nodes().forEach(it -> it.machine().narrow(PACKETS_PER_SECOND, 4_500 << 10));
+    int terms = terms();
+    from(shop.merchant("hot")).ofBytes(200).at(10_000);
+    shop.run(10);
+
+    assertThat(terms() - terms).as("elections").isZero();
   }
 
   @Test
