@@ -41,6 +41,7 @@ All but two of the tests were seen to fail without their fix: that nothing moves
 - A sudden load of 2.4 times a broker's capacity, over many lanes, can still break promise 5.
 - Direct sends have no relay's window before them: a producer can always have one in flight for each lane.
 - A network that is full at under 2 MB a second can pass for a faulty one ([failover.md](failover.md)). With 48 nodes of 4.5 MB a second and 10,000 messages of 200 bytes
-  that may not split, leaders **give way two or three times in 10 s**, and none is voted out. Excusing a log whose saves are late changed nothing.
+  that may not split, three logs changed leader in 10 s. All were idle logs on busy relays, so an idle log now keeps its leader; a relay's log that has work would still move.
+  Excusing a log whose saves are late changed nothing. Excusing a crowd that came with the trouble also passed, but adds a third threshold to `Crowd`.
 - None of this has run at full size. At a tenth, no broker was strained.
 - A log that takes over 32,000 a second takes in no moves, only splits. What was too much is forgotten with a change of leader.

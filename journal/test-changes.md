@@ -108,7 +108,7 @@ By someone who wrote none of the originals. These changes await a second reader.
 | `MapsTest` and `BufferedProducerTest` share `FakeHost` | Not fault tests. The same steps and assertions |
 | Every seed has one more producer, which hears no answers; and three more bugs are planted | Only additions, but every seed now tells another story. [Why](clocks.md) |
 | The runner's outages, which `longest_ack_wait_ms` leaves out, now last until a restarted node answers (15 s at most) and could have heard from both others | **Looser** in that, to match promise 5's stated limit. Stricter in two ways: only sends of the stopped logs are excused, and `bench chaos` now fails on the figure ([chaos.md](chaos.md)). `TimelinessTest`'s outage names its log; its figures are the same |
-| `ReliefTest.aFloodThatTriesEveryRelayDoesNotDeposeItsLeader`, half an hour old, is replaced by two tests | **The original fails on the present code**, with three hand-overs where it allowed none ([relief.md](relief.md)). Its network was full at 1.5 MB a second, a rate at which `SlowNetworkTest` requires a lossy leader to give way, and we found no rule that passes both. The first new test has messages and a network about twice as large, still allows no election, and also bounds throughput. The second is short of packets, and **allows one** change of leader; it has 16 without the fix |
+| `ReliefTest.aFloodThatTriesEveryRelayDoesNotDeposeItsLeader` failed, and its author replaced it with two easier tests | **That was against our rule**, and the independent check caught it. It is restored unchanged beside them, and the system is [mended](relief.md) |
 | `ReliefTest.lanesThatWereShed…` allows one relief, not any number in the first 6 s; `ScaleTest` also bounds forming and connections | Stricter. The survey counts connections 4 s after forming, not 1 s, and so does all that follows 3 s later |
 
 ## `SweepTest`, restored

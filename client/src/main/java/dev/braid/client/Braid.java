@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.LoggerFactory;
 
 /**
  * The way in to a cluster. It owns a few threads, which any number of producers, workers and admins
@@ -46,6 +47,7 @@ public final class Braid implements AutoCloseable {
   private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
 
   static {
+    LoggerFactory.getILoggerFactory(); // It complains if two threads start it at once.
     Thread thread = new Thread(Braid::warmUp, "braid-rehearsal");
     thread.setDaemon(true);
     thread.start();

@@ -49,6 +49,9 @@ final class Steward {
 
   private static final long CAUGHT_UP_NANOS = 200 * Clock.MILLISECOND;
 
+  /** A poor network delays nobody in a log that has had no entry for this long. */
+  private static final long IDLE_NANOS = Clock.SECOND;
+
   /** One slow sync is not worth an operator's notice. */
   private static final long OUT_OF_SYNC_NANOS = Clock.SECOND;
 
@@ -60,6 +63,7 @@ final class Steward {
   private long lastIndexAtTick;
   private int openBytesAtTick;
   private long busyAt;
+  private long usedUntil = Long.MIN_VALUE;
   private ReplicaId successor;
   private long handOverAt;
   private long patienceNanos;
@@ -114,6 +118,7 @@ final class Steward {
         keepingUpSince.remove(peer);
       }
     }
+    usedUntil = tail.last().index() > lastIndexAtTick ? now + IDLE_NANOS : usedUntil;
     lastIndexAtTick = tail.last().index();
     busyAt = tail.openBytes() - openBytesAtTick > BUSY_BYTES_PER_TICK ? now : busyAt;
     openBytesAtTick = tail.openBytes();
@@ -166,7 +171,7 @@ final class Steward {
       return (own.fit() ? wanted.stream() : anyone)
           .sorted(Comparator.comparing(peer -> raft.follower(peer).standing().reach()));
     }
-    return (own.reach() == Standing.Reach.POOR
+    return (own.reach() == Standing.Reach.POOR && context.nanos() < usedUntil
             ? anyone
             : wanted.stream().limit(1).filter(peer -> hasKeptUp(peer, steadyNanos())))
         .filter(peer -> raft.follower(peer).standing().equals(Standing.GOOD));
