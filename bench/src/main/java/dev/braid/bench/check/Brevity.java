@@ -1,13 +1,14 @@
 package dev.braid.bench.check;
 
+import dev.braid.bench.check.Tally.Pardon;
 import dev.braid.bench.history.Lineage.Lane;
 import dev.braid.bench.history.Send;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline;
-import dev.braid.bench.history.Timeline.Outage;
 import dev.braid.bench.history.Timeline.Strike;
 import java.util.List;
+import java.util.Set;
 
 /** Times sends for promise 5, which does not cover the time when their log had no majority. */
 final class Brevity {
@@ -17,15 +18,20 @@ final class Brevity {
   private final Timeline timeline;
   private final List<Stoppage> stoppages;
 
-  Brevity(Timeline timeline) {
+  Brevity(Timeline timeline, Pardon pardon) {
     this.timeline = timeline;
     this.stoppages =
-        timeline.outages().stream().map(it -> new Stoppage(it.time(), rangesOf(it))).toList();
+        timeline.outages().stream()
+            .map(
+                it ->
+                    new Stoppage(
+                        it.time(), rangesOf(pardon == Pardon.OUTAGES ? it.logs() : it.felled())))
+            .toList();
   }
 
-  private List<Span> rangesOf(Outage outage) {
+  private List<Span> rangesOf(Set<Integer> logs) {
     return timeline.lineage().lanes().stream()
-        .filter(lane -> outage.logs().contains(lane.log()))
+        .filter(lane -> logs.contains(lane.log()))
         .map(Lane::range)
         .distinct()
         .toList();

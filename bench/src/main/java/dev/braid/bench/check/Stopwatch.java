@@ -1,20 +1,23 @@
 package dev.braid.bench.check;
 
 import dev.braid.bench.check.Tally.Cell;
+import dev.braid.bench.check.Tally.Pardon;
 import dev.braid.bench.history.Lineage.Lane;
 import dev.braid.bench.history.Send;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /** Sorts each message's waits into the cells of a {@link Tally}, for promises 5 and 6. */
 final class Stopwatch {
   private final Timeline timeline;
   private final Tally tally;
   private final Excuses excuses;
-  private final Brevity brevity;
+  private final Map<Pardon, Brevity> brevities = new EnumMap<>(Pardon.class);
   private final List<Backlog> backlogs;
   private final KeyClass[] classes;
 
@@ -22,7 +25,9 @@ final class Stopwatch {
     this.timeline = timeline;
     this.tally = tally;
     this.excuses = new Excuses(timeline);
-    this.brevity = new Brevity(timeline);
+    for (Pardon pardon : Pardon.values()) {
+      brevities.put(pardon, new Brevity(timeline, pardon));
+    }
     this.backlogs = Backlog.of(timeline.workload());
     this.classes = classify(timeline);
   }
@@ -65,7 +70,9 @@ final class Stopwatch {
         .cell(cell(send, Cell.ACK, excused, Cell.TICKS_PER_SECOND))
         .record(send.scheduled(), acked);
 
-    tally.ackWaited(brevity.waitOf(send, position), () -> brevity.explain(send, position));
+    brevities.forEach(
+        (pardon, it) ->
+            tally.ackWaited(pardon, it.waitOf(send, position), () -> it.explain(send, position)));
   }
 
   /** Times a first delivery, which may have been at {@link Time#NEVER}. */

@@ -53,6 +53,14 @@ public final class Tally {
     }
   }
 
+  /** What is left out of a wait. */
+  public enum Pardon {
+    /** The time in which most of its log's replicas were under a fault. */
+    MAJORITY_DOWN,
+    /** That, and the time until they had started and could be trusted. */
+    OUTAGES
+  }
+
   /** {@code nanos} may be {@link Time#NEVER}. */
   public record Wait(long nanos, String explanation) {}
 
@@ -69,7 +77,7 @@ public final class Tally {
       List<Reading> readings,
       Map<Integer, Long> drainedAt,
       Latencies lag,
-      Wait longestAckWait) {}
+      Map<Pardon, Wait> longestWaits) {}
 
   private final Map<Violation, Long> violations = new EnumMap<>(Violation.class);
   private final Map<Violation, List<String>> examples = new EnumMap<>(Violation.class);
@@ -78,9 +86,12 @@ public final class Tally {
   private final Map<GroupLane, Reading> readings = new ConcurrentHashMap<>();
   private final Map<Integer, Long> drainedAt = new ConcurrentHashMap<>();
   private final Latencies lag = new Latencies();
-  private volatile Wait longestAckWait = new Wait(0, "");
+  private final Map<Pardon, Wait> longestWaits = new ConcurrentHashMap<>();
 
   public Tally() {
+    for (Pardon pardon : Pardon.values()) {
+      longestWaits.put(pardon, new Wait(0, ""));
+    }
     for (Count count : Count.values()) {
       counts.put(count, new LongAdder());
     }
@@ -118,14 +129,14 @@ public final class Tally {
     }
   }
 
-  void ackWaited(long nanos, Supplier<String> explanation) {
-    if (nanos > longestAckWait.nanos()) {
-      keepIfLongest(new Wait(nanos, explanation.get()));
+  void ackWaited(Pardon pardon, long nanos, Supplier<String> explanation) {
+    if (nanos > longestWait(pardon).nanos()) {
+      keepIfLongest(pardon, new Wait(nanos, explanation.get()));
     }
   }
 
-  private synchronized void keepIfLongest(Wait wait) {
-    longestAckWait = wait.nanos() > longestAckWait.nanos() ? wait : longestAckWait;
+  private void keepIfLongest(Pardon pardon, Wait wait) {
+    longestWaits.merge(pardon, wait, (old, _) -> wait.nanos() > old.nanos() ? wait : old);
   }
 
   Map<GroupLane, Reading> readings() {
@@ -158,8 +169,8 @@ public final class Tally {
     return lag;
   }
 
-  public Wait longestAckWait() {
-    return longestAckWait;
+  public Wait longestWait(Pardon pardon) {
+    return longestWaits.get(pardon);
   }
 
   public synchronized Part part() {
@@ -173,7 +184,7 @@ public final class Tally {
         List.copyOf(readings.values()),
         drainedAt,
         lag,
-        longestAckWait());
+        Map.copyOf(longestWaits));
   }
 
   public synchronized void add(Part part) {
@@ -184,6 +195,6 @@ public final class Tally {
     part.readings().forEach(this::read);
     part.drainedAt().forEach(this::backlogRead);
     lag.add(part.lag());
-    keepIfLongest(part.longestAckWait());
+    part.longestWaits().forEach(this::keepIfLongest);
   }
 }

@@ -55,11 +55,14 @@ public record Timeline(
   /**
    * A time in which some logs had no majority.
    *
+   * @param felled those of the logs that had most of their replicas under a fault. The rest were
+   *     waiting for a node to start, or for a restarted replica to be trusted
    * @param waiting the nodes that had restarted, and needed to hear from one that was down
    */
-  public record Outage(Span time, Set<Integer> logs, Set<Integer> down, Set<Integer> waiting) {
+  public record Outage(
+      Span time, Set<Integer> logs, Set<Integer> felled, Set<Integer> down, Set<Integer> waiting) {
     public Outage endedAt(long now) {
-      return new Outage(new Span(time.start(), now), logs, down, waiting);
+      return new Outage(new Span(time.start(), now), logs, felled, down, waiting);
     }
 
     public String what() {

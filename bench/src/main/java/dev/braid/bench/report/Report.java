@@ -9,6 +9,7 @@ import dev.braid.bench.check.KeyClass;
 import dev.braid.bench.check.Latencies;
 import dev.braid.bench.check.Tally;
 import dev.braid.bench.check.Tally.Count;
+import dev.braid.bench.check.Tally.Pardon;
 import dev.braid.bench.check.Violation;
 import dev.braid.bench.history.Lineage;
 import dev.braid.bench.history.Lineage.Seal;
@@ -81,7 +82,8 @@ public final class Report {
             .flatMap(Optional::stream)
             .max(Double::compare)
             .orElse(null));
-    put(json, "longest_ack_wait_ms", seconds(tally.longestAckWait().nanos(), 0) * 1e3);
+    put(json, "longest_ack_wait_ms", longestWaitMillis(Pardon.MAJORITY_DOWN));
+    put(json, "longest_wait_outside_outages_ms", longestWaitMillis(Pardon.OUTAGES));
     Workload workload = timeline.workload();
     put(
         json,
@@ -107,6 +109,10 @@ public final class Report {
 
   private static double seconds(long until, long from) {
     return until == Time.NEVER ? Double.POSITIVE_INFINITY : Time.seconds(until - from);
+  }
+
+  private double longestWaitMillis(Pardon pardon) {
+    return seconds(tally.longestWait(pardon).nanos(), 0) * 1e3;
   }
 
   private static double seconds(Timeline.Outage outage) {
@@ -195,9 +201,8 @@ public final class Report {
   }
 
   private void addVerdict() {
-    boolean brief = require("longest_ack_wait_ms", value -> value <= BRIEF_MILLIS, "at most 5000");
-    json.put("brief", brief);
-    boolean timely = brief;
+    json.put("brief", longestWaitMillis(Pardon.OUTAGES) <= BRIEF_MILLIS);
+    boolean timely = require("longest_ack_wait_ms", value -> value <= BRIEF_MILLIS, "at most 5000");
     timely &= require("quiet_worst_second_p99_ms", value -> value < QUIET_MILLIS, "under 50");
     timely &=
         require(
@@ -234,8 +239,9 @@ public final class Report {
                             Time.show(it.time().start()),
                             Time.show(it.time().overlap(0, timeline.drainedAt())),
                             it.what())));
-    if (!isBrief()) {
-      notes.add("the longest wait was of " + tally.longestAckWait().explanation());
+    Pardon pardon = isBrief() ? Pardon.MAJORITY_DOWN : Pardon.OUTAGES;
+    if (longestWaitMillis(pardon) > BRIEF_MILLIS) {
+      notes.add("the longest wait was of " + tally.longestWait(pardon).explanation());
     }
     return notes;
   }
@@ -285,7 +291,7 @@ public final class Report {
     return figure("safe").booleanValue() && problems.isEmpty();
   }
 
-  /** Whether promise 5 held. */
+  /** Whether promise 5 held outside the outages. Being timely asks more. */
   public boolean isBrief() {
     return figure("brief").booleanValue();
   }

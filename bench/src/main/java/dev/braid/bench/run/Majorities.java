@@ -19,6 +19,9 @@ import java.util.TreeSet;
  */
 final class Majorities {
   /** A node is here once for each fault that it suffers. */
+  private final List<Integer> felled = new ArrayList<>();
+
+  /** The same, and those that are still starting. */
   private final List<Integer> down = new ArrayList<>();
 
   /** For each node that has restarted, those that it has had no chance to hear from since. */
@@ -28,7 +31,14 @@ final class Majorities {
   private long now = Long.MIN_VALUE;
 
   synchronized void onDown(List<Integer> nodes, Map<Integer, Snapshot.Log> logs, long at) {
+    felled.addAll(nodes);
     down.addAll(nodes);
+    review(logs, at);
+  }
+
+  /** A restart has begun. {@link #onUp} follows. */
+  synchronized void onLaunched(List<Integer> nodes, Map<Integer, Snapshot.Log> logs, long at) {
+    nodes.forEach(felled::remove);
     review(logs, at);
   }
 
@@ -37,6 +47,8 @@ final class Majorities {
     nodes.forEach(down::remove);
     if (restarted) {
       nodes.forEach(node -> unheard.put(node, new HashSet<>(down)));
+    } else {
+      nodes.forEach(felled::remove);
     }
     unheard.forEach(
         (node, others) -> others.removeIf(other -> !down.contains(node) && !down.contains(other)));
@@ -49,6 +61,7 @@ final class Majorities {
       outages.add(outages.removeLast().endedAt(now));
     }
     Set<Integer> stopped = new TreeSet<>();
+    Set<Integer> felledLogs = new TreeSet<>();
     Set<Integer> waiting = new TreeSet<>();
     logs.forEach(
         (id, log) -> {
@@ -57,9 +70,13 @@ final class Majorities {
             stopped.add(id);
             absent.stream().filter(node -> !down.contains(node)).forEach(waiting::add);
           }
+          if (2 * absent.stream().filter(felled::contains).count() > log.replicas().size()) {
+            felledLogs.add(id);
+          }
         });
     if (!stopped.isEmpty()) {
-      outages.add(new Outage(new Span(now, Time.NEVER), stopped, new TreeSet<>(down), waiting));
+      outages.add(
+          new Outage(new Span(now, Time.NEVER), stopped, felledLogs, new TreeSet<>(down), waiting));
     }
   }
 

@@ -152,6 +152,7 @@ final class Nemesis {
       strikes.set(index, strikes.get(index).undone(clock.now()));
       boolean restarted = fault.action().endsTheProcess();
       if (restarted) {
+        majorities.onLaunched(felled, observer.latest().logs(), clock.now());
         awaitStart(victims);
       }
       majorities.onUp(felled, restarted, observer.latest().logs(), clock.now());

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Promises 5 and 6: which waits count, in which class, and which are excused. */
 class TimelinessTest {
+  private static final Span OUTAGE = new Span(millis(1_000), millis(7_000));
+
   private static final String QUIET = "quiet_worst_second_p99_ms";
 
   private final Story story = new Story();
@@ -121,9 +123,18 @@ class TimelinessTest {
     assertThat(report.figure("notes").toString()).contains("message 6 ", "the faults were [kill]");
   }
 
+  @Test
+  void theWaitForARestartedReplicaToBeTrustedIsBriefButNotTimely() throws IOException {
+    story.settle(6, OTHER, Outcome.ACKED, 9_400);
+    story.outages.add(new Outage(OUTAGE, Set.of(2), Set.of(), Set.of(1), Set.of(2)));
+    assertThat(figure("longest_ack_wait_ms")).isEqualTo(9_000);
+    assertThat(report.figure("longest_wait_outside_outages_ms").doubleValue()).isEqualTo(3_000);
+    assertThat(report.isBrief()).isTrue();
+    assertThat(report.figure("misses").toString()).contains("longest_ack_wait_ms");
+  }
+
   private void outage(int log) {
-    story.outages.add(
-        new Outage(new Span(millis(1_000), millis(7_000)), Set.of(log), Set.of(1, 2), Set.of()));
+    story.outages.add(new Outage(OUTAGE, Set.of(log), Set.of(log), Set.of(1, 2), Set.of()));
   }
 
   @Test

@@ -22,8 +22,9 @@ class MajoritiesTest {
     overlap(true);
     assertThat(majorities.outages())
         .containsExactly(
-            new Outage(new Span(2, 4), Set.of(1), Set.of(2, 3), Set.of()),
-            new Outage(new Span(4, 47), Set.of(1), Set.of(3), Set.of(2)));
+            new Outage(new Span(2, 3), Set.of(1), Set.of(1), Set.of(2, 3), Set.of()),
+            new Outage(new Span(3, 4), Set.of(1), Set.of(), Set.of(2, 3), Set.of()),
+            new Outage(new Span(4, 47), Set.of(1), Set.of(), Set.of(3), Set.of(2)));
   }
 
   @Test
@@ -46,6 +47,9 @@ class MajoritiesTest {
   private void overlap(boolean restarts) {
     majorities.onDown(List.of(2), LOGS, 0);
     majorities.onDown(List.of(3), LOGS, 2);
+    if (restarts) {
+      majorities.onLaunched(List.of(2), LOGS, 3);
+    }
     majorities.onUp(List.of(2), restarts, LOGS, 4);
     majorities.onUp(List.of(3), true, LOGS, 47);
   }
