@@ -148,16 +148,16 @@ class ReliefTest {
     assertThat(flood.sends()).filteredOn(Sent::isSaved).hasSizeGreaterThan(30_000);
   }
 
-  /** So little gets in that it may pass for a faulty network, and the first leader give way. */
+  /** So little gets in that it could pass for a faulty network. */
   @Test
-  void aFloodOfPacketsDoesNotDeposeOneLeaderAfterAnother() {
+  void aFloodOfPacketsDoesNotDeposeItsLeader() {
     start(Shop.byHand(48, 48), 2_000);
     shop.cluster.nodes().forEach(it -> it.machine().narrow(8_000, 14_000 << 10));
     int terms = terms();
     from(shop.merchant("hot")).ofBytes(450).at(10_000);
     shop.run(9);
 
-    assertThat(terms() - terms).as("elections").isLessThanOrEqualTo(1);
+    assertThat(terms() - terms).as("elections").isZero();
   }
 
   private void start(Shop opened, int producerCount) {
