@@ -3,7 +3,8 @@
 Written by someone who wrote none of Braid, from the design's promises, `docs/` and the public client's Javadoc. The broker's
 code and tests, and the bench's checker, were not read. (The client's public package was read whole, bodies included.)
 There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the second check](#the-second-check).
-A third did the same after the next round of work: [the last check](#the-last-check). A fourth repeated it [after the crash's fix](#after-the-crashs-fix).
+A third did the same after the next round of work: [the last check](#the-last-check). A fourth repeated it [after the crash's fix](#after-the-crashs-fix),
+and a fifth [after the third round](#after-the-third-round).
 
 `audit/run` repeats it on one machine. [Its README](../audit/README.md) has the plan of faults for several.
 
@@ -80,6 +81,25 @@ Listed at baa391f. The seven promises are unchanged, and so is the checker. Thes
 | 2, 5 | 3 s for a seek just after a failure; a second failure stops a log until the node returns | The first is not checked. In the second, writes waited up to 6.8 s, and none was lost |
 | README, protocol | 300 brokers were safe; windows narrow under overload | Not checked |
 | operations, security | A flood leaves the page cache; the HTTP port's bounds; the steps to install; the alerts | Not checked |
+
+### What the third round added, and what these lists had missed
+
+The seven promises, the driver and the checker are still unchanged.
+
+| where | claim | does the driver check it? |
+| --- | --- | --- |
+| 4 | No clock can shorten a producer's 2 minutes; wrong clocks may only make a send "unknown" sooner | In part: `STORED_ONCE`, with one clock an hour out for 6 s, and no answer lost meanwhile |
+| 6 | A leader that loses 10% of its packets gives way in 3 to 5 s, unless its traffic has surged | No rule does. It is read from the history |
+| 6 | The stall at a hand-back after a partition is fixed | Yes: `QUIET`, after three partitions |
+| architecture | A node that has just started gets no log or lane for 7 s | No rule does. Its logs are read from the history |
+| architecture | A cliff is believed in 10 ms; lane-mates are redirected first | Only by their effect: `QUIET`, in a sale's first second |
+| 6, protocol | A split key's sends may wait 20 ms for a packet and about a second for a redirect, and are sure of a quarter of a log that is behind | Only that they wait under 5 s: `BRIEF` |
+| architecture, protocol | A log that is late for a second sheds lanes, which later go home; `Moved` settles nothing | No: the load is too light to aim at it. Any move is held to the rules of order and `LINEAGE` |
+| architecture | Reading a backlog yields to commits; a silent follower is read around | No: no group falls far behind |
+| protocol | A client hangs up on a node that ignores it for 3 s | Only by its effect: `QUIET` |
+| design | A merge never goes below the topic's starting lanes; a burst of resends is not heat; a worker shares its time fairly among its slices | No |
+| design | A replica is replaced at a pace that keeps promise 6 | Yes: `QUIET`, after the machine is destroyed, but with little to copy |
+| design | A single node says that it is unreplicated; an empty disk never founds a log | The second only: `audit/run`'s wipe |
 
 ## How it is judged
 
