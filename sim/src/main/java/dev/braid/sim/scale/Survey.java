@@ -85,7 +85,7 @@ public final class Survey {
   private void form() {
     await("forming", () -> cluster.nodes().stream().allMatch(SimNode::isReady));
     note("forming: the controller's longest task, ms", controller.longestTaskNanos / 1e6);
-    world.runFor(SECOND);
+    world.runFor(4 * SECOND);
     note("a broker's connections to peers, idle", broker.machine.connections());
   }
 
