@@ -150,7 +150,9 @@ final class Sweep {
     throttle.onReadEnded(answer.id());
     PageRequest request = read.message.request();
     boolean own = read.node == term.node().id();
-    if (answer.bytes().contains(PeerMessage.WasRead.NOT_SENT)) {
+    // A worker that the leader cannot reach is no reason to stop reading for the others.
+    boolean excused = own && answer.to() > request.from();
+    if (answer.bytes().contains(PeerMessage.WasRead.NOT_SENT) && !excused) {
       shunnedUntil.put(read.node, term.nanos() + (own ? SHUN_SELF_NANOS : SHUN_FOLLOWER_NANOS));
     }
     for (int i = 0; i < read.flows.size(); i++) {
