@@ -70,6 +70,11 @@ public final class Member {
     return status().busy() + promisedLoad;
   }
 
+  /** Whether it has twice running been less busy than this. Once may be one late page. */
+  boolean hasStayedBelow(double busy) {
+    return earlier != null && Math.max(earlier.status.busy(), status().busy()) < busy;
+  }
+
   int slices() {
     return status().slices() + promisedSlices;
   }

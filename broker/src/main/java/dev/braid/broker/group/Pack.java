@@ -105,7 +105,7 @@ record Pack(List<Flow> flows, double messageBytes) {
     return flow.hasRoom()
         && flow.credit.used() < DRY
         && member != null
-        && member.status().busy() < IDLE_BELOW;
+        && member.hasStayedBelow(IDLE_BELOW);
   }
 
   private static List<Flow> those(List<Flow> flows, Predicate<Flow> test) {
