@@ -45,6 +45,7 @@ final class Throttle {
   private double window = 1;
   private long readAt;
   private long usualCommitNanos;
+  private long commits;
   private boolean roundDue;
 
   Throttle(Term term) {
@@ -90,8 +91,11 @@ final class Throttle {
   }
 
   void onCommit(long nanos) {
+    // A new leader may read from its first moment, and must learn what is usual meanwhile.
+    if (isAtRest() || commits < USUAL_COMMITS) {
+      usualCommitNanos += (nanos - usualCommitNanos) / Math.min(++commits, USUAL_COMMITS);
+    }
     if (isAtRest()) {
-      usualCommitNanos += (nanos - usualCommitNanos) / USUAL_COMMITS;
       window = 1;
     } else if (nanos > 2 * usualCommitNanos + SLOWER_NANOS) {
       term.mark("group.yielded");
