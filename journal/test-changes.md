@@ -121,5 +121,7 @@ By someone who wrote none of the originals. These changes await a second reader.
 | `slicesThatAHiccupParted…` failed with seeds 2 and 4 | The system was at fault. The test only shares its sum with the new case. Seeds 1 to 10 pass |
 | 4b2bb4c leaves scrubbing out of the count of reads | As strict. In the three older cases that count scans, no segment is scrubbed: seed 1 gives 1.13, 1.16 and 1.06 either way. In the hiccup cases scrubbing reads 12 MB a second whatever the slices do, so even one pack counts as 3.9 scans |
 
-Not mended: `aSilentFollower…` finds no resend with seed 4, where no read was under way at the follower when it paused. `workersThatAllStall…` fails with seed 7,
-and `deathsCost…` with seed 3; those two are the system's.
+`workersThatAllStall…` failed with seed 7 and `deathsCost…` with seed 3. The system [was mended](backlogs.md), and they are unchanged.
+
+`aSilentFollower…` missed its aim with seed 4: the follower paused between reads, and the leader asked it for no more, so there was nothing to resend.
+It now pauses when it next reads its disk. The bounds are the same. Seeds 1 to 10 pass; with the leader's timeout removed, 1 and 4 never catch up. This awaits a second reader.

@@ -11,6 +11,7 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimWorker;
+import dev.braid.sim.world.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -154,6 +155,10 @@ class SweepTest {
     startDraining();
     SimNode follower =
         shop.cluster.nodes().stream().filter(it -> !it.leads(lane.log())).findFirst().orElseThrow();
+    // In the middle of a read: between two, the leader may give up on it before its turn comes.
+    SimDisk disk = follower.machine().disk();
+    long read = disk.bytesRead();
+    assertThat(shop.world.runUntil(() -> disk.bytesRead() > read, SECOND)).isTrue();
     follower.machine().pause();
 
     assertThat(nanosToDrain()).isLessThan(IDEAL_NANOS + SECOND);
