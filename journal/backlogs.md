@@ -24,9 +24,11 @@ backlog reports once for each quarter of it.
   never kept pace again: 3.1 scans after one pause. It now leaves a shared backlog alone.
 - Making every slice wait 500 ms after a cut that had too few helpers. The next helpers all went to the pieces just cut: 2.8 scans.
 - Parting only when workers are 40% idle, not 25%. No pack parted by mistake, but the lightest slices' workers lost 30% of their time.
+- Believing one status. Two workers ran dry for a moment, and their pack parted: 2.1 scans. It now takes two statuses in a row.
+- Taking a page that could not be sent for a failed read. The leader read for a dead worker, shunned itself, and so stopped the survivors for 200 ms.
 
 A dead worker holds its pack for up to 100 ms, less what the others have in hand. Parting still goes by a worker's own figure for how
-busy it has just been, and now and then errs: with seeds 1 to 10, one run of `SweepTest` in 130 read twice for a while, and in one a survivor lost 176 ms.
+busy it has been, so a longer lull can still cost a scan.
 
 **Measured**, in single runs, all safe, on a shared VM whose host took up to a third of its cores:
 
@@ -58,6 +60,7 @@ These are single runs, all safe. The cold one gave 32 when warm, but 219 as its 
 - **The throttle** plans at most once in 2 ms, however many reports come. Its window of reads starts at one, and halves when a commit takes
   10 ms more than twice the usual. It first grew by an eighth with each read, as in the table. That was full speed within 0.3 s, just when the
   compilers are busiest, and far too slow on a cold disk; so it now grows by one in 300 ms. A slice that has only just slipped out of memory needs no place in it.
+  A new leader learns the usual time from its first 16 commits, even while it reads; it used to take it for zero, and crawl.
 - **Read-ahead** fetched the other replicas' stretches too. Without it the disk read about 1.2 times the backlog, not 2.5, and no sync took over 12 ms.
   The throttle had a part in the latter: they were not measured apart. Recovery reads in order, so it keeps its read-ahead.
 - **Not built:** sending pages without the loop or the heap. Encoding them is 3% of the leader's loop, and collections took 11 ms at most.
@@ -65,5 +68,8 @@ These are single runs, all safe. The cold one gave 32 when warm, but 219 as its 
 
 **What is left.** No one stall, but a fuller machine: at 1.7 million messages a second, everyone's median goes from 7 ms to 20. From a cold disk, quiet lanes'
 scattered records filled the window for the first second. And before any drain, 125,000 messages a second in one unsplit lane nearly fill its leader's loop.
+
+`ThrottleTest` fails with seeds 2 and 3 of the first ten. Its 80 ms syncs are near the limit for a slow disk, so now and then the leader hands over
+to a peer that is no better. The election costs up to a second, and the new leader takes the slow commits for usual.
 
 **A seek** waited out a whole lease. Each log now tells the controller when the old group's slices have come back (`Recalls`).

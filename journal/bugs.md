@@ -85,3 +85,6 @@
 | Nodes that stalled together blamed each other, and held elections. | A scripted test, once the commit pace shifted its timing. | `SlowNetworkTest.aStallOfEveryNodeElectsNobody` |
 | A new node was given lanes while its code was cold, and removing a replica stalled the disk: 79 and 128 ms ([failover.md](failover.md)). | Planned changes under load, on real processes. | `NodesTest.aNewNodeIsGivenNoLanes…`; the removal's pace has no test |
 | Voters started a new election if their candidate was slow, as a node is that has never led. | A rolling restart on real processes. | `HandBackTest.aWinnerThatIsSlow…` |
+| A leader that could not send to one dead worker stopped reading its backlog for the others, for 200 ms ([backlogs.md](backlogs.md)). | `SweepTest` with other seeds. | `SweepTest.deathsCost…`, with seed 3 |
+| A pack parted because two workers had each reported one idle moment, and read its backlog twice. | `SweepTest` with other seeds. | `SweepTest.workersThatAllStall…`, with seed 7 |
+| A leader that began its term with a backlog took every commit over 10 ms for a slowed one, and kept its reads at their slowest. | `ThrottleTest` with other seeds. | `ThrottleTest`, with seed 7 |
