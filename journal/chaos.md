@@ -39,4 +39,4 @@ The log had one replica that was sound, one that was dead, and one that was empt
 
 **The report was wrong to hide that.** It took a node for up as soon as its process was launched. It now lists each outage and its cause, and counts a restarted replica only once its node
 answers and could have heard from both others (`Majorities`). That excuses more time than before. But it excuses fewer sends, only those of the stopped logs, and a chaos run now **fails** if any
-other wait is over 5 s, where it used to judge no time at all.
+other wait is over 5 s, where it used to judge no time at all. That looser figure has [a name of its own](test-changes.md#the-second-reading-of-these), and `timely` does not use it.

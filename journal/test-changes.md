@@ -98,7 +98,7 @@ Other edits follow renamed or reshaped code, or only add. The three changes to `
 
 ## Mended since
 
-By someone who wrote none of the originals. These changes await a second reader.
+By someone who wrote none of the originals. The second reader's verdicts are [below](#the-second-reading-of-these).
 
 | Change | Why, and how it was checked |
 | --- | --- |
@@ -113,7 +113,7 @@ By someone who wrote none of the originals. These changes await a second reader.
 
 ## `SweepTest`, restored
 
-By someone who wrote none of the originals. These changes await a second reader.
+By someone who wrote none of the originals. The second reader's verdicts are [below](#the-second-reading-of-these).
 
 | Change | Why, and how it was checked |
 | --- | --- |
@@ -125,3 +125,22 @@ By someone who wrote none of the originals. These changes await a second reader.
 
 `aSilentFollower…` missed its aim with seed 4: the follower paused between reads, and the leader asked it for no more, so there was nothing to resend.
 It now pauses when it next reads its disk. The bounds are the same. Seeds 1 to 10 pass; with the leader's timeout removed, 1 and 4 never catch up. This awaits a second reader.
+
+## The second reading of these
+
+By someone who wrote none of the code. No file in `workloads` changed, nor `OverlapTest`; `SlowNetworkTest` only gained cases.
+
+| Change | Verdict |
+| --- | --- |
+| `longest_ack_wait_ms` left out the wait for a restarted replica | **Weaker, and so were `timely` and `expect`. Restored.** It leaves out only time with most of the send's log under a fault. The looser figure is now `longest_wait_outside_outages_ms`, which only chaos is judged by. With every node killed they were 2,746 and 1,164 ms. A report that has `outages` but not the new field gives the looser figure under the old name |
+| `ReliefTest`'s first flood, eased | **Weaker. Restored**, and passes with seeds 1 to 5. A busy relay can still take its network for a poor one: the mend only keeps idle logs from moving |
+| The flood of packets allowed one election | Now none |
+| `CrowdingTest.aHeavyLane…`: the light lanes' bound went from 200 to 600 ms before its first commit | 200 was wrong: they wait 486 ms without the change, and 506 with it. That bound says little, since it holds with no deferring at all; `aQuietLaneOvertakes…` catches that. The heavy lane's bound fails without the change |
+| The survey waits 4 s after forming, not 1 s | The older bounds hold either way. The new one needs it: a broker has 41 connections after 1 s, and 28 after 4 |
+| `SweepTest`, restored | The first fault exactly, and it fails on the code before the mend. **Seed 7 of 1 to 10 still fails**: 2.14 scans, against 1.6 |
+| `RelayTest`, `CalledOffTest`, `ImpairmentsTest`, `NetworkTest` for `RankingTest` | As strict or stricter. Each fails when what it guards is taken out |
+| `Shoppers`' producer that hears no answers | It removes no check. Client faults are shared among one more machine |
+| A node is cold for 7 s; the pace is 4 ms | No test was edited for either, and with no cold period only its own two tests fail. Random seeds hand over less: 249 of 400 do, against 303, and 30 abandon one, against 46 |
+| The runner's compiler flags, and `Wheel`'s sort | The same schedule: `TrafficTest` fails if the sort is wrong. The flags flatter latency against an application's JVM, and the manual now says that they are there |
+
+The changes to the runner and to the flood of packets are this reader's. They only tighten, and have had no second reader.
