@@ -111,8 +111,7 @@ final class ClusterCommand {
   private static LocalCluster grow(LocalCluster cluster, Integer nodes, boolean secure) {
     if (secure && cluster.authority().isEmpty()) {
       throw new IllegalArgumentException(
-          "that folder holds a cluster that has no credentials; 'cluster down --delete' removes"
-              + " it");
+          "that folder holds a cluster with no credentials; 'cluster down --delete' removes it");
     } else if (nodes != null && nodes < cluster.nodes().size()) {
       throw new IllegalArgumentException(
           "that folder holds a cluster of %d nodes; 'cluster down --delete' removes it"
