@@ -124,7 +124,7 @@ By someone who wrote none of the originals. The second reader's verdicts are [be
 `workersThatAllStall…` failed with seed 7 and `deathsCost…` with seed 3. The system [was mended](backlogs.md), and they are unchanged.
 
 `aSilentFollower…` missed its aim with seed 4: the follower paused between reads, and the leader asked it for no more, so there was nothing to resend.
-It now pauses when it next reads its disk. The bounds are the same. Seeds 1 to 10 pass; with the leader's timeout removed, 1 and 4 never catch up. This awaits a second reader.
+It now pauses when it next reads its disk. The bounds are the same. Seeds 1 to 10 pass; with the leader's timeout removed, 1 and 4 never catch up.
 
 ## The second reading of these
 
@@ -137,7 +137,8 @@ By someone who wrote none of the code. No file in `workloads` changed, nor `Over
 | The flood of packets allowed one election | Now none |
 | `CrowdingTest.aHeavyLane…`: the light lanes' bound went from 200 to 600 ms before its first commit | 200 was wrong: they wait 486 ms without the change, and 506 with it. That bound says little, since it holds with no deferring at all; `aQuietLaneOvertakes…` catches that. The heavy lane's bound fails without the change |
 | The survey waits 4 s after forming, not 1 s | The older bounds hold either way. The new one needs it: a broker has 41 connections after 1 s, and 28 after 4 |
-| `SweepTest`, restored | The first fault exactly, and it fails on the code before the mend. **Seed 7 of 1 to 10 still fails**: 2.14 scans, against 1.6 |
+| `SweepTest`, restored | The first fault exactly, and it fails on the code before the mend. Seed 7 failed, with 2.14 scans against 1.6, until the system was mended again |
+| `aSilentFollower…` pauses in the middle of a read | As strict. The old form still passes with nine seeds of ten, and with seed 4 meets its time but finds nothing to resend. Both pass if the leader waits 500 ms for a follower, and fail if 750 |
 | `RelayTest`, `CalledOffTest`, `ImpairmentsTest`, `NetworkTest` for `RankingTest` | As strict or stricter. Each fails when what it guards is taken out |
 | `Shoppers`' producer that hears no answers | It removes no check. Client faults are shared among one more machine |
 | A node is cold for 7 s; the pace is 4 ms | No test was edited for either, and with no cold period only its own two tests fail. Random seeds hand over less: 249 of 400 do, against 303, and 30 abandon one, against 46 |
