@@ -140,6 +140,9 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 20 | 356e072 | as 17 | 277,500 | safe |
 | 21 | 4dc82f2 | as 4 | 485,000 | Safe; worst write in a single fault 1.0 s. **Failed** `QUIET` in 8 of 213 s |
 | 22 | 4dc82f2, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,796 of 68,153 lost |
+| 23 | 2debcbf | as 2, at load 13 to 22 | 277,500 | safe |
+| 24 | 2debcbf | as 4 | 485,000 | Safe; worst write in a single fault 1.0 s. **Failed** `QUIET` in 5 of 213 s |
+| 25 | 2debcbf, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,721 of 57,982 lost |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -223,6 +226,31 @@ No surviving node's log shows a crash; the destroyed one's went with it. The cra
 - Finding 3 was not seen, with a relay late or cut off.
 - Finding 5: the delayed leader gave way in 1.3 s, and the one with a slow disk in 1.0 s. **The lossy one led through all 8 s again**; its writes waited up to 0.7 s.
 - With several nodes down at once, which promise 5 does not cover, writes waited up to 7.6 s.
+
+### After the third round
+
+A fifth outsider made runs 23 to 25, once each, when the code was frozen. Load, faults, limits and seed were unchanged.
+**Promises 1 to 5 and 7 held. Promise 6 did not**: 5 bad seconds, and 169 ms at worst. The three nodes that survived had under 1% of their CPU stolen.
+
+All 481,670 acknowledged messages were stored once and delivered in order, through 16 splits, 110 moves and 81 merges. None of the 2,769 that were "not written" was stored.
+The cluster ended healthy, on three nodes, whose logs show no crash; the destroyed one's log went with it.
+
+| bad second of run 24 | p99 | what happened |
+| --- | --- | --- |
+| 26 | 58 ms, to acknowledgement and delivery | Node 1 had no power, and had yet to be started. 16 sends made within 40 ms were late, on the log that node 3 led and on the one that had failed over. Probably node 3 stalled, with no third replica to cover for it: it had the most CPU stolen, and retransmitted 3 packets in about that second. Not proved |
+| 28 | 73 ms, to delivery | A sale began, just after node 1 restarted. Two lanes split, the later after 290 ms, and 21 of their lane-mates' messages were late |
+| 62 | 62 ms, to delivery | A sale began, 3 s after a partition healed. Its lane split after 230 ms; 16 late |
+| 79 | 82 ms, to delivery, in the strict group only | A sale began, and its lane split after 190 ms; 18 late. They were sent before that second's fault began |
+| 130 | 169 ms, to delivery | A sale began, 2 s after a clock was put right. Its lane split after 250 ms; 34 late |
+
+- **A sale's first second is still the weak spot**: 4 sales of 15, against 8 in run 21. Every unexcused message that was late in them was in a lane that split, or in its children.
+  A fifth, at second 181, reached 75 ms, but within 10 s of a fault on all nodes, where times are not judged.
+- The sales are unequal tests. Orders left open by the last sale go on in the next, so the new merchant's rate climbs for a few tenths of a second. And in six sales its lane held no quiet key's message.
+- Finding 1 was not seen, after any of the three partitions, nor was finding 3.
+- Finding 5: **the lossy leader gave way in 2.5 s**, the delayed one in 0.6 s, and the one with a slow disk within 1 s.
+- A node that restarted while others led got its logs back after 7 to 8 s, three times in three. The destroyed machine's replicas were replaced in 32 s.
+- With several nodes failing at once, which promise 5 does not cover, writes waited up to 6.6 s.
+- Run 23's times are not judged, since its machine was shared. It had 7 bad seconds after warm-up, 186 ms at worst, which were not traced.
 
 ### Where the audit itself was wrong
 
