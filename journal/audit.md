@@ -248,7 +248,7 @@ The cluster ended healthy, on three nodes, whose logs show no crash; the destroy
 - The sales are unequal tests. Orders left open by the last sale go on in the next, so the new merchant's rate climbs for a few tenths of a second. And in six sales its lane held no quiet key's message.
 - Finding 1 was not seen, after any of the three partitions, nor was finding 3.
 - Finding 5: **the lossy leader gave way in 2.5 s**, the delayed one in 0.6 s, and the one with a slow disk within 1 s.
-- A node that restarted while others led got its logs back after 7 to 8 s, three times in three. The destroyed machine's replicas were replaced in 32 s.
+- A node that restarted while others led got its logs back after about 8 s, three times in three. The destroyed machine's replicas were replaced in 32 s.
 - With several nodes failing at once, which promise 5 does not cover, writes waited up to 6.6 s.
 - Run 23's times are not judged, since its machine was shared. It had 7 bad seconds after warm-up, 186 ms at worst, which were not traced.
 
