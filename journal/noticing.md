@@ -12,6 +12,10 @@ the cluster. Each rule below came from a run that got it wrong; [the earlier one
 | A sale landed on four logs of six, and stayed there. | A split went ahead with half its candidates after 10 ms. | One that is early waits for all, up to 150 ms. | no test of its own |
 | On a starved machine `BenchTest`'s sale stalled, lost its leader, and was never split again. | All its sends had been held up, and those are not heat; only a span of five seconds counted them. | A whole second of saves at 150% is heat. A failover's burst is over sooner. | `HeldUpHeatTest` |
 
+**A debt that never ended.** The audit's sales were noticed 190 to 290 ms in. A meter takes a lull for a stall, and lets a later burst repay it; so after a busy spell
+it ran up a debt that hid the start of the next sale. In the simulator the split came after 410 ms and lane-mates waited 150; now that a lasting fall in load is believed, 170 and 27
+(`theLullAfterABusySpell…`). Whether that was the audit's cause is not proved. A key's second sale, soon after its lanes have merged, still costs them 35 to 80 ms there: not traced.
+
 The price: workers that really slow down are believed two seconds late, and a second flood on a key that is still split waits half a second.
 
 **Considered, not built.** Metering by the producers' stamps would hide a broker's stalls, but not a client's. Comparing a lane

@@ -38,12 +38,20 @@ public final class Meter {
   private static final class Series {
     private static final int MEMORY_STEPS = 1_000;
 
+    /** Less that keeps coming for two such spans is no stall: the load has fallen. */
+    private static final int FALLEN_STEPS = 75;
+
+    private static final double FALLEN_SHARE = 0.75;
+
     final long[] marks = new long[STEPS];
     long total;
     private long lastMark;
     private int steps;
     private double usual;
     private double owed;
+    private long spanCount;
+    private int spanSteps;
+    private boolean wasLow;
 
     void endStep(int slot) {
       long count = total - lastMark;
@@ -56,6 +64,23 @@ public final class Meter {
       total -= repaid;
       marks[slot] = total;
       lastMark = total;
+      spanCount += count;
+      if (++spanSteps == FALLEN_STEPS) {
+        endSpan();
+      }
+    }
+
+    /** Otherwise a busy spell's end would run up a debt, which would hide the next sale. */
+    private void endSpan() {
+      double mean = (double) spanCount / spanSteps;
+      boolean low = mean > 0 && mean < FALLEN_SHARE * usual;
+      if (low && wasLow) {
+        usual = mean;
+        owed = 0;
+      }
+      wasLow = low;
+      spanCount = 0;
+      spanSteps = 0;
     }
   }
 

@@ -133,6 +133,25 @@ class SplittingTest {
   }
 
   @Test
+  void theLullAfterABusySpellDoesNotHideASale() {
+    Shop shop = new Shop(3, 3);
+    Crew ledger = shop.ledger(10, MILLISECOND);
+    Traffic mates = shop.matesOf(HOT).at(125);
+    Traffic sale = shop.merchant(HOT).at(400);
+    shop.run(8);
+    sale.stop();
+    shop.run(3);
+    for (int step = 1; step <= 30; step++) {
+      sale.at(2_500.0 * step / 30);
+      shop.run(0.01);
+    }
+    shop.run(1);
+    shop.close();
+
+    assertQuiet(ledger, mates);
+  }
+
+  @Test
   void workersThatAreSlowOnlyWhileColdCauseNoSeal() {
     Shop shop = new Shop(3, 9);
     Crew ledger = shop.ledger(18, 15 * MILLISECOND);
