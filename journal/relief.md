@@ -43,5 +43,7 @@ All but two of the tests were seen to fail without their fix: that nothing moves
 - A network that is full at under 2 MB a second can pass for a faulty one ([failover.md](failover.md)). With 48 nodes of 4.5 MB a second and 10,000 messages of 200 bytes
   that may not split, three logs changed leader in 10 s. All were idle logs on busy relays, so an idle log now keeps its leader; a relay's log that has work would still move.
   Excusing a log whose saves are late changed nothing. Excusing a crowd that came with the trouble also passed, but adds a third threshold to `Crowd`.
+- Relief took the catching up after an outage for overload, and made 16 needless seals in a second; `FaultsIT` failed on one. A leader now sheds nothing in its first 5 s,
+  so a broker that is really full just after a failover waits that long.
 - None of this has run at full size. At a tenth, no broker was strained.
 - A log that takes over 32,000 a second takes in no moves, only splits. What was too much is forgotten with a change of leader.

@@ -18,6 +18,10 @@ final class Strain {
   /** Of logs that were all full, the first to catch up is no quieter than the rest. */
   private static final int RESTING_BEATS = 20;
 
+  /** A new leader clears what gathered while there was none, and moving lanes would not help. */
+  private static final int CATCHING_UP_BEATS = 20;
+
+  private long beats;
   private int lateBeats;
   private int restBeats;
 
@@ -25,6 +29,7 @@ final class Strain {
    * A beat in which messages waited and none was saved may be a stall, so it cannot be the first.
    */
   void onBeat(long saves, long lateSaves, boolean waiting) {
+    beats++;
     boolean late = saves == 0 ? waiting && lateBeats > 0 : 2 * lateSaves > saves;
     lateBeats = Math.clamp(lateBeats + (late ? 1 : -PROMPT_BEAT_WORTH), 0, STRAINED_BEATS);
     restBeats = isBehind() ? RESTING_BEATS : Math.max(0, restBeats - 1);
@@ -46,6 +51,6 @@ final class Strain {
 
   /** Enough to shed lanes. */
   boolean isStrained() {
-    return lateBeats == STRAINED_BEATS;
+    return lateBeats == STRAINED_BEATS && beats > CATCHING_UP_BEATS;
   }
 }
