@@ -40,3 +40,11 @@ The log had one replica that was sound, one that was dead, and one that was empt
 **The report was wrong to hide that.** It took a node for up as soon as its process was launched. It now lists each outage and its cause, and counts a restarted replica only once its node
 answers and could have heard from both others (`Majorities`). That excuses more time than before. But it excuses fewer sends, only those of the stopped logs, and a chaos run now **fails** if any
 other wait is over 5 s, where it used to judge no time at all. That looser figure has [a name of its own](test-changes.md#the-second-reading-of-these), and `timely` does not use it.
+
+## The third hour
+The same command, on 10efafc, before the round's last fixes. Builds and tests ran beside it, at a load of up to 150 on 32 cores.
+
+**Safe.** 345 faults; 10,907,981 messages sent, none failed, no violation, and no node crashed. The double fault is now named as an outage of 43 s.
+
+**It failed, as not brief.** After all seven nodes were killed, a write waited 5.6 s beyond the outage, against 5. They were starting cold, on a starved machine, with 85,000 sends waiting.
+And they took that backlog for overload, and made 62 more lanes in four seconds. [That is fixed](relief.md), but the hour has not been run again, so we do not know that it would now pass.
