@@ -4,7 +4,7 @@ Written by someone who wrote none of Braid, from the design's promises, `docs/` 
 code and tests, and the bench's checker, were not read. (The client's public package was read whole, bodies included.)
 There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the second check](#the-second-check).
 A third did the same after the next round of work: [the last check](#the-last-check). A fourth repeated it [after the crash's fix](#after-the-crashs-fix),
-and a fifth [after the third round](#after-the-third-round).
+a fifth [after the third round](#after-the-third-round), and a sixth [after its last two fixes](#after-the-last-two-fixes).
 
 `audit/run` repeats it on one machine. [Its README](../audit/README.md) has the plan of faults for several.
 
@@ -143,6 +143,9 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 23 | 2debcbf | as 2, at load 13 to 22 | 277,500 | safe |
 | 24 | 2debcbf | as 4 | 485,000 | Safe; worst write in a single fault 1.0 s. **Failed** `QUIET` in 5 of 213 s |
 | 25 | 2debcbf, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,721 of 57,982 lost |
+| 26 | b8a6e3e | as 2, at a load of about 50 | 277,500 | safe |
+| 27 | b8a6e3e | as 4 | 485,000 | Safe; worst write in a single fault 1.1 s. **Failed** `QUIET` in 6 of 213 s |
+| 28 | b8a6e3e, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,881 of 60,295 lost |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -251,6 +254,29 @@ The cluster ended healthy, on three nodes, whose logs show no crash; the destroy
 - A node that restarted while others led got its logs back after about 8 s, three times in three. The destroyed machine's replicas were replaced in 32 s.
 - With several nodes failing at once, which promise 5 does not cover, writes waited up to 6.6 s.
 - Run 23's times are not judged, since its machine was shared. It had 7 bad seconds after warm-up, 186 ms at worst, which were not traced.
+
+### After the last two fixes
+
+`Meter` and `Strain` were then mended, so a sixth outsider made runs 26 to 28, once each. Load, faults, limits and seed were unchanged.
+**Promises 1 to 5 and 7 held. Promise 6 did not**: 6 bad seconds, and 175 ms at worst, which is no better than run 24.
+
+All 481,551 acknowledged messages were stored once and delivered in order, through 18 splits, 110 moves and 89 merges. None of the 3,002 that were "not written" was stored.
+The cluster ended healthy, on three nodes, whose logs show no crash; the destroyed one's log went with it.
+
+| bad second of run 27 | p99 | what happened |
+| --- | --- | --- |
+| 28 | 66 ms, to delivery | A sale began, just after node 1 restarted. The 14 late messages shared a lane with the last sale's open orders, which was seen to split 150 ms in |
+| 79 | 73 ms, to delivery | A sale began, 1 s after its log was handed back. The split was seen 270 ms in; 13 lane-mates' messages were late |
+| 94 | 85 ms to acknowledgement, 87 to delivery | No fault and no sale. Log 4 alone stalled for about 90 ms, 1 s after logs 0 and 1 were handed back to node 1; 18 late |
+| 98 | 52 ms to acknowledgement, 56 to delivery | Node 2 was delayed by 200 ms, and had given way. 13 sends made within 30 ms were late, on three logs that others led |
+| 113 | 72 ms, to delivery | A sale began while node 3's disk was slow, on a log that node 2 led. The split was seen 460 ms in; 13 lane-mates' messages were late |
+| 232 | 175 ms, to delivery | A sale began while the destroyed machine's replicas were yet to be replaced. The split was seen 600 ms in; 28 lane-mates' messages were late |
+
+- A sale's first second missed in 4 sales of 15, as in run 24.
+- The causes of seconds 94 and 98 are not proved. The clients' machine retransmitted over 20 packets in about each, and none in most seconds nearby, so it may be the VMs' network.
+- Findings 1 and 3 were not seen. The lossy leader was seen replaced within 3.7 s, the delayed one within 1.6 s, and the one with a slow disk within 1 s.
+- With several nodes failing at once, which promise 5 does not cover, writes waited up to 7.2 s.
+- Run 26's times are not judged, since its machine was shared and overloaded. It had 38 bad seconds, 36 of them after the last fault, and 606 ms at worst. They were not traced.
 
 ### Where the audit itself was wrong
 

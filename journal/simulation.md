@@ -65,6 +65,7 @@ fixed, and scripted in `WrongClocksTest`: see [clocks.md](clocks.md).
 Then 30,000 fresh seeds ran, between 200,001 and 232,000: 8,000 at 81ec832, 10,000 at 440bb95 and 12,000 at b151e86. None failed.
 
 When the third round's code was frozen, at 2debcbf, the auditor ran seeds 1 to 100,000 once: 317 simulated hours, on 160 cores, in 101 s. **None failed.**
+After two more fixes, another auditor ran them once at b8a6e3e: 316 simulated hours, in 137 s. **None failed.**
 
 ## What it does not cover
 

@@ -144,4 +144,5 @@ By someone who wrote none of the code. No file in `workloads` changed, nor `Over
 | A node is cold for 7 s; the pace is 4 ms | No test was edited for either, and with no cold period only its own two tests fail. Random seeds hand over less: 249 of 400 do, against 303, and 30 abandon one, against 46 |
 | The runner's compiler flags, and `Wheel`'s sort | The same schedule: `TrafficTest` fails if the sort is wrong. The flags flatter latency against an application's JVM, and the manual now says that they are there |
 
-The changes to the runner and to the flood of packets are this reader's. They only tighten, and have had no second reader.
+The changes to the runner and to the flood of packets are this reader's. They only tighten.
+The sixth auditor read both, and agrees: `longest_ack_wait_ms` excuses the same times as at 6e42bce, and only for the stopped logs; chaos, which then judged no wait, now judges one; the flood, which is newer, keeps its workload and allows no election.
