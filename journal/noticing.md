@@ -14,7 +14,7 @@ the cluster. Each rule below came from a run that got it wrong; [the earlier one
 
 **A debt that never ended.** The audit's sales were noticed 190 to 290 ms in. A meter takes a lull for a stall, and lets a later burst repay it; so after a busy spell
 it ran up a debt that hid the start of the next sale. In the simulator the split came after 410 ms and lane-mates waited 150; now that a lasting fall in load is believed, 170 and 27
-(`theLullAfterABusySpell…`). Whether that was the audit's cause is not proved. A key's second sale, soon after its lanes have merged, still costs them 35 to 80 ms there: not traced.
+(`theLullAfterABusySpell…`). It was not the audit's only cause: the next audit was no better. A key's second sale, soon after its lanes have merged, still costs them 35 to 80 ms there: not traced.
 
 The price: workers that really slow down are believed two seconds late, and a second flood on a key that is still split waits half a second.
 
