@@ -56,6 +56,17 @@ or is in [the list of changed tests](test-changes.md).
 **Other traffic.** Five workloads made up to be unlike the named ones each kept promise 6, once, on a quiet host: messages of 4 KB (15 ms); a third of the sale on one
 order (17); a second sale beside the first, with three groups (42); slow workers on three brokers (12); and churning producers with a slow disk, a new broker and a dead worker (33).
 
+## Old against new, in turn
+A shortened `flash-sale` on one VM, three times each: 6e42bce, before this round, and its last code. All were safe.
+
+| | the number, ms | waited, s | brokers' CPU, s a million | RSS, MB |
+| --- | --- | --- | --- | --- |
+| old | 28, 104, 25 | 2, 58, 0 | 40, 40, 39 | 609 to 647 |
+| new | **199**, 21, **276** | **223**, 14, **223** | 37, 34, 35 | 534 to 552 |
+
+So the new code takes a tenth less CPU, and **is not shown to be quicker in a ramp**. Its two bad runs met a very crowded host, as runs of old code have too;
+but three pairs cannot rule out that it suffers more from one. The whole sale's median over five seeds also rose, from 31 ms to 37, on another VM.
+
 ## What is left
 - **Catching up doubles the load.** However slowly a crowd is let go, the last producers bring the whole delay's backlog. One entry is in flight, and a message
   adds about 12 µs to its round, so entries of 3,000 take 35 ms while no thread is over half busy. Proposing the next entry before applying the last might take a third off that. Not built.
