@@ -4,13 +4,10 @@ import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Positions;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.workload.Workload;
-import dev.braid.bench.workload.WorkloadException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -77,7 +74,7 @@ public record Plan(
 
   private static List<String> keys(Workload workload, List<Span> lanes) {
     List<String> keys = new ArrayList<>();
-    workload.hotKeys().forEach(key -> keys.add(rename(workload, key, lanes, new HashSet<>())));
+    workload.hotKeys().forEach(key -> keys.add(rename(workload, key, lanes)));
     for (int rank = 0;
         keys.size() < workload.hotKeys().size() + workload.traffic().keys();
         rank++) {
@@ -89,8 +86,7 @@ public record Plan(
   }
 
   /** Tries suffixes until the key starts in the lane of the one that it should be beside. */
-  private static String rename(
-      Workload workload, String key, List<Span> lanes, Set<String> followed) {
+  private static String rename(Workload workload, String key, List<Span> lanes) {
     Optional<String> beside =
         workload.surges().stream()
             .filter(surge -> surge.key().equals(key))
@@ -99,10 +95,8 @@ public record Plan(
             .findFirst();
     if (beside.isEmpty()) {
       return key;
-    } else if (!followed.add(key)) {
-      throw new WorkloadException("the 'beside' fields of " + followed + " go round in a circle");
     }
-    long position = Positions.startOf(rename(workload, beside.get(), lanes, followed));
+    long position = Positions.startOf(rename(workload, beside.get(), lanes));
     Span lane = lanes.stream().filter(range -> range.contains(position)).findFirst().orElseThrow();
     return IntStream.iterate(0, suffix -> suffix + 1)
         .mapToObj(suffix -> key + "-" + suffix)

@@ -16,10 +16,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -123,6 +125,7 @@ public final class WorkloadFile {
   private static List<Surge> surges(Yaml list) {
     List<String> keys = list.list().stream().map(surge -> surge.get("key").text()).toList();
     List<Surge> surges = new ArrayList<>();
+    Map<String, String> besides = new HashMap<>();
     for (Yaml surge : list.list()) {
       String key = surge.get("key").text();
       if (key.getBytes(StandardCharsets.UTF_8).length > KEY_BYTES) {
@@ -131,6 +134,10 @@ public final class WorkloadFile {
       Yaml beside = surge.get("beside");
       if (beside.isGiven() && (beside.text().equals(key) || !keys.contains(beside.text()))) {
         throw beside.error("must be another surge's key");
+      } else if (beside.isGiven()
+          && besides.putIfAbsent(key, beside.text()) == null
+          && Stream.iterate(beside.text(), Objects::nonNull, besides::get).anyMatch(key::equals)) {
+        throw beside.error("goes round in a circle");
       }
       Yaml share = surge.get("single_order_share");
       if (share.numberOrZero() > 1) {

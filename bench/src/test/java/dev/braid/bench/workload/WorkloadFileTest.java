@@ -63,6 +63,14 @@ class WorkloadFileTest {
   }
 
   @Test
+  void keysThatAreBesideEachOtherAreNamedWithTheirLine() {
+    String surge = "  - { key: %s, beside: %s, at_s: 1, rate: 100, hold_s: 1 }\n";
+    String circle = "surges:\n" + surge.formatted("a", "b") + surge.formatted("b", "a");
+    assertThatThrownBy(() -> WorkloadFile.parse("w.yaml", circle + GOOD))
+        .hasMessage("w.yaml:3: 'beside' goes round in a circle");
+  }
+
+  @Test
   void aSecondDocumentIsNotPassedOver() {
     assertThatThrownBy(() -> WorkloadFile.parse("w.yaml", GOOD + "---\nseed: 2"))
         .hasMessage("w.yaml:19: the file must be one document");
