@@ -67,7 +67,7 @@ A third came later. When one machine carries every node and stalls, each woke to
 
 ## A leader that is known to have gone
 
-Every millisecond without a leader comes back as a burst of resends, on a survivor that now leads two logs. So `Succession` cuts the wait short when there is evidence.
+Every millisecond without a leader comes back as a burst of resends, on a survivor that now leads two logs. So `EarlyElection` cuts the wait short when there is evidence.
 
 | the longest wait of its keys | before | after |
 | --- | --- | --- |

@@ -5,7 +5,7 @@ the cluster. Each rule below came from a run that got it wrong; [the earlier one
 
 | what happened | the cause | the rule | held by |
 | --- | --- | --- | --- |
-| As traffic began, 37 quiet lanes split into 1,200: "633 messages a second, 1175%". | Three cold calls of a handler, 18 ms each, were its cost until nine more batches had passed. | The cost is the median message's, not the median batch's; and a rise counts once it has lasted a second or two (`Lasting`). | `workersThatAreSlowOnlyWhileCold…` |
+| As traffic began, 37 quiet lanes split into 1,200: "633 messages a second, 1175%". | Three cold calls of a handler, 18 ms each, were its cost until nine more batches had passed. | The cost is the median message's, not the median batch's; and a rise counts once it has lasted a second or two (`RecentMinimum`). | `workersThatAreSlowOnlyWhileCold…` |
 | On a stalling machine, five parts of the hot key split 18 ways each: "56%, and rising". | Catching up looks like a ramp. | Haste is for lane-mates, and a part of one key has none: it believes only spans of half a second. | no test of its own |
 | The audit's small sales cost lane-mates 54 to 144 ms. | Quick rules needed five times the usual load, which a warm lane never reaches. | A backlog of 12 ms counts at twice the usual load. At 15 ms the test gave 50.4. | `aWarmLaneThatJumps…` |
 | A leader was killed as it split, and its successor took 0.5 to 1.2 s to split again. | A new meter knows no usual load, so nothing was sudden. | On an old lane, a new meter takes any heat for sudden. It took 0.42 s from the kill, election included. | `failover-at-peak` |

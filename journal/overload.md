@@ -19,12 +19,12 @@ The figures after are from the last builds that printed them; the test holds bou
 ## The loops, and what cuts each
 | loop | cut |
 | --- | --- |
-| Every producer probed a log with no leader every 64 ms, for each lane. | The replica holds the append until the election ends (`Anteroom`). Producers ask once for each log, mostly of other nodes, and are told when the answer changes (`Lookout`). |
+| Every producer probed a log with no leader every 64 ms, for each lane. | The replica holds the append until the election ends (`AppendRouter`). Producers ask once for each log, mostly of other nodes, and are told when the answer changes (`LeaderLocator`). |
 | A new leader met every producer's whole backlog at once, its heartbeats queued behind that, and the backlog grew. | A producer's `Window` restarts at one send, and narrows while its sends queue on the way. The backlog waits in the producers. |
 | A late relayed send went again by another relay, though it was the leader that was slow. | The producer first asks the relay, which knows whether that node is answering anyone. |
 | Relayed appends came on Raft's connections, and so ahead of the limits on clients. | They have connections of their own, with a window, which are read as clients' are (`broker.relay`). |
 | MicroRaft sent an unanswered entry, of up to 1 MB, again every 100 ms. | It gets an empty one, until the follower has answered. |
-| A leader whose network was full took it for faulty, and handed the flood to the next node. | Late echoes are excused while far more is arriving than usual (`Crowd`). So a network that does go bad in a large sale's first seconds keeps its leader. |
+| A leader whose network was full took it for faulty, and handed the flood to the next node. | Late echoes are excused while far more is arriving than usual (`InboundLoad`). So a network that does go bad in a large sale's first seconds keeps its leader. |
 | A lane under its limit stayed on a broker that was full. Worse, such a log reported a sixth of its load, since it saves in bursts. | A log whose saves are mostly late sheds lanes to quieter ones ([relief.md](relief.md)). |
 
 ## What failed

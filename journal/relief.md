@@ -42,7 +42,7 @@ All but two of the tests were seen to fail without their fix: that nothing moves
 - Direct sends have no relay's window before them: a producer can always have one in flight for each lane.
 - A network that is full at under 2 MB a second can pass for a faulty one ([failover.md](failover.md)). With 48 nodes of 4.5 MB a second and 10,000 messages of 200 bytes
   that may not split, three logs changed leader in 10 s. All were idle logs on busy relays, so an idle log now keeps its leader; a relay's log that has work would still move.
-  Excusing a log whose saves are late changed nothing. Excusing a crowd that came with the trouble also passed, but adds a third threshold to `Crowd`.
+  Excusing a log whose saves are late changed nothing. Excusing a crowd that came with the trouble also passed, but adds a third threshold to `InboundLoad`.
 - Relief took the catching up after an outage for overload, and made 16 needless seals in a second; `FaultsIT` failed on one. A leader now sheds nothing in its first 5 s,
   so a broker that is really full just after a failover waits that long.
 - None of this has run at full size. At a tenth, no broker was strained.

@@ -10,7 +10,7 @@ and the JVM's own logs (`-Xlog:deoptimization=debug,jit+compilation=debug,gc`). 
 | --- | --- | --- |
 | 0 to 25 ms | Noticing took two steps, and producers fed the lane for 25 ms more: 9,000 appends for one loop to read before any lane-mate's. | One step is believed if it has 1,000 messages and 250%. A lane is overdue after 12 ms. |
 | 50 to 150 ms | All 2,000 producers were set free at once. They took 11 cores, and a lane-mate's refusal was one among them. | `Redirects` tells lane-mates at once, and the hot key's crowd at 30,000 waiting sends a second. |
-| from 100 ms | The largest compiled methods were **thrown away**, in nodes and clients, at their first rare branch. | `Preload` and `Linking`; strings joined without `invokedynamic`; four lambdas moved. |
+| from 100 ms | The largest compiled methods were **thrown away**, in nodes and clients, at their first rare branch. | `Preload` and `ClassLinker`; strings joined without `invokedynamic`; four lambdas moved. |
 | to 800 ms | Compiling took 7 to 9 cores, at about 20 ms a method. | Less inlining, and two threads for the optimising compiler. |
 | 450 ms | The first eviction dropped the whole warm-up's page cache, on the thread that syncs, in 18 replicas at once. | It drops only the flood's pages, on another thread. |
 | 500 ms | New classes crossed the metaspace threshold, and the marking cycle paused each node for 14 to 25 ms. | A higher threshold. |

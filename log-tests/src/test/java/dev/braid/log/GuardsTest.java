@@ -190,9 +190,9 @@ class GuardsTest {
     cluster.nodes.forEach(node -> node.disk.syncTime(20 * MILLISECOND));
     cluster.lose =
         letter -> {
-          if (letter.message() instanceof LogMessage.Ballot vote
+          if (letter.message() instanceof LogMessage.Vote vote
               && vote.granted()
-              && !vote.trial()) {
+              && !vote.preVote()) {
             votes.add(
                 letter.from().read(files -> new Recovery(Cluster.LOG, files)).term()
                     >= vote.term());

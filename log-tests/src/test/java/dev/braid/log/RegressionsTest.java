@@ -20,7 +20,7 @@ class RegressionsTest {
         letter ->
             letter.from() == ahead
                 || letter.to() == ahead
-                || (letter.message() instanceof LogMessage.Ballot ballot && !ballot.trial());
+                || (letter.message() instanceof LogMessage.Vote ballot && !ballot.preVote());
     cluster.offer(1);
     cluster.await(
         "fruitless elections",
@@ -39,7 +39,7 @@ class RegressionsTest {
     cluster.lose =
         letter ->
             letter.from() == ahead
-                || (letter.message() instanceof LogMessage.Ballot ballot && !ballot.trial());
+                || (letter.message() instanceof LogMessage.Vote ballot && !ballot.preVote());
     cluster.offer(1);
     cluster.await("fruitless elections", () -> ahead.replica.term() > 6);
     cluster

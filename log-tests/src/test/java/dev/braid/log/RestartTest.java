@@ -119,20 +119,22 @@ class RestartTest {
     forgetful.machine.kill();
     forgetful.disk.restore(old);
 
-    List<LogMessage.Ballot> ballots = new ArrayList<>();
+    List<LogMessage.Vote> ballots = new ArrayList<>();
     cluster.lose =
         letter ->
-            letter.message() instanceof LogMessage.Ballot ballot
+            letter.message() instanceof LogMessage.Vote ballot
                 ? ballots.add(ballot)
                 : letter.message() instanceof LogMessage.OfRaft;
     forgetful.start();
     cluster.await("the inquiry", () -> forgetful.role() == Role.CATCHING_UP);
     cluster.deliver(
         new Letter(
-            leader, forgetful, new LogMessage.Canvass(false, term, new Point(term, 99), false)));
+            leader,
+            forgetful,
+            new LogMessage.RequestVote(false, term, new Point(term, 99), false)));
     cluster.world.runFor(20 * MILLISECOND);
     assertThat(ballots)
-        .containsExactly(new LogMessage.Ballot(false, term, false, new Point(term, 99)));
+        .containsExactly(new LogMessage.Vote(false, term, false, new Point(term, 99)));
   }
 
   /** A vote for what it stood on before its disk was rolled back may arrive at any time. */
@@ -141,20 +143,18 @@ class RestartTest {
     List<Letter> votes = new ArrayList<>();
     cluster.lose =
         letter ->
-            letter.message() instanceof LogMessage.Ballot vote
+            letter.message() instanceof LogMessage.Vote vote
                 && vote.granted()
-                && !vote.trial()
+                && !vote.preVote()
                 && votes.add(letter);
     leader.machine.kill();
     cluster.await("a vote", () -> !votes.isEmpty());
     Letter letter = votes.getFirst();
-    LogMessage.Ballot vote = (LogMessage.Ballot) letter.message();
+    LogMessage.Vote vote = (LogMessage.Vote) letter.message();
     Point forgotten = new Point(vote.last().term(), vote.last().index() + 1);
     cluster.deliver(
         new Letter(
-            letter.from(),
-            letter.to(),
-            new LogMessage.Ballot(false, vote.term(), true, forgotten)));
+            letter.from(), letter.to(), new LogMessage.Vote(false, vote.term(), true, forgotten)));
     cluster.world.runFor(20 * MILLISECOND);
     assertThat(cluster.leader()).isEmpty();
 

@@ -30,15 +30,15 @@ public sealed interface LogMessage {
   @Tag(3)
   record Mismatched(int term, long flow, Point last, long commitIndex) implements OfRaft {}
 
-  /** Asks for a vote; or with {@code trial}, whether there would be one. */
+  /** Asks for a vote; or with {@code preVote}, whether there would be one. */
   @Tag(4)
-  record Canvass(boolean trial, int term, Point last, boolean sticky) implements OfRaft {}
+  record RequestVote(boolean preVote, int term, Point last, boolean sticky) implements OfRaft {}
 
   /**
    * For the log that ends at {@code last}: the candidate may since have lost it, and stood again.
    */
   @Tag(5)
-  record Ballot(boolean trial, int term, boolean granted, Point last) implements OfRaft {}
+  record Vote(boolean preVote, int term, boolean granted, Point last) implements OfRaft {}
 
   @Tag(6)
   record TakeOver(int term, Point last) implements OfRaft {}

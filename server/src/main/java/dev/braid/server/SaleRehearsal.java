@@ -95,7 +95,7 @@ final class SaleRehearsal {
 
   private static void playUnheard() {
     try {
-      Linking.linkAll();
+      ClassLinker.linkAll();
       Thread.sleep(DELAY);
       Kernel.rehearse();
       SealRehearsal.play();

@@ -38,7 +38,7 @@ public record ServerSettings(
    * @throws IllegalArgumentException naming the setting that is unknown or wrong, and its source
    */
   public static ServerSettings read(List<String> flags, Map<String, String> environment) {
-    Given given = new Given(flags, environment);
+    GivenSettings given = new GivenSettings(flags, environment);
     Address listen =
         given.get("listen", Address::parse).orElse(Address.parse(Setting.DEFAULT_ADDRESS));
     NodeInfo self = self(given, listen);
@@ -80,7 +80,7 @@ public record ServerSettings(
         });
   }
 
-  private static Optional<Address> http(Given given, Address listen) {
+  private static Optional<Address> http(GivenSettings given, Address listen) {
     int port = listen.port() + HTTP_PORT_OFFSET;
     return given
         .<Optional<Address>>get(
@@ -90,18 +90,18 @@ public record ServerSettings(
             () -> port > 65_535 ? Optional.empty() : Optional.of(new Address(listen.host(), port)));
   }
 
-  private static SecuritySettings security(Given given, Address listen) {
+  private static SecuritySettings security(GivenSettings given, Address listen) {
     SecuritySettings security =
         new SecuritySettings(
             given.get("credentials", Path::of),
             given.get("access", Path::of),
-            given.get("insecure", Given::truth).orElse(false),
+            given.get("insecure", GivenSettings::truth).orElse(false),
             given.integer("max-connections", 1, Integer.MAX_VALUE));
     security.requireSafe(listen);
     return security;
   }
 
-  private static NodeInfo self(Given given, Address listen) {
+  private static NodeInfo self(GivenSettings given, Address listen) {
     Address advertised = given.get("advertised", Address::parse).orElse(listen);
     if (WILDCARDS.contains(advertised.host())) {
       throw new IllegalArgumentException(

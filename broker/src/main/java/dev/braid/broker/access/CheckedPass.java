@@ -39,13 +39,13 @@ final class CheckedPass implements Pass {
   private static final int PRODUCER_END_BYTE = 12;
   private static final Optional<Problem> ALLOWED = Optional.empty();
 
-  private final Guard guard;
+  private final AccessControl access;
   private final Connection connection;
-  private final Allowance requests = new Allowance(POINTS_PER_SECOND);
+  private final RateLimit requests = new RateLimit(POINTS_PER_SECOND);
   private Optional<String> certifiedName = Optional.empty();
   private String token = "";
   private String principal = "";
-  private Guard.Share share;
+  private AccessControl.Share share;
   private boolean flooding;
 
   /** The one producer or worker that it may act as, or 0. */
@@ -56,8 +56,8 @@ final class CheckedPass implements Pass {
   private Integer producingTo;
   private Request.Status joined;
 
-  CheckedPass(Guard guard, Connection connection) {
-    this.guard = guard;
+  CheckedPass(AccessControl access, Connection connection) {
+    this.access = access;
     this.connection = connection;
   }
 
@@ -70,14 +70,14 @@ final class CheckedPass implements Pass {
     }
     certifiedName = name;
     token = hello.token();
-    rules = guard.rules();
+    rules = access.rules();
     principal = rules.principal(certifiedName, token).orElse("");
     if (principal.isEmpty()) {
       return audit(deny(token.isEmpty() ? "a certificate or a token is needed" : "unknown token"));
     } else if (!rules.knows(principal)) {
       return audit(deny("no rule names " + principal));
     }
-    share = guard.seat(principal).orElse(null);
+    share = access.seat(principal).orElse(null);
     return share != null
         ? ALLOWED
         : audit(defer(principal + " has too many connections, or is flooding"));
@@ -86,7 +86,7 @@ final class CheckedPass implements Pass {
   @Override
   public Optional<Problem> check(Request sent) {
     Request request = sent instanceof Request.Relay relay ? unwrap(relay) : sent;
-    Optional<Problem> problem = rules == guard.rules() ? ALLOWED : recheck();
+    Optional<Problem> problem = rules == access.rules() ? ALLOWED : recheck();
     if (problem.isEmpty()) {
       problem = judge(request);
     }
@@ -97,7 +97,7 @@ final class CheckedPass implements Pass {
   }
 
   private void charge(int points) {
-    long now = guard.nanos();
+    long now = access.nanos();
     boolean isPlenty = share.requests.spend(points, now);
     if (!requests.spend(points, now)
         || (!isPlenty && requests.spent() > FRUGAL_POINTS_PER_SECOND)) {
@@ -109,7 +109,7 @@ final class CheckedPass implements Pass {
   /** The rules have changed. Until it passes them, they are tried again at every request. */
   private Optional<Problem> recheck() {
     Rules earlier = rules;
-    rules = guard.rules();
+    rules = access.rules();
     producingTo = null;
     Optional<Problem> problem = judgeAgain();
     rules = problem.isEmpty() ? rules : earlier;
@@ -160,7 +160,7 @@ final class CheckedPass implements Pass {
     } else if (producingTo != null && producingTo == append.topic()) {
       return ALLOWED;
     }
-    Optional<TopicInfo> topic = guard.directory().topic(append.topic());
+    Optional<TopicInfo> topic = access.directory().topic(append.topic());
     Optional<Problem> problem =
         topic.isPresent() ? need(Action.PRODUCE, topic.get().name()) : unknown(append.topic());
     producingTo = problem.isEmpty() ? append.topic() : null;
@@ -168,7 +168,7 @@ final class CheckedPass implements Pass {
   }
 
   private Optional<Problem> unknown(int topic) {
-    return topic <= guard.directory().lastId()
+    return topic <= access.directory().lastId()
         ? Optional.of(new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic was deleted"))
         : defer("this node has yet to hear of topic " + topic);
   }
@@ -179,7 +179,7 @@ final class CheckedPass implements Pass {
     }
     // If the topic is unknown here, so is the group, and that will be the answer.
     Optional<Problem> problem =
-        guard
+        access
             .directory()
             .topic(status.topic())
             .flatMap(topic -> needToJoin(topic.name(), status.group()));
@@ -191,7 +191,7 @@ final class CheckedPass implements Pass {
     boolean cheap =
         operation instanceof Operation.FetchMap || operation instanceof Operation.EnsureGroup;
     if (!connection.isWritable()
-        || !share.calls.spend(cheap ? CHEAP_CALL_POINTS : DEAR_CALL_POINTS, guard.nanos())) {
+        || !share.calls.spend(cheap ? CHEAP_CALL_POINTS : DEAR_CALL_POINTS, access.nanos())) {
       return defer(principal + " is making too many calls");
     }
     return switch (operation) {
@@ -222,12 +222,12 @@ final class CheckedPass implements Pass {
       return ALLOWED;
     }
     Optional<TopicInfo> topic =
-        guard
+        access
             .directory()
             .lineage()
             .lane(lane)
             .map(LaneInfo::topic)
-            .flatMap(guard.directory()::topic);
+            .flatMap(access.directory()::topic);
     return topic.isPresent()
         ? need(action, topic.get().name())
         : defer("this node knows of no lane " + lane);
@@ -259,7 +259,7 @@ final class CheckedPass implements Pass {
 
   private Optional<Problem> audit(Optional<Problem> problem) {
     if (problem.isPresent()) {
-      guard.audit(connection, problem.get());
+      access.audit(connection, problem.get());
     }
     return problem;
   }
@@ -295,7 +295,7 @@ final class CheckedPass implements Pass {
   @Override
   public void onClosed() {
     if (share != null) {
-      guard.unseat(share);
+      access.unseat(share);
       share = null;
     }
   }

@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** One replica's directory, which it changes only by applying what a {@link Governor} decided. */
+/**
+ * One replica's directory, which it changes only by applying what a {@link ControllerLeader}
+ * decided.
+ */
 public final class Controller implements StateMachine {
   private static final Codec<Changes> CHANGES = Codec.of(Changes.class);
 
@@ -28,7 +31,7 @@ public final class Controller implements StateMachine {
   private Directory directory = new Directory();
 
   /** Null unless this replica leads. */
-  private Governor governor;
+  private ControllerLeader leader;
 
   /** Calls {@code onNews} when this replica takes the lead. */
   public Controller(NodeContext node, Function<StateMachine, Replica> replicas, Runnable onNews) {
@@ -51,17 +54,17 @@ public final class Controller implements StateMachine {
   }
 
   public boolean isLeading() {
-    return governor != null;
+    return leader != null;
   }
 
   /** Only while it leads. */
   public void onHeartbeat(PeerMessage.Heartbeat heartbeat) {
-    governor.onHeartbeat(heartbeat);
+    leader.onHeartbeat(heartbeat);
   }
 
   /** Only while it leads. */
   public void perform(Operation operation, Consumer<Result> done) {
-    governor.perform(operation, done);
+    leader.perform(operation, done);
   }
 
   @Override
@@ -78,8 +81,8 @@ public final class Controller implements StateMachine {
         .read(new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES))
         .list()
         .forEach(directory::apply);
-    if (governor != null) {
-      governor.onApplied();
+    if (leader != null) {
+      leader.onApplied();
     }
   }
 
@@ -91,18 +94,18 @@ public final class Controller implements StateMachine {
 
   @Override
   public void onLeading() {
-    governor = new Governor(node, replica, directory);
+    leader = new ControllerLeader(node, replica, directory);
     onNews.run();
   }
 
   @Override
   public void onDeposed() {
-    governor.onDeposed();
-    governor = null;
+    leader.onDeposed();
+    leader = null;
   }
 
   @Override
   public void onRest() {
-    governor.propose();
+    leader.propose();
   }
 }

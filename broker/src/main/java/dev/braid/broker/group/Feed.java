@@ -30,7 +30,7 @@ final class Feed {
 
   final Lane lane;
   final GroupInfo group;
-  final Sweep sweep;
+  final BacklogReader backlog;
 
   /** The parents that the group is not yet known to have finished. */
   final Set<Long> waitingFor = new TreeSet<>();
@@ -46,11 +46,12 @@ final class Feed {
   private long stopAt = NO_STOP;
   private boolean started;
 
-  Feed(Term term, Roster roster, Throttle throttle, Lane lane, GroupInfo group) {
+  Feed(Term term, Roster roster, BacklogThrottle throttle, Lane lane, GroupInfo group) {
     this.term = term;
     this.roster = roster;
     this.reader = new PageReader(term.replica());
-    this.sweep = new Sweep(term, this, new Dealer(term.replica(), roster), throttle);
+    this.backlog =
+        new BacklogReader(term, this, new StretchReader(term.replica(), roster), throttle);
     this.lane = lane;
     this.group = group;
     if (!cursor().released()) {
@@ -139,20 +140,20 @@ final class Feed {
       needsDisk |= flow.needsDisk();
     }
     if (needsDisk) {
-      sweep.pump();
+      backlog.pump();
     }
   }
 
   void pump(Flow flow) {
     flow.pump();
     if (flow.needsDisk()) {
-      sweep.pump();
+      backlog.pump();
     }
   }
 
   /** Makes up for pages that were lost on their way. */
   void chase() {
-    sweep.chase();
+    backlog.chase();
     flows.forEach(Flow::chase);
   }
 

@@ -39,10 +39,10 @@ public final class Feeds {
 
   private final Term term;
   private final Roster roster;
-  private final Gate gate;
+  private final ParentGate gate;
   private final Balancer balancer;
   private final Recalls recalls;
-  private final Throttle throttle;
+  private final BacklogThrottle throttle;
   private final Map<Long, List<Feed>> byLane = new TreeMap<>();
   private final Map<Long, Flow> byGrant = new LinkedHashMap<>();
 
@@ -57,9 +57,9 @@ public final class Feeds {
   public Feeds(Term term, Roster roster, ToDoubleFunction<Lane> messagesPerSecond) {
     this.term = term;
     this.roster = roster;
-    this.gate = new Gate(term, this::feedOf);
+    this.gate = new ParentGate(term, this::feedOf);
     this.recalls = new Recalls(term);
-    this.throttle = new Throttle(term);
+    this.throttle = new BacklogThrottle(term);
     this.balancer = new Balancer(term, messagesPerSecond);
   }
 
@@ -223,7 +223,7 @@ public final class Feeds {
   public void onWasRead(PeerMessage.WasRead read) {
     Feed feed = feedOf(read.lane(), read.group());
     if (feed != null) {
-      feed.sweep.onWasRead(read);
+      feed.backlog.onWasRead(read);
     }
   }
 

@@ -70,7 +70,7 @@ final class Flow {
   /** Whether its next page was last found to be only on disk. */
   private boolean behind;
 
-  /** How many of its pages the {@link Sweep} has asked for, and has yet to hear of. */
+  /** How many of its pages the {@link BacklogReader} has asked for, and has yet to hear of. */
   private int reads;
 
   /** As its last read from disk found; negative before any. */
@@ -179,7 +179,7 @@ final class Flow {
   void chase() {
     if (received < sent && reads == 0 && term.nanos() - receivedAt > RESEND_NANOS) {
       term.mark("group.resent");
-      feed.sweep.onPagesLost();
+      feed.backlog.onPagesLost();
       rewindTo(received);
     }
   }
@@ -191,7 +191,7 @@ final class Flow {
     urgedAt = -1;
   }
 
-  /** Sends what is in memory, as far as credit allows. What is on disk is the sweep's to send. */
+  /** Sends what is in memory, as far as credit allows. What is on disk is sent as a backlog. */
   void pump() {
     behind = false;
     if (replaced || !feed.maySend() || !announce()) {

@@ -20,7 +20,7 @@ public final class Team {
 
   private final Clock clock;
   private final Map<Long, Member> members = new TreeMap<>();
-  private final Lasting lastingCost = new Lasting();
+  private final RecentMinimum lastingCost = new RecentMinimum();
   private List<Member> live = List.of();
   private long costNanos;
   private int spareWorkers;

@@ -26,14 +26,14 @@ final class Scan {
   private static final int SPAN_BYTES = 2 * PageRequest.PAGE_BYTES;
 
   private record Item(
-      Pile.Sheet sheet, long offset, int at, int length, long millis, int checksum) {}
+      PageBuilder.Draft draft, long offset, int at, int length, long millis, int checksum) {}
 
   private final Run.Summary run;
   private final List<byte[]> blocks;
   private final int from;
   private final int to;
   private final List<Item> items = new ArrayList<>();
-  private final List<Pile> piles = new ArrayList<>();
+  private final List<PageBuilder> builders = new ArrayList<>();
 
   Scan(Run source, long fromOffset, long toOffset) {
     run = source.summary();
@@ -55,7 +55,7 @@ final class Scan {
     long end = select(request, null);
     for (Item item : items) {
       Entry entry = replica.cached(run.segment(), item.at);
-      item.sheet.write(item.offset, item.millis, entry.frame(), item.at - entry.at(), item.length);
+      item.draft.write(item.offset, item.millis, entry.frame(), item.at - entry.at(), item.length);
     }
     return finish(request, end);
   }
@@ -82,7 +82,7 @@ final class Scan {
             || Records.checksum(span, item.at - start) != item.checksum) {
           return Optional.empty();
         }
-        item.sheet.write(item.offset, item.millis, span, item.at - start, item.length);
+        item.draft.write(item.offset, item.millis, span, item.at - start, item.length);
       }
     }
     return end < 0 ? Optional.empty() : Optional.of(finish(request, end));
@@ -103,8 +103,8 @@ final class Scan {
   }
 
   private Pages finish(PageRequest request, long end) {
-    List<List<Page>> pages = new ArrayList<>(piles.size());
-    piles.forEach(pile -> pages.add(pile.finish(request.lane(), end)));
+    List<List<Page>> pages = new ArrayList<>(builders.size());
+    builders.forEach(builder -> pages.add(builder.finish(request.lane(), end)));
     return new Pages(end, pages);
   }
 
@@ -119,7 +119,7 @@ final class Scan {
 
   /** Picks the items, and returns the offset that it got to; or -1 if the index is damaged. */
   private long select(PageRequest request, Files files) {
-    request.ranges().forEach(_ -> piles.add(new Pile(request.from())));
+    request.ranges().forEach(_ -> builders.add(new PageBuilder(request.from())));
     ByteBuffer block = null;
     int item = from;
     for (int bytes = 0; item < to && bytes < request.bytes(); item++) {
@@ -135,10 +135,10 @@ final class Scan {
       if (range >= 0 && millis >= request.sinceMillis()) {
         long offset = run.firstOffset() + item;
         int length = block.getInt(at + 12);
-        Pile.Sheet sheet = piles.get(range).reserve(offset, millis, length);
+        PageBuilder.Draft draft = builders.get(range).reserve(offset, millis, length);
         items.add(
-            new Item(sheet, offset, block.getInt(at + 8), length, millis, block.getInt(at + 20)));
-        bytes += length + Pile.MOST_HEAD_BYTES;
+            new Item(draft, offset, block.getInt(at + 8), length, millis, block.getInt(at + 20)));
+        bytes += length + PageBuilder.MOST_HEAD_BYTES;
       }
     }
     return run.firstOffset() + item;

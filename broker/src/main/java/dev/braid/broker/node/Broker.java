@@ -1,11 +1,11 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.BrokerSettings;
-import dev.braid.broker.access.Guard;
+import dev.braid.broker.access.AccessControl;
 import dev.braid.broker.access.Rules;
-import dev.braid.broker.cluster.Crowd;
 import dev.braid.broker.cluster.Directory;
-import dev.braid.broker.cluster.Echoes;
+import dev.braid.broker.cluster.InboundLoad;
+import dev.braid.broker.cluster.NetworkProbe;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Peers;
@@ -44,9 +44,9 @@ public final class Broker implements Connection.Listener {
   private static final long FAREWELL_NANOS = 300 * Clock.MILLISECOND;
 
   private final NodeContext node;
-  private final Guard guard;
-  private final Crowd crowd = new Crowd();
-  private final Echoes echoes;
+  private final AccessControl access;
+  private final InboundLoad inboundLoad = new InboundLoad();
+  private final NetworkProbe networkProbe;
   private final Roster roster;
   private final DirectoryCopy directoryCopy;
   private final Replicas replicas;
@@ -64,17 +64,17 @@ public final class Broker implements Connection.Listener {
     node =
         new NodeContext(
             host, settings, disk, new Marks(), directory, peers, new Stalls(host.loop()));
-    echoes = new Echoes(node, crowd);
-    guard = new Guard(node);
+    networkProbe = new NetworkProbe(node, inboundLoad);
+    access = new AccessControl(node);
     roster = new Roster(node);
     directoryCopy = new DirectoryCopy(node);
     replicas = new Replicas(node, roster, directoryCopy);
-    dispatcher = new Dispatcher(node, replicas, roster, directoryCopy, crowd);
+    dispatcher = new Dispatcher(node, replicas, roster, directoryCopy, inboundLoad);
   }
 
   /** Holds clients to these rules, and to this many connections. Call it first before starting. */
   public void enforce(Rules rules, int connections) {
-    guard.enforce(rules, connections);
+    access.enforce(rules, connections);
   }
 
   public void start() {
@@ -133,7 +133,7 @@ public final class Broker implements Connection.Listener {
   private void tick() {
     boolean willing = !stopping && !node.isDiskFull();
     Standing.Reach reach =
-        echoes.tick(
+        networkProbe.tick(
             replicas.all().mapToLong(Replica::appliedIndex).sum(),
             replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
     boolean cold = node.nanos() < warmAt && reach == Standing.Reach.CLEAR;
@@ -162,7 +162,7 @@ public final class Broker implements Connection.Listener {
   @Override
   public void onFrame(Connection connection, byte[] frame) {
     if (started) {
-      crowd.onFrame(frame);
+      inboundLoad.onFrame(frame);
       sessionOf(connection).onFrame(frame);
     } else {
       connection.close();
@@ -187,6 +187,6 @@ public final class Broker implements Connection.Listener {
 
   private Session sessionOf(Connection connection) {
     return sessions.computeIfAbsent(
-        connection, it -> new Session(node, dispatcher, it, guard.passFor(it), ++lastSession));
+        connection, it -> new Session(node, dispatcher, it, access.passFor(it), ++lastSession));
   }
 }

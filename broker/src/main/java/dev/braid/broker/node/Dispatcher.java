@@ -1,8 +1,8 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.Client;
-import dev.braid.broker.cluster.Crowd;
 import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.InboundLoad;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.group.Roster;
@@ -27,9 +27,9 @@ public final class Dispatcher {
   private final Roster roster;
   private final DirectoryCopy directoryCopy;
   private final Operations operations;
-  private final Crowd crowd;
-  private final Anteroom anteroom;
-  private final Lookout lookout;
+  private final InboundLoad inboundLoad;
+  private final AppendRouter appendRouter;
+  private final LeaderLocator leaderLocator;
   private final Relays relays;
 
   public Dispatcher(
@@ -37,15 +37,15 @@ public final class Dispatcher {
       Replicas replicas,
       Roster roster,
       DirectoryCopy directoryCopy,
-      Crowd crowd) {
-    this.crowd = crowd;
+      InboundLoad inboundLoad) {
+    this.inboundLoad = inboundLoad;
     this.node = node;
     this.replicas = replicas;
     this.roster = roster;
     this.directoryCopy = directoryCopy;
     this.operations = new Operations(node, replicas, directoryCopy);
-    this.anteroom = new Anteroom(node, replicas);
-    this.lookout = new Lookout(node, replicas);
+    this.appendRouter = new AppendRouter(node, replicas);
+    this.leaderLocator = new LeaderLocator(node, replicas);
     this.relays = new Relays(node);
   }
 
@@ -71,7 +71,7 @@ public final class Dispatcher {
 
   /** With an excuse, if it may be late for no fault of the network's. */
   PeerMessage.Echo echo() {
-    return new PeerMessage.Echo(node.stalls().hasStalled() || crowd.isSwamping());
+    return new PeerMessage.Echo(node.stalls().hasStalled() || inboundLoad.isSwamping());
   }
 
   void closeIdle() {
@@ -93,7 +93,7 @@ public final class Dispatcher {
   void onRelayable(Client client, Request request) {
     switch (request) {
       case Request.Append append -> onAppend(client, append);
-      case Request.Locate locate -> lookout.onLocate(client, locate.log());
+      case Request.Locate locate -> leaderLocator.onLocate(client, locate.log());
       default -> throw new MalformedException("only an append or a locate can be relayed");
     }
   }
@@ -107,7 +107,7 @@ public final class Dispatcher {
         || append.lane() <= 0) {
       throw new MalformedException("an append's producer, lane, sequence or floor is out of range");
     }
-    anteroom.onAppend(client, append);
+    appendRouter.onAppend(client, append);
   }
 
   private void onStatus(Session session, Request.Status status) {

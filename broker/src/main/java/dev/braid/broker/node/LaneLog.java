@@ -2,8 +2,8 @@ package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.broker.group.Dealer;
 import dev.braid.broker.group.Roster;
+import dev.braid.broker.group.StretchReader;
 import dev.braid.broker.lane.Evictions;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lead.Proposals;
@@ -51,8 +51,8 @@ final class LaneLog implements StateMachine {
 
   /** Sends workers part of a backlog, on behalf of the leader. */
   void readFor(int leaderNode, PeerMessage.ReadFor read) {
-    new Dealer(replica, roster)
-        .deal(
+    new StretchReader(replica, roster)
+        .readAndSend(
             lanes.get(read.request().lane()),
             read,
             answer -> {

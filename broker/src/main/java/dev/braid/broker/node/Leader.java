@@ -9,7 +9,7 @@ import dev.braid.broker.intake.Intake;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.PageReader;
 import dev.braid.broker.lane.PageRequest;
-import dev.braid.broker.lead.Keeper;
+import dev.braid.broker.lead.Housekeeper;
 import dev.braid.broker.lead.Term;
 import dev.braid.broker.seal.Meter;
 import dev.braid.broker.seal.Meters;
@@ -36,7 +36,7 @@ final class Leader {
   private final Feeds feeds;
   private final Weaver weaver;
   private final Intake intake;
-  private final Keeper keeper;
+  private final Housekeeper housekeeper;
   private long shape;
   private long keepAt;
   private boolean offered;
@@ -49,7 +49,7 @@ final class Leader {
     this.weaver =
         new Weaver(term, meters, feeds, directoryCopy::quietestLogs, directoryCopy::beatSoon);
     this.intake = new Intake(term, meters, weaver, leaderHint);
-    this.keeper = new Keeper(term);
+    this.housekeeper = new Housekeeper(term);
   }
 
   void start() {
@@ -78,17 +78,17 @@ final class Leader {
   }
 
   void onDirectoryChanged() {
-    keeper.adopt();
+    housekeeper.adopt();
   }
 
   private void tick() {
-    keeper.adopt();
+    housekeeper.adopt();
     feeds.tick();
     weaver.tick();
     intake.tick();
     if (term.nanos() >= keepAt) {
       keepAt = term.nanos() + KEEP_NANOS;
-      keeper.tick();
+      housekeeper.tick();
     }
     term.schedule(term.node().loop().untilNext(TICK_NANOS), this::tick);
   }
@@ -125,8 +125,8 @@ final class Leader {
       case PeerMessage.Rehome rehome -> weaver.rehome(rehome.lane(), rehome.toLog());
       case PeerMessage.Await await -> feeds.onAwait(from, await);
       case PeerMessage.Finished finished -> feeds.onFinished(finished);
-      case PeerMessage.Expire expire -> keeper.expiry().onExpire(from, expire);
-      case PeerMessage.Expired expired -> keeper.expiry().onExpired(expired);
+      case PeerMessage.Expire expire -> housekeeper.expiry().onExpire(from, expire);
+      case PeerMessage.Expired expired -> housekeeper.expiry().onExpired(expired);
       case PeerMessage.WasRead read -> feeds.onWasRead(read);
     }
   }
@@ -171,7 +171,7 @@ final class Leader {
   }
 
   Stream<Change> news() {
-    return keeper.news();
+    return housekeeper.news();
   }
 
   PeerMessage.Load load() {

@@ -20,23 +20,23 @@ final class Outgoing implements Transport {
   private final Raft raft;
   private final Raft.Owner owner;
   private final Tail tail;
-  private final Handles handles;
+  private final RaftStorage storage;
   private final Followers followers;
   private boolean probedByGap;
-  private Point canvassed = Point.START;
+  private Point candidateLast = Point.START;
 
   Outgoing(
       ReplicaContext context,
       Raft raft,
       Raft.Owner owner,
       Tail tail,
-      Handles handles,
+      RaftStorage storage,
       Followers followers) {
     this.context = context;
     this.raft = raft;
     this.owner = owner;
     this.tail = tail;
-    this.handles = handles;
+    this.storage = storage;
     this.followers = followers;
   }
 
@@ -44,7 +44,8 @@ final class Outgoing implements Transport {
   void inAnswerTo(LogMessage.OfRaft message, int term) {
     probedByGap =
         message instanceof LogMessage.Append append && append.gap() && append.term() >= term;
-    canvassed = message instanceof LogMessage.Canvass canvass ? canvass.last() : canvassed;
+    candidateLast =
+        message instanceof LogMessage.RequestVote request ? request.last() : candidateLast;
   }
 
   @Override
@@ -54,7 +55,7 @@ final class Outgoing implements Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    handles.guarded(() -> route(Endpoint.idOf(target), message));
+    storage.guarded(() -> route(Endpoint.idOf(target), message));
   }
 
   private void route(ReplicaId to, RaftMessage message) {
@@ -83,19 +84,19 @@ final class Outgoing implements Transport {
                   term, failure.getFlowControlSequenceNumber(), tail.last(), raft.commitIndex()));
       // It promises nothing, and a leader with a slow disk must be able to leave.
       case TriggerLeaderElectionRequest _ ->
-          context.send(to, Translation.outgoing(message, canvassed));
+          context.send(to, Translation.outgoing(message, candidateLast));
       default -> {
-        LogMessage.OfRaft translated = Translation.outgoing(message, canvassed);
-        if (!(translated instanceof LogMessage.Canvass canvass) || mayStand(canvass)) {
+        LogMessage.OfRaft translated = Translation.outgoing(message, candidateLast);
+        if (!(translated instanceof LogMessage.RequestVote request) || mayStand(request)) {
           sendOnceDurable(to, translated);
         }
       }
     }
   }
 
-  private boolean mayStand(LogMessage.Canvass canvass) {
-    return owner.mayElect(context.self(), canvass.last())
-        && !(canvass.trial() && raft.awaitsItsCandidate());
+  private boolean mayStand(LogMessage.RequestVote request) {
+    return owner.mayElect(context.self(), request.last())
+        && !(request.preVote() && raft.awaitsItsCandidate());
   }
 
   private void sendOnceDurable(ReplicaId to, LogMessage message) {

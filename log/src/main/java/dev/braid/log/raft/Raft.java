@@ -60,11 +60,11 @@ public final class Raft {
 
   private final Owner owner;
   private final Timekeeper timekeeper;
-  private final Handles handles;
+  private final RaftStorage storage;
   private final RaftNodeImpl node;
   private final RaftState state;
   private final RingGuard ringGuard;
-  private final Succession succession;
+  private final EarlyElection earlyElection;
   private final Followers followers;
   private final Outgoing outgoing;
   private long syncAskedUpTo;
@@ -78,8 +78,8 @@ public final class Raft {
     this.owner = owner;
     this.followers = new Followers(context, tail, archive, this::onUnreadable);
     this.timekeeper = new Timekeeper(context, this::afterTasks, this::transfer);
-    this.handles = new Handles(tail, this::commitIndex);
-    this.outgoing = new Outgoing(context, this, owner, tail, handles, followers);
+    this.storage = new RaftStorage(tail, this::commitIndex);
+    this.outgoing = new Outgoing(context, this, owner, tail, storage, followers);
     long restored = tail.last().index() - archive.latest().point().index();
     check(
         restored <= context.settings().tailEntries() + Timekeeper.PENDING_ENTRIES,
@@ -88,20 +88,20 @@ public final class Raft {
         (RaftNodeImpl)
             RaftNode.newBuilder()
                 .setGroupId(context.log())
-                .setRestoredState(handles.restore(context.self(), archive.latest()))
+                .setRestoredState(storage.restore(context.self(), archive.latest()))
                 .setConfig(Timekeeper.config(context.settings()))
                 .setClock(timekeeper)
                 .setExecutor(timekeeper)
                 .setRandom(context.host().random())
-                .setStore(handles)
-                .setStateMachine(handles)
+                .setStore(storage)
+                .setStateMachine(storage)
                 .setTransport(outgoing)
                 .setRaftNodeReportListener(this::onReport)
                 .build();
     this.state = node.state();
     timekeeper.observe(state.term(), true);
     this.ringGuard = new RingGuard(state.log());
-    this.succession = new Succession(context, timekeeper, node);
+    this.earlyElection = new EarlyElection(context, timekeeper, node);
   }
 
   private void onReport(RaftNodeReport report) {
@@ -171,7 +171,7 @@ public final class Raft {
 
   public void propose(byte[] body) {
     check(isAtRest(), "one entry is proposed at a time");
-    handles.proposing = body;
+    storage.proposing = body;
     check(
         !node.replicate(Entry.Kind.DATA).isCompletedExceptionally(),
         "a leader at rest takes an entry");
@@ -187,7 +187,7 @@ public final class Raft {
           step != MemberChange.Step.PROMOTE || members.votingMemberCount() < 3,
           "a log never has four voters");
       return !node.changeMembership(
-              new Endpoint(subject), Handles.modeOf(step), members.getLogIndex())
+              new Endpoint(subject), RaftStorage.modeOf(step), members.getLogIndex())
           .isCompletedExceptionally();
     }
     return false;
@@ -213,14 +213,14 @@ public final class Raft {
   }
 
   public void onRefused(int peer) {
-    succession.onRefused(peer);
+    earlyElection.onRefused(peer);
   }
 
   public void receive(ReplicaId from, LogMessage.OfRaft message) {
     if (hasEnded()) {
       return;
-    } else if (message instanceof LogMessage.Canvass canvass && canvass.term() > state.term()) {
-      succession.onCanvass(from);
+    } else if (message instanceof LogMessage.RequestVote request && request.term() > state.term()) {
+      earlyElection.onRequestVote(from);
     }
     switch (message) {
       case LogMessage.Append append -> onAppend(from, append);
@@ -228,12 +228,12 @@ public final class Raft {
       case LogMessage.Syncing syncing -> onSyncing(from, syncing);
       case LogMessage.Mismatched mismatched when isLeader() && mismatched.term() == state.term() ->
           onMismatched(from, mismatched);
-      case LogMessage.Canvass canvass when !owner.mayElect(from, canvass.last()) ->
+      case LogMessage.RequestVote request when !owner.mayElect(from, request.last()) ->
           context.marks().hit("log.vote_withheld");
-      case LogMessage.Ballot ballot when ballot.trial() && ballot.term() > state.term() + 1 ->
-          catchUpWith(ballot.term());
+      case LogMessage.Vote vote when vote.preVote() && vote.term() > state.term() + 1 ->
+          catchUpWith(vote.term());
       // Guard: a replica whose disk was rolled back may stand twice in a term, on two logs.
-      case LogMessage.Ballot ballot when ballot.granted() && !ballot.last().equals(tail.last()) ->
+      case LogMessage.Vote vote when vote.granted() && !vote.last().equals(tail.last()) ->
           context.marks().hit("log.stale_ballot");
       case LogMessage.TakeOver _ when !owner.standing().fit() ->
           context.marks().hit("log.lead_declined");
@@ -242,7 +242,7 @@ public final class Raft {
   }
 
   /**
-   * Guard: MicroRaft learns no term from a trial vote, so the only electable log could stay behind.
+   * Guard: MicroRaft learns no term from a pre-vote, so the only electable log could stay behind.
    */
   private void catchUpWith(int term) {
     context.marks().hit("log.term_learned_on_trial");
@@ -254,10 +254,10 @@ public final class Raft {
         Translation.incoming(context.log(), new Endpoint(from), message, entries);
     timekeeper.execute(
         () -> {
-          handles.arriving = entries;
+          storage.arriving = entries;
           outgoing.inAnswerTo(message, state.term());
           node.handle(translated);
-          timekeeper.execute(() -> handles.arriving = List.of());
+          timekeeper.execute(() -> storage.arriving = List.of());
         });
   }
 
@@ -318,9 +318,9 @@ public final class Raft {
   }
 
   private void afterTasks() {
-    if (handles.failure != null) {
+    if (storage.failure != null) {
       throw new AssertionError(
-          "log " + context.log() + " failed inside MicroRaft", handles.failure);
+          "log " + context.log() + " failed inside MicroRaft", storage.failure);
     }
     timekeeper.observe(state.term(), state.leader() != null);
     if (isLeader()

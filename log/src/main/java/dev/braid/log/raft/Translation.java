@@ -1,6 +1,6 @@
 package dev.braid.log.raft;
 
-import static dev.braid.log.raft.Handles.MODEL;
+import static dev.braid.log.raft.RaftStorage.MODEL;
 
 import dev.braid.log.LogMessage;
 import dev.braid.log.Point;
@@ -19,17 +19,17 @@ final class Translation {
   private Translation() {}
 
   /** Of a message about an election. Those about entries need more than it holds. */
-  static LogMessage.OfRaft outgoing(RaftMessage message, Point canvassed) {
+  static LogMessage.OfRaft outgoing(RaftMessage message, Point candidateLast) {
     int term = message.getTerm();
     return switch (message) {
       case PreVoteRequest m ->
-          new LogMessage.Canvass(
+          new LogMessage.RequestVote(
               true, term, new Point(m.getLastLogTerm(), m.getLastLogIndex()), true);
       case VoteRequest m ->
-          new LogMessage.Canvass(
+          new LogMessage.RequestVote(
               false, term, new Point(m.getLastLogTerm(), m.getLastLogIndex()), m.isSticky());
-      case PreVoteResponse m -> new LogMessage.Ballot(true, term, m.isGranted(), canvassed);
-      case VoteResponse m -> new LogMessage.Ballot(false, term, m.isGranted(), canvassed);
+      case PreVoteResponse m -> new LogMessage.Vote(true, term, m.isGranted(), candidateLast);
+      case VoteResponse m -> new LogMessage.Vote(false, term, m.isGranted(), candidateLast);
       case TriggerLeaderElectionRequest m ->
           new LogMessage.TakeOver(term, new Point(m.getLastLogTerm(), m.getLastLogIndex()));
       default -> throw new AssertionError("no such message is expected: " + message);
@@ -49,7 +49,7 @@ final class Translation {
               .setPreviousLogIndex(m.previous().index())
               .setCommitIndex(m.commitIndex())
               .setFlowControlSequenceNumber(m.flow())
-              .setLogEntries(entries.stream().map(Handles::handleOf).toList())
+              .setLogEntries(entries.stream().map(RaftStorage::handleOf).toList())
               .build();
       case LogMessage.Appended m ->
           MODEL
@@ -74,7 +74,7 @@ final class Translation {
 
   private static RaftMessage ofElection(Integer log, RaftEndpoint from, LogMessage.OfRaft message) {
     return switch (message) {
-      case LogMessage.Canvass m when m.trial() ->
+      case LogMessage.RequestVote m when m.preVote() ->
           MODEL
               .createPreVoteRequestBuilder()
               .setGroupId(log)
@@ -83,7 +83,7 @@ final class Translation {
               .setLastLogTerm(m.last().term())
               .setLastLogIndex(m.last().index())
               .build();
-      case LogMessage.Canvass m ->
+      case LogMessage.RequestVote m ->
           MODEL
               .createVoteRequestBuilder()
               .setGroupId(log)
@@ -93,7 +93,7 @@ final class Translation {
               .setLastLogIndex(m.last().index())
               .setSticky(m.sticky())
               .build();
-      case LogMessage.Ballot m when m.trial() ->
+      case LogMessage.Vote m when m.preVote() ->
           MODEL
               .createPreVoteResponseBuilder()
               .setGroupId(log)
@@ -101,7 +101,7 @@ final class Translation {
               .setTerm(m.term())
               .setGranted(m.granted())
               .build();
-      case LogMessage.Ballot m ->
+      case LogMessage.Vote m ->
           MODEL
               .createVoteResponseBuilder()
               .setGroupId(log)

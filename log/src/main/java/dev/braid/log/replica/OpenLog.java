@@ -56,7 +56,7 @@ final class OpenLog implements Raft.Owner {
   final Tail tail;
   final Archive archive;
   final Applier applier;
-  final Mender mender;
+  final Scrubber scrubber;
   private final ReplicaContext context;
   private final Inquiry inquiry;
   private final StateMachine machine;
@@ -66,7 +66,7 @@ final class OpenLog implements Raft.Owner {
   private int lateTicks;
 
   /** Not null just while this replica serves as leader. */
-  private Steward steward;
+  private Leadership leadership;
 
   private int servingTerm;
   private boolean settling;
@@ -83,7 +83,7 @@ final class OpenLog implements Raft.Owner {
     this.context = context;
     this.tail = tail;
     this.archive = new Archive(bulk, tail, checkpoint);
-    this.mender = new Mender(context, bulk, archive);
+    this.scrubber = new Scrubber(context, bulk, archive);
     this.applier = new Applier(tail, archive, machine, this::onChange, this::onUnreadable);
     this.inquiry = inquiry;
     this.machine = machine;
@@ -113,7 +113,7 @@ final class OpenLog implements Raft.Owner {
 
   void stop() {
     applier.stop();
-    mender.stop();
+    scrubber.stop();
     if (raft != null) {
       raft.stop();
     }
@@ -134,9 +134,9 @@ final class OpenLog implements Raft.Owner {
 
   void tick() {
     lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
-    mender.tick(applier.members().all());
-    if (steward != null) {
-      steward.tick(applier.members(), owner.wanted(), standing());
+    scrubber.tick(applier.members().all());
+    if (leadership != null) {
+      leadership.tick(applier.members(), owner.wanted(), standing());
       onChange();
     }
   }
@@ -145,7 +145,7 @@ final class OpenLog implements Raft.Owner {
   NodeReport.OfReplica report() {
     NodeReport.Role following =
         inquiry.isCoveredBy(tail.last()) ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
-    int broken = mender.brokenCount();
+    int broken = scrubber.brokenCount();
     return report(
         isServing() ? NodeReport.Role.LEADER : following,
         broken == 0 ? "" : broken + " damaged files to fetch");
@@ -168,12 +168,12 @@ final class OpenLog implements Raft.Owner {
   }
 
   boolean isServing() {
-    return steward != null;
+    return leadership != null;
   }
 
   boolean canPropose() {
-    return steward != null
-        && steward.successor().isEmpty()
+    return leadership != null
+        && !leadership.isHandingOver()
         && raft.isAtRest()
         && applier.isDone()
         && tail.cachedBytes() < context.settings().cacheBytes() + UNSYNCED_BYTES;
@@ -190,11 +190,11 @@ final class OpenLog implements Raft.Owner {
   }
 
   private List<ReplicaId> inSync() {
-    return steward == null ? List.of() : steward.inSync();
+    return leadership == null ? List.of() : leadership.followers().inSync();
   }
 
   List<ReplicaId> keepingUp() {
-    return steward == null ? List.of() : steward.keepingUp();
+    return leadership == null ? List.of() : leadership.followers().keepingUp();
   }
 
   /** The state machine may propose from within these calls, so it is a loop and not a recursion. */
@@ -221,18 +221,18 @@ final class OpenLog implements Raft.Owner {
     }
     tail.setLeading(raft.isLeader());
     applier.applyUpTo(raft.commitIndex());
-    if (steward == null
+    if (leadership == null
         && raft.isLeader()
         && applier.applied().term() == tail.term()
         && tail.durableIndex() >= soleCopyIndex()) {
-      steward = new Steward(context, raft, tail);
+      leadership = new Leadership(context, raft, tail);
       servingTerm = tail.term();
       context.marks().hit("log.elected");
       LOG.info("log {}: leading in term {}", context.log(), servingTerm);
       machine.onLeading();
     }
-    if (steward != null) {
-      steward.onChange(applier.members());
+    if (leadership != null) {
+      leadership.onChange(applier.members());
     }
     if (canPropose()) {
       machine.onRest();
@@ -245,8 +245,8 @@ final class OpenLog implements Raft.Owner {
   }
 
   private void stepDown() {
-    if (steward != null) {
-      steward = null;
+    if (leadership != null) {
+      leadership = null;
       machine.onDeposed();
     }
   }

@@ -36,7 +36,7 @@ public final class Replica {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
 
   private final ReplicaContext context;
-  private final Shelf shelf;
+  private final ReplicaFolder folder;
   private final StateMachine machine;
   private final Hooks hooks = new Hooks();
   private Inquiry inquiry;
@@ -55,9 +55,9 @@ public final class Replica {
 
   private Refill refill;
 
-  public Replica(ReplicaContext context, Disk disk, String folder, StateMachine machine) {
+  public Replica(ReplicaContext context, Disk disk, String folderName, StateMachine machine) {
     this.context = context;
-    this.shelf = new Shelf(disk, folder);
+    this.folder = new ReplicaFolder(disk, folderName);
     this.machine = machine;
     this.inquiry = new Inquiry(context);
     this.directive = Directive.none(context.log());
@@ -72,7 +72,7 @@ public final class Replica {
   /** With {@code remove}, deletes its files too. */
   public void close(boolean remove) {
     closed = true;
-    shut(() -> shelf.close(remove));
+    shut(() -> folder.close(remove));
   }
 
   /** Passes on what the directory says at some version. */
@@ -101,14 +101,14 @@ public final class Replica {
       }
       case LogMessage.FetchCheckpoint _ when open != null ->
           context.send(from, new LogMessage.CheckpointCopy(open.archive.durable().encode()));
-      case LogMessage.FetchChunk fetch when open != null -> open.mender.serve(from, fetch);
+      case LogMessage.FetchChunk fetch when open != null -> open.scrubber.serve(from, fetch);
       case LogMessage.CheckpointCopy copy when refill != null -> refill.onCheckpoint(from, copy);
       case LogMessage.Chunk chunk -> {
         if (refill != null) {
           refill.onChunk(from, chunk);
         }
         if (open != null) {
-          open.mender.onChunk(from, chunk);
+          open.scrubber.onChunk(from, chunk);
         }
       }
       default -> {}
@@ -140,7 +140,7 @@ public final class Replica {
     advance();
     if (damaged && isCaughtUp()) {
       damaged = false;
-      open.tail.whenDurable(shelf::forgetLoss);
+      open.tail.whenDurable(folder::forgetLoss);
     }
     if (refill != null) {
       refill.tick();
@@ -154,7 +154,7 @@ public final class Replica {
   private void recover() {
     recovering = true;
     int log = context.log();
-    shelf.bulk.read(files -> new Recovery(log, files), this::onRead);
+    folder.bulk.read(files -> new Recovery(log, files), this::onRead);
   }
 
   private void onRead(Recovery recovery) {
@@ -168,14 +168,14 @@ public final class Replica {
     } else {
       damaged |= recovery.isDamaged() || recovery.remembersLoss();
       noteAnyLoss();
-      recovery.tidy(shelf.bulk);
-      shelf.bulk.sync(() -> onRecovered(recovery));
+      recovery.tidy(folder.bulk);
+      folder.bulk.sync(() -> onRecovered(recovery));
     }
   }
 
   private void noteAnyLoss() {
     if (damaged) {
-      shelf.noteLoss();
+      folder.noteLoss();
     }
   }
 
@@ -195,11 +195,11 @@ public final class Replica {
       context.marks().hit("log.torn_tail");
     }
     if (recovery.checkpoint().isPresent()) {
-      Tail tail = new Tail(context, shelf.live, recovery);
+      Tail tail = new Tail(context, folder.live, recovery);
       open =
           new OpenLog(
-              context, tail, shelf.bulk, recovery.checkpoint().get(), inquiry, machine, hooks);
-      recovery.broken().forEach(open.mender::suspect);
+              context, tail, folder.bulk, recovery.checkpoint().get(), inquiry, machine, hooks);
+      recovery.broken().forEach(open.scrubber::suspect);
       open.replay();
     }
     advance();
@@ -255,11 +255,11 @@ public final class Replica {
         names -> {
           if (!closed) {
             noteAnyLoss();
-            shelf.install(checkpoint, names);
-            shelf.bulk.sync(this::recover);
+            folder.install(checkpoint, names);
+            folder.bulk.sync(this::recover);
           }
         };
-    shut(() -> shelf.bulk.read(Files::list, onListed));
+    shut(() -> folder.bulk.read(Files::list, onListed));
   }
 
   /** Stops taking part, and runs {@code then} once every write so far is on disk. */
@@ -272,10 +272,10 @@ public final class Replica {
       refill = null;
     }
     if (was == null) {
-      shelf.bulk.sync(then);
+      folder.bulk.sync(then);
     } else {
       was.stop();
-      was.tail.whenDurable(() -> shelf.bulk.sync(then));
+      was.tail.whenDurable(() -> folder.bulk.sync(then));
     }
   }
 
@@ -286,7 +286,7 @@ public final class Replica {
     } else if (segment < open.archive.durable().nextSegment()) {
       open.archive.durable().parts().stream()
           .filter(part -> part.segment() == segment)
-          .forEach(open.mender::suspect);
+          .forEach(open.scrubber::suspect);
       return;
     }
     LOG.warn("log {}: segment {} is damaged; reading the log again", context.log(), segment);
@@ -365,7 +365,7 @@ public final class Replica {
 
   /** Reads segments and their indexes, off the loop. */
   public <T> void read(Function<Files, T> task, Consumer<T> done) {
-    shelf.bulk.read(task, done);
+    folder.bulk.read(task, done);
   }
 
   public NodeReport.OfReplica report() {
@@ -407,7 +407,7 @@ public final class Replica {
         refill =
             new Refill(
                 context,
-                shelf.bulk,
+                folder.bulk,
                 source,
                 held,
                 Replica.this::lacks,

@@ -85,8 +85,8 @@ class HandBackTest {
     try {
       return frame.to() == victim.machine()
           && PeerMessage.CODEC.decode(frame.bytes()) instanceof PeerMessage.OfLog ofLog
-          && ofLog.message() instanceof LogMessage.Ballot ballot
-          && !ballot.trial();
+          && ofLog.message() instanceof LogMessage.Vote ballot
+          && !ballot.preVote();
     } catch (MalformedException greeting) {
       return false;
     }

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Says who leads a log, and says it again if that soon changes: so nobody need ask often. */
-final class Lookout {
+final class LeaderLocator {
   private static final long WATCH_NANOS = 400 * Clock.MILLISECOND;
   private static final long LOOK_NANOS = 5 * Clock.MILLISECOND;
   private static final int MOST_ASKERS = 32_768;
@@ -23,7 +23,7 @@ final class Lookout {
   private final Map<Integer, ArrayDeque<Asker>> askers = new TreeMap<>();
   private int count;
 
-  Lookout(NodeContext node, Replicas replicas) {
+  LeaderLocator(NodeContext node, Replicas replicas) {
     this.node = node;
     this.replicas = replicas;
   }

@@ -18,17 +18,17 @@ import java.util.function.Consumer;
  * Reads a stretch of a backlog once, and sends each slice's part of it to that slice's worker. Any
  * replica can, since whatever it has applied is committed.
  */
-public final class Dealer {
+public final class StretchReader {
   private final Replica replica;
   private final Roster roster;
 
-  public Dealer(Replica replica, Roster roster) {
+  public StretchReader(Replica replica, Roster roster) {
     this.replica = replica;
     this.roster = roster;
   }
 
   /** The lane is null if this replica does not have it. */
-  public void deal(Lane lane, PeerMessage.ReadFor read, Consumer<PeerMessage.WasRead> done) {
+  public void readAndSend(Lane lane, PeerMessage.ReadFor read, Consumer<PeerMessage.WasRead> done) {
     PageRequest request = read.request();
     if (lane == null
         || !replica.isOpen()

@@ -34,7 +34,7 @@ import java.util.function.LongSupplier;
  * <p>Guard: its log lives on the heap, so its entries carry only their kind, and its snapshots
  * nothing. The bytes go straight to and from the tail, and the replica applies them from there.
  */
-final class Handles implements RaftStore, StateMachine {
+final class RaftStorage implements RaftStore, StateMachine {
   static final RaftModelFactory MODEL = new DefaultRaftModelFactory();
 
   private static final byte[] NO_BODY = {};
@@ -51,7 +51,7 @@ final class Handles implements RaftStore, StateMachine {
   /** MicroRaft logs and swallows what its callbacks throw. It is kept here, to be thrown after. */
   Throwable failure;
 
-  Handles(Tail tail, LongSupplier commitIndex) {
+  RaftStorage(Tail tail, LongSupplier commitIndex) {
     this.tail = tail;
     this.commitIndex = commitIndex;
   }
@@ -92,7 +92,7 @@ final class Handles implements RaftStore, StateMachine {
             .setVotedFor(local)
             .build(),
         point.index() == 0 ? null : snapshot,
-        tail.entriesAfter(point.index()).stream().map(Handles::handleOf).toList());
+        tail.entriesAfter(point.index()).stream().map(RaftStorage::handleOf).toList());
   }
 
   private static RaftGroupMembersView view(long index, Members members) {

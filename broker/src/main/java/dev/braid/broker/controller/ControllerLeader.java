@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 /**
  * The controller's leader, for one term. It decides against committed state, one entry at a time.
  */
-final class Governor {
+final class ControllerLeader {
   private static final long HOLD_NANOS = Clock.SECOND;
   private static final long REVIEW_NANOS = 200 * Clock.MILLISECOND;
   private static final long PUSH_NANOS = 10 * Clock.MILLISECOND;
@@ -43,7 +43,7 @@ final class Governor {
   private final Replica replica;
   private final Directory directory;
   private final Adoptions adoptions;
-  private final RollCall rollCall;
+  private final Liveness liveness;
   private final Map<Integer, PeerMessage.Load> loads = new TreeMap<>();
   private final Set<Change> news = new LinkedHashSet<>();
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
@@ -54,16 +54,16 @@ final class Governor {
   private boolean pushing;
   private boolean deposed;
 
-  Governor(NodeContext node, Replica replica, Directory directory) {
+  ControllerLeader(NodeContext node, Replica replica, Directory directory) {
     this.node = node;
     this.replica = replica;
     this.directory = directory;
     this.adoptions = new Adoptions(directory);
-    this.rollCall = new RollCall(directory, node.nanos());
+    this.liveness = new Liveness(directory, node.nanos());
   }
 
   void onHeartbeat(PeerMessage.Heartbeat heartbeat) {
-    if (!rollCall.hear(heartbeat.node(), node.nanos())) {
+    if (!liveness.hear(heartbeat.node(), node.nanos())) {
       return;
     }
     heartbeat.adopted().forEach(adoptions::hear);
@@ -158,16 +158,16 @@ final class Governor {
 
   private List<Change> review() {
     long now = node.nanos();
-    List<Change> changes = rollCall.changes(now);
+    List<Change> changes = liveness.changes(now);
     if (!changes.isEmpty()) {
       return changes;
     }
     quietest = quietestLogs();
-    if (!rollCall.isAnyCold(now)) {
+    if (!liveness.isAnyCold(now)) {
       Homes.nextMove(directory, node.host().random()).ifPresent(node.peers()::sendToLeader);
     }
     changes.addAll(adoptions.endedLeases(now));
-    Set<Integer> lost = rollCall.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);
+    Set<Integer> lost = liveness.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);
     changes.addAll(new Placement(directory, node.tuning().logsPerNode(), lost).decide());
     directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
     lost.forEach(id -> changes.add(new Change.NodeRemoved(id)));
@@ -199,7 +199,7 @@ final class Governor {
     if (deposed) {
       return;
     }
-    Map<Long, List<Integer>> behind = rollCall.takeBehind(node.nanos());
+    Map<Long, List<Integer>> behind = liveness.takeBehind(node.nanos());
     behind.forEach(
         (version, ids) ->
             node.peers()

@@ -17,7 +17,7 @@ import java.util.Properties;
 import java.util.function.Function;
 
 /** The settings that were given, as text, each with its source for the sake of error messages. */
-final class Given {
+final class GivenSettings {
   private static final String PREFIX = "BRAID_";
 
   /** The other commands read this, so an operator's shell may well have it. */
@@ -28,7 +28,7 @@ final class Given {
   private final Map<String, Value> values = new HashMap<>();
 
   /** Flags win over the environment, which wins over the file. */
-  Given(List<String> flags, Map<String, String> environment) {
+  GivenSettings(List<String> flags, Map<String, String> environment) {
     addFlags(flags);
     environment.forEach(
         (variable, text) -> {
@@ -71,7 +71,7 @@ final class Given {
     Object fallback = Setting.valueOf(field, defaults);
     Function<String, Object> parse =
         switch (fallback) {
-          case Boolean _ -> Given::truth;
+          case Boolean _ -> GivenSettings::truth;
           case Integer _ -> text -> (int) Quantity.parse(text, 1, Integer.MAX_VALUE);
           case Long _ -> text -> Quantity.parse(text, 1, Long.MAX_VALUE);
           default -> throw new IllegalStateException("no way to read " + field);

@@ -9,12 +9,12 @@ import java.util.Map;
 import java.util.SequencedSet;
 
 /**
- * Gives one log's {@linkplain Sweep sweeps} their turns, so that backlogs take only what live
- * traffic leaves: a moment of the leader's loop now and then, and a window of reads. The window
- * starts at one, grows while reads go on, and halves when a commit is slower than before they
- * began.
+ * Gives one log's {@linkplain BacklogReader backlog readers} their turns, so that backlogs take
+ * only what live traffic leaves: a moment of the leader's loop now and then, and a window of reads.
+ * The window starts at one, grows while reads go on, and halves when a commit is slower than before
+ * they began.
  */
-final class Throttle {
+final class BacklogThrottle {
   /** Two for each replica, so that none waits to be asked. */
   private static final int MOST_READS = 6;
 
@@ -37,7 +37,7 @@ final class Throttle {
   private static final long REST_NANOS = 2 * Clock.MILLISECOND;
 
   private final Term term;
-  private final SequencedSet<Sweep> waiting = new LinkedHashSet<>();
+  private final SequencedSet<BacklogReader> waiting = new LinkedHashSet<>();
 
   /** When each read under way began, by its ID. */
   private final Map<Long, Long> reads = new HashMap<>();
@@ -48,13 +48,13 @@ final class Throttle {
   private long commits;
   private boolean roundDue;
 
-  Throttle(Term term) {
+  BacklogThrottle(Term term) {
     this.term = term;
   }
 
   /** Costs next to nothing, so every worker's every report may ask. */
-  void askForTurn(Sweep sweep) {
-    waiting.add(sweep);
+  void askForTurn(BacklogReader backlog) {
+    waiting.add(backlog);
     if (!roundDue) {
       roundDue = true;
       term.schedule(REST_NANOS, this::giveTurns);
@@ -64,12 +64,12 @@ final class Throttle {
   private void giveTurns() {
     reads.values().removeIf(at -> term.nanos() - at > LOST_NANOS);
     for (var round = new ArrayDeque<>(waiting); !round.isEmpty(); ) {
-      Sweep sweep = round.poll();
-      if (reads.size() < (int) window || sweep.isNearlyLive()) {
-        waiting.remove(sweep);
-        if (sweep.advance()) {
-          waiting.add(sweep);
-          round.add(sweep);
+      BacklogReader backlog = round.poll();
+      if (reads.size() < (int) window || backlog.isNearlyLive()) {
+        waiting.remove(backlog);
+        if (backlog.advance()) {
+          waiting.add(backlog);
+          round.add(backlog);
         }
       }
     }

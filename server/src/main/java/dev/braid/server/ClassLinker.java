@@ -13,15 +13,15 @@ import java.lang.reflect.Method;
  * new} that has never run as a trap, which throws the whole method away; and a node's rare branches
  * all first run at its busiest moment. No public interface does this.
  */
-final class Linking {
-  private Linking() {}
+final class ClassLinker {
+  private ClassLinker() {}
 
   /** It needs the two openings that {@code node.options} makes for it. */
   static void linkAll() throws ReflectiveOperationException {
     var classes =
         Preload.packagesOf(
             Invariant.class, Preload.class, LogSettings.class, Tuning.class, Server.class);
-    classes.stream().filter(Class::isRecord).forEach(Linking::prepareConstructors);
+    classes.stream().filter(Class::isRecord).forEach(ClassLinker::prepareConstructors);
     Method poolOf = Class.class.getDeclaredMethod("getConstantPool");
     if (!poolOf.trySetAccessible()) {
       return;

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * Which nodes are alive, and how much of the directory each was sent, as heard in one term of the
  * controller.
  */
-final class RollCall {
-  private static final Logger LOG = LoggerFactory.getLogger(RollCall.class);
+final class Liveness {
+  private static final Logger LOG = LoggerFactory.getLogger(Liveness.class);
   private static final long DOWN_NANOS = 2 * Clock.SECOND;
 
   /** What is known of a node without being worth a commit. */
@@ -37,7 +37,7 @@ final class RollCall {
   private final Map<Integer, Pulse> pulses = new TreeMap<>();
   private long coldUntil = Long.MIN_VALUE;
 
-  RollCall(Directory directory, long now) {
+  Liveness(Directory directory, long now) {
     this.directory = directory;
     this.since = now;
   }

@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Holds a node's rules, and shares its connections and its time among principals. */
-public final class Guard {
-  private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
+public final class AccessControl {
+  private static final Logger LOG = LoggerFactory.getLogger(AccessControl.class);
 
   /** A principal may hold this many seats for each that is free, so it can never take the last. */
   private static final int SEATS_PER_FREE_SEAT = 8;
@@ -29,9 +29,9 @@ public final class Guard {
 
   /** What one principal's connections have between them. */
   static final class Share {
-    final Allowance calls = new Allowance(CALL_POINTS_PER_SECOND);
-    final Allowance requests = new Allowance(REQUEST_POINTS_PER_SECOND);
-    private final Allowance floods = new Allowance(FLOODS_PER_SECOND);
+    final RateLimit calls = new RateLimit(CALL_POINTS_PER_SECOND);
+    final RateLimit requests = new RateLimit(REQUEST_POINTS_PER_SECOND);
+    private final RateLimit floods = new RateLimit(FLOODS_PER_SECOND);
     private long barredUntil;
     private int seats;
 
@@ -45,13 +45,13 @@ public final class Guard {
   /** Bounded by the names that rules have had. */
   private final Map<String, Share> shares = new HashMap<>();
 
-  private final Allowance auditLines = new Allowance(AUDIT_LINES_PER_SECOND);
+  private final RateLimit auditLines = new RateLimit(AUDIT_LINES_PER_SECOND);
   private Rules rules;
   private int seats;
   private int seatsTaken;
   private long unlogged;
 
-  public Guard(NodeContext node) {
+  public AccessControl(NodeContext node) {
     this.node = node;
   }
 

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * <p>A busy loop would look the same from outside. So a late echo counts for nothing if either end
  * has stalled lately.
  */
-public final class Echoes {
+public final class NetworkProbe {
   /** An idle node sleeps. */
   private static final long IDLE_NANOS = Clock.SECOND;
 
@@ -29,14 +29,14 @@ public final class Echoes {
   private static final long LOSSY_NANOS = 2 * Clock.SECOND;
 
   private final NodeContext node;
-  private final Crowd crowd;
-  private final Map<Integer, Sounding> soundings = new TreeMap<>();
+  private final InboundLoad inboundLoad;
+  private final Map<Integer, PeerProbe> probes = new TreeMap<>();
   private long activeUntil = Long.MIN_VALUE;
   private long entries;
   private long clearAt;
 
-  public Echoes(NodeContext node, Crowd crowd) {
-    this.crowd = crowd;
+  public NetworkProbe(NodeContext node, InboundLoad inboundLoad) {
+    this.inboundLoad = inboundLoad;
     this.node = node;
   }
 
@@ -47,16 +47,16 @@ public final class Echoes {
     entries = appliedEntries;
 
     List<Integer> chosen = peers.distinct().filter(this::isUp).limit(MAX_PEERS).toList();
-    for (int peer : List.copyOf(soundings.keySet())) {
+    for (int peer : List.copyOf(probes.keySet())) {
       if (!chosen.contains(peer)) {
-        soundings.remove(peer).hangUp();
+        probes.remove(peer).hangUp();
       }
     }
     if (now < activeUntil) {
-      chosen.forEach(peer -> soundings.computeIfAbsent(peer, _ -> new Sounding(node, peer)).ping());
+      chosen.forEach(peer -> probes.computeIfAbsent(peer, _ -> new PeerProbe(node, peer)).ping());
     }
     Reach reach = judge(now);
-    crowd.tick(reach == Reach.CLEAR);
+    inboundLoad.tick(reach == Reach.CLEAR);
     return reach;
   }
 
@@ -69,20 +69,20 @@ public final class Echoes {
    * mends, no leader is poor while a follower is still, or already, clear.
    */
   private Reach judge(long now) {
-    List<Sounding> late = soundings.values().stream().filter(it -> it.lateEchoes() > 0).toList();
-    List<Sounding> prompt = soundings.values().stream().filter(Sounding::wasJustPrompt).toList();
+    List<PeerProbe> late = probes.values().stream().filter(it -> it.lateEchoes() > 0).toList();
+    List<PeerProbe> prompt = probes.values().stream().filter(PeerProbe::wasJustPrompt).toList();
     if (late.isEmpty() || (late.size() == 1 && !late.containsAll(prompt))) {
       clearAt = now;
       return Reach.CLEAR;
     } else if (prompt.isEmpty()) {
-      crowd.onJam();
+      inboundLoad.onJam();
     }
-    boolean many = late.stream().mapToInt(Sounding::lateEchoes).sum() >= LATE_ECHOES;
+    boolean many = late.stream().mapToInt(PeerProbe::lateEchoes).sum() >= LATE_ECHOES;
     boolean lasting = now - clearAt > LOSSY_NANOS;
     return late.size() > 1
-            && late.stream().anyMatch(Sounding::wasJustLate)
+            && late.stream().anyMatch(PeerProbe::wasJustLate)
             && (prompt.isEmpty() ? many || lasting : many && lasting)
-            && !crowd.isSwamping()
+            && !inboundLoad.isSwamping()
         ? Reach.POOR
         : Reach.DOUBTFUL;
   }

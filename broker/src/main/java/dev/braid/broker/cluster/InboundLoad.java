@@ -4,7 +4,7 @@ package dev.braid.broker.cluster;
  * Tells a network that is full from one that is faulty: far more is arriving than it is used to.
  * That would follow the lead wherever it went, so giving way would only spread the trouble.
  */
-public final class Crowd {
+public final class InboundLoad {
   private static final double FACTOR = 1.25;
 
   /** Less than this in a tick fills no network, and varies too much to say. */

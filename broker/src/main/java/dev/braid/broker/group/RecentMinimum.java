@@ -5,7 +5,7 @@ import dev.braid.protocol.port.Clock;
 /**
  * The least that a figure has been for the last second or two: a rise counts once it has lasted.
  */
-final class Lasting {
+final class RecentMinimum {
   private static final long PERIOD_NANOS = Clock.SECOND;
 
   private long least;

@@ -17,10 +17,10 @@ import java.util.stream.Stream;
 
 /**
  * The reading from disk of one feed's backlog. Each stretch is read once for a whole {@linkplain
- * Pack pack} of slices, by the {@link Dealer} of the replica whose turn it is. Several are under
- * way at once, and workers put their pages back in order.
+ * Pack pack} of slices, by the {@link StretchReader} of the replica whose turn it is. Several are
+ * under way at once, and workers put their pages back in order.
  */
-final class Sweep {
+final class BacklogReader {
   /**
    * A slice that is no further behind has only just slipped out of memory. The leader reads for it,
    * and it waits for no backlog.
@@ -35,17 +35,17 @@ final class Sweep {
 
   private final Term term;
   private final Feed feed;
-  private final Dealer dealer;
-  private final Throttle throttle;
+  private final StretchReader stretchReader;
+  private final BacklogThrottle throttle;
   private final Map<Long, Read> reads = new LinkedHashMap<>();
 
   /** When each node that has failed a read may be asked again. */
   private final Map<Integer, Long> shunnedUntil = new HashMap<>();
 
-  Sweep(Term term, Feed feed, Dealer dealer, Throttle throttle) {
+  BacklogReader(Term term, Feed feed, StretchReader stretchReader, BacklogThrottle throttle) {
     this.term = term;
     this.feed = feed;
-    this.dealer = dealer;
+    this.stretchReader = stretchReader;
     this.throttle = throttle;
   }
 
@@ -101,7 +101,7 @@ final class Sweep {
     reads.put(message.id(), new Read(message, flows, node, term.nanos()));
     throttle.onReadBegun(message.id());
     if (node == term.node().id()) {
-      dealer.deal(feed.lane, message, this::onWasRead);
+      stretchReader.readAndSend(feed.lane, message, this::onWasRead);
     } else {
       term.node().peers().send(node, message);
     }
@@ -171,7 +171,7 @@ final class Sweep {
       boolean overdue = term.nanos() - read.askedAt > FOLLOWER_PATIENCE_NANOS;
       if (read.node != term.node().id() && (overdue || isShunned(read.node))) {
         term.mark("group.resent");
-        onWasRead(Dealer.failure(read.message));
+        onWasRead(StretchReader.failure(read.message));
       }
     }
   }

@@ -12,14 +12,14 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A leader's housekeeping: it keeps its log and the directory in step, and forgets what is old. */
-public final class Keeper {
+public final class Housekeeper {
   private final Term term;
   private final Expiry expiry;
   private final Retention retention;
   private final long ledSince;
   private long adopting;
 
-  public Keeper(Term term) {
+  public Housekeeper(Term term) {
     this.term = term;
     this.expiry = new Expiry(term);
     this.retention = new Retention(term, expiry);

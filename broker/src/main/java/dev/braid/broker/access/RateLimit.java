@@ -3,12 +3,12 @@ package dev.braid.broker.access;
 import dev.braid.protocol.port.Clock;
 
 /** So much each second. */
-final class Allowance {
+final class RateLimit {
   private final long perSecond;
   private long spent;
   private long renewedAt;
 
-  Allowance(long perSecond) {
+  RateLimit(long perSecond) {
     this.perSecond = perSecond;
   }
 

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * Keeps closed segments sound: rereads them slowly, replaces damaged files from peers, and serves
  * files to peers.
  */
-final class Mender {
-  private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+final class Scrubber {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final long REST_NANOS = 10 * Clock.SECOND;
   private static final long RETRY_NANOS = 200 * Clock.MILLISECOND;
 
@@ -36,7 +36,7 @@ final class Mender {
   private CRC32C scrubSum = new CRC32C();
   private long scrubbedBytes;
 
-  Mender(ReplicaContext context, Folder folder, Archive archive) {
+  Scrubber(ReplicaContext context, Folder folder, Archive archive) {
     this.context = context;
     this.folder = folder;
     this.archive = archive;

@@ -16,7 +16,7 @@ import java.util.Map;
  * <p>The child's leader asks, and the parent's answers at the moment of the commit. The question is
  * repeated only in case it was lost, or a leader changed; so neither log need remember it.
  */
-final class Gate {
+final class ParentGate {
   private static final long ASK_NANOS = 100 * Clock.MILLISECOND;
   private static final long ASK_FOR_STOPPED_GROUP_NANOS = Clock.SECOND;
 
@@ -31,7 +31,7 @@ final class Gate {
   /** Unanswered questions, and the node that asked each. */
   private final Map<PeerMessage.Await, Integer> questions = new LinkedHashMap<>();
 
-  Gate(Term term, Lookup feeds) {
+  ParentGate(Term term, Lookup feeds) {
     this.term = term;
     this.feeds = feeds;
   }

@@ -12,9 +12,9 @@ import java.util.List;
  * Cuts short a follower's wait for a leader that is known to have gone. Every millisecond without
  * one becomes a burst of resends, which the next leader's other logs would feel.
  *
- * <p>A wrong guess costs nothing: the other follower refuses the trial vote unless it agrees.
+ * <p>A wrong guess costs nothing: the other follower refuses the pre-vote unless it agrees.
  */
-final class Succession {
+final class EarlyElection {
   /** For the last of a dead leader's messages to arrive, which would look like life. */
   private static final long SETTLE_NANOS = 5 * Clock.MILLISECOND;
 
@@ -29,7 +29,7 @@ final class Succession {
   private final RaftNodeImpl node;
   private final RaftState state;
 
-  Succession(ReplicaContext context, Timekeeper timekeeper, RaftNodeImpl node) {
+  EarlyElection(ReplicaContext context, Timekeeper timekeeper, RaftNodeImpl node) {
     this.context = context;
     this.timekeeper = timekeeper;
     this.node = node;
@@ -43,7 +43,7 @@ final class Succession {
     }
   }
 
-  void onCanvass(ReplicaId candidate) {
+  void onRequestVote(ReplicaId candidate) {
     if (new Endpoint(candidate).equals(state.leader())) {
       giveUpOn(candidate, SECOND_CHANCE_NANOS);
     }

@@ -15,7 +15,7 @@ import java.util.TreeMap;
  * Shows appends in to their log's leader, or says where it is. During an election they wait here:
  * refused at once, thousands of producers would ask again and again, and crowd out the votes.
  */
-final class Anteroom {
+final class AppendRouter {
   private static final long WAIT_NANOS = 400 * Clock.MILLISECOND;
   private static final long LOOK_NANOS = 2 * Clock.MILLISECOND;
   private static final long WAITING_BYTES = 16 << 20;
@@ -31,7 +31,7 @@ final class Anteroom {
   private final Map<Integer, ArrayDeque<Caller>> waiting = new TreeMap<>();
   private long waitingBytes;
 
-  Anteroom(NodeContext node, Replicas replicas) {
+  AppendRouter(NodeContext node, Replicas replicas) {
     this.node = node;
     this.replicas = replicas;
   }
@@ -70,7 +70,7 @@ final class Anteroom {
     if (replicas.leaderOf(log) != null || replicas.laneLog(log).isEmpty()) {
       return false;
     }
-    int leader = Lookout.leaderIn(replicas.routeTo(log));
+    int leader = LeaderLocator.leaderIn(replicas.routeTo(log));
     return leader == Ids.NO_NODE || leader == node.id();
   }
 

@@ -12,7 +12,7 @@ import java.util.ArrayDeque;
  * Pings to one peer, one at a time, on a connection of their own. They queue behind no data; and no
  * later packet hides a lost one, so they feel a loss just as a quiet client does.
  */
-final class Sounding implements Connection.Listener {
+final class PeerProbe implements Connection.Listener {
   private static final long PROMPT_NANOS = 50 * Clock.MILLISECOND;
   private static final long LATE_NANOS = 75 * Clock.MILLISECOND;
   private static final long MEMORY_NANOS = 5 * Clock.SECOND;
@@ -34,7 +34,7 @@ final class Sounding implements Connection.Listener {
   private long askedAt;
   private long promptUntil = Long.MIN_VALUE;
 
-  Sounding(NodeContext node, int peer) {
+  PeerProbe(NodeContext node, int peer) {
     this.node = node;
     this.peer = peer;
   }

@@ -9,17 +9,17 @@ import java.util.List;
  * The pages that a scan is making for one range. They are measured from the index before any record
  * is read, so that each is allocated once, at its exact size.
  */
-final class Pile {
+final class PageBuilder {
   /** The most that a page adds to a record: its offset, time and length. */
   static final int MOST_HEAD_BYTES = 16;
 
   /** A page in the making. */
-  static final class Sheet {
+  static final class Draft {
     private final long from;
     private int bytes;
     private ByteWriter out;
 
-    private Sheet(long from) {
+    private Draft(long from) {
       this.from = from;
     }
 
@@ -29,33 +29,33 @@ final class Pile {
     }
   }
 
-  private final List<Sheet> sheets = new ArrayList<>(1);
+  private final List<Draft> drafts = new ArrayList<>(1);
 
-  Pile(long from) {
-    sheets.add(new Sheet(from));
+  PageBuilder(long from) {
+    drafts.add(new Draft(from));
   }
 
-  /** Makes room for a message, and returns the sheet that it must be written to. */
-  Sheet reserve(long offset, long millis, int length) {
-    if (sheets.getLast().bytes >= PageRequest.PAGE_BYTES) {
-      sheets.add(new Sheet(offset));
+  /** Makes room for a message, and returns the draft that it must be written to. */
+  Draft reserve(long offset, long millis, int length) {
+    if (drafts.getLast().bytes >= PageRequest.PAGE_BYTES) {
+      drafts.add(new Draft(offset));
     }
-    Sheet sheet = sheets.getLast();
-    sheet.bytes +=
-        ByteWriter.varintBytes(offset - sheet.from)
+    Draft draft = drafts.getLast();
+    draft.bytes +=
+        ByteWriter.varintBytes(offset - draft.from)
             + ByteWriter.varintBytes(millis)
             + ByteWriter.varintBytes(length)
             + length;
-    return sheet;
+    return draft;
   }
 
   List<Page> finish(long lane, long to) {
-    List<Page> pages = new ArrayList<>(sheets.size());
-    for (int i = 0; i < sheets.size(); i++) {
-      Sheet sheet = sheets.get(i);
-      long end = i + 1 < sheets.size() ? sheets.get(i + 1).from : to;
+    List<Page> pages = new ArrayList<>(drafts.size());
+    for (int i = 0; i < drafts.size(); i++) {
+      Draft draft = drafts.get(i);
+      long end = i + 1 < drafts.size() ? drafts.get(i + 1).from : to;
       pages.add(
-          new Page(lane, sheet.from, end, sheet.out == null ? new byte[0] : sheet.out.finish()));
+          new Page(lane, draft.from, end, draft.out == null ? new byte[0] : draft.out.finish()));
     }
     return pages;
   }

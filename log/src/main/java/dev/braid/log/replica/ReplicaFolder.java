@@ -12,11 +12,11 @@ import java.util.List;
  * A replica's folder, and the changes to it that are made while its log is shut. It is open twice,
  * so that the log's own writes never wait behind reads and copies.
  */
-final class Shelf {
+final class ReplicaFolder {
   final Folder live;
   final Folder bulk;
 
-  Shelf(Disk disk, String folder) {
+  ReplicaFolder(Disk disk, String folder) {
     this.live = disk.open(folder);
     this.bulk = disk.open(folder);
   }

@@ -1,0 +1,69 @@
+package dev.braid.log.replica;
+
+import dev.braid.log.Members;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.raft.Raft;
+import dev.braid.log.store.Tail;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Which of a leader's followers are keeping up. One is, if it has answered lately and has every
+ * entry that the leader had a tick ago.
+ */
+final class FollowerProgress {
+  private static final long SILENT_NANOS = 400 * Clock.MILLISECOND;
+
+  /** One slow sync is not worth an operator's notice. */
+  private static final long OUT_OF_SYNC_NANOS = Clock.SECOND;
+
+  private final ReplicaContext context;
+  private final Raft raft;
+  private final Tail tail;
+  private final Map<ReplicaId, Long> keepingUpSince = new TreeMap<>();
+  private final Map<ReplicaId, Long> keptUpAt = new TreeMap<>();
+  private long lastIndexAtTick;
+
+  FollowerProgress(ReplicaContext context, Raft raft, Tail tail) {
+    this.context = context;
+    this.raft = raft;
+    this.tail = tail;
+    this.lastIndexAtTick = tail.last().index();
+  }
+
+  void tick(Members members) {
+    long now = context.nanos();
+    keepingUpSince.keySet().retainAll(members.all());
+    keptUpAt.keySet().retainAll(members.all());
+    keptUpAt.values().removeIf(at -> now - at > OUT_OF_SYNC_NANOS);
+    for (ReplicaId peer : members.all()) {
+      if (!peer.equals(context.self())
+          && raft.matchIndex(peer) >= lastIndexAtTick
+          && now - raft.follower(peer).heardAt() < SILENT_NANOS) {
+        keepingUpSince.putIfAbsent(peer, now);
+        keptUpAt.put(peer, now);
+      } else {
+        keepingUpSince.remove(peer);
+      }
+    }
+    lastIndexAtTick = tail.last().index();
+  }
+
+  List<ReplicaId> keepingUp() {
+    return List.copyOf(keepingUpSince.keySet());
+  }
+
+  /** Those that have kept up lately, if not at this very moment. */
+  List<ReplicaId> inSync() {
+    return List.copyOf(keptUpAt.keySet());
+  }
+
+  /** Whether it is keeping up, and has been for this long. */
+  boolean hasKeptUp(ReplicaId peer, long nanos) {
+    Long since = keepingUpSince.get(peer);
+    return since != null && context.nanos() - since >= nanos;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.braid.log.replica;
+
+import dev.braid.log.Members;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.Standing;
+import dev.braid.log.raft.Raft;
+import dev.braid.log.store.Tail;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the lead to a better replica. A leader does that when it is unfit or is being replaced,
+ * when its network is poor, and when the replica that the controller prefers has long kept up.
+ */
+final class HandOver {
+  private static final Logger LOG = LoggerFactory.getLogger(HandOver.class);
+  private static final long PATIENCE_NANOS = 100 * Clock.MILLISECOND;
+  private static final long SLOW_PATIENCE_NANOS = Clock.SECOND;
+  private static final long RETRY_NANOS = 200 * Clock.MILLISECOND;
+
+  /**
+   * How long the preferred replica must keep up before it gets the lead back: clients need time to
+   * find it.
+   */
+  private static final long STEADY_NANOS = 3 * Clock.SECOND;
+
+  /**
+   * A node that has just started runs slowly at first, so a log as busy as this waits far longer.
+   */
+  private static final long BUSY_BYTES_PER_TICK = 150 << 10;
+
+  private static final long BUSY_STEADY_NANOS = 60 * Clock.SECOND;
+
+  /** After a stall of every disk, the first to recover is no better than the rest. */
+  private static final long FIT_FOR_NANOS = 2 * Clock.SECOND;
+
+  /** A poor network delays nobody in a log that has had no entry for this long. */
+  private static final long IDLE_NANOS = Clock.SECOND;
+
+  private final ReplicaContext context;
+  private final Raft raft;
+  private final Tail tail;
+  private final FollowerProgress followers;
+  private long lastIndexAtTick;
+  private int openBytesAtTick;
+  private long busyAt;
+  private long usedUntil = Long.MIN_VALUE;
+
+  /** Null unless a hand-over is under way. */
+  private ReplicaId successor;
+
+  private long beganAt;
+  private long patienceNanos;
+
+  HandOver(ReplicaContext context, Raft raft, Tail tail, FollowerProgress followers) {
+    this.context = context;
+    this.raft = raft;
+    this.tail = tail;
+    this.followers = followers;
+    this.lastIndexAtTick = tail.last().index();
+    this.openBytesAtTick = tail.openBytes();
+  }
+
+  boolean isUnderWay() {
+    return successor != null;
+  }
+
+  /** At each tick. */
+  void observeLoad() {
+    long now = context.nanos();
+    usedUntil = tail.last().index() > lastIndexAtTick ? now + IDLE_NANOS : usedUntil;
+    lastIndexAtTick = tail.last().index();
+    busyAt = tail.openBytes() - openBytesAtTick > BUSY_BYTES_PER_TICK ? now : busyAt;
+    openBytesAtTick = tail.openBytes();
+  }
+
+  /** Says whether it did. */
+  boolean beginIfWorthwhile(Members members, List<ReplicaId> wanted, Standing own) {
+    if (context.nanos() - beganAt <= patienceNanos + RETRY_NANOS) {
+      return false;
+    }
+    boolean slow = own.reach() != Standing.Reach.CLEAR;
+    successor =
+        candidates(members, wanted, own)
+            .filter(members.voters()::contains)
+            .filter(peer -> raft.follower(peer).hasBeenFitSince(context.nanos() - FIT_FOR_NANOS))
+            .filter(peer -> followers.hasKeptUp(peer, 0) || (slow && isOneBehindAtMost(peer)))
+            .findFirst()
+            .orElse(null);
+    if (successor == null) {
+      return false;
+    }
+    beganAt = context.nanos();
+    patienceNanos = slow ? SLOW_PATIENCE_NANOS : PATIENCE_NANOS;
+    context.marks().hit("log.hand_over");
+    if (own.reach() == Standing.Reach.POOR) {
+      context.marks().hit("log.gave_way");
+      LOG.warn("log {}: this node's network is slow or lossy; giving way", context.log());
+    }
+    tryToFinish();
+    return true;
+  }
+
+  /** Does nothing until the successor has every entry. */
+  void tryToFinish() {
+    raft.tryTransfer(successor);
+  }
+
+  void abandonIfLate() {
+    if (context.nanos() - beganAt > patienceNanos) {
+      context.marks().hit("log.hand_over_abandoned");
+      successor = null;
+      raft.abandonTransfer();
+    }
+  }
+
+  /** The replicas that should lead rather than this one, the best first. */
+  private Stream<ReplicaId> candidates(Members members, List<ReplicaId> wanted, Standing own) {
+    Stream<ReplicaId> anyone = Stream.concat(wanted.stream(), members.voters().stream());
+    if (!own.fit()) {
+      return byReach(anyone);
+    } else if (!wanted.isEmpty() && !wanted.contains(context.self())) {
+      return byReach(wanted.stream());
+    } else if (own.reach() == Standing.Reach.POOR && context.nanos() < usedUntil) {
+      return anyone.filter(this::isInGoodStanding);
+    }
+    return wanted.stream()
+        .limit(1)
+        .filter(preferred -> followers.hasKeptUp(preferred, steadyNanos()))
+        .filter(this::isInGoodStanding);
+  }
+
+  private Stream<ReplicaId> byReach(Stream<ReplicaId> peers) {
+    return peers.sorted(Comparator.comparing(peer -> raft.follower(peer).standing().reach()));
+  }
+
+  private boolean isInGoodStanding(ReplicaId peer) {
+    return raft.follower(peer).standing().equals(Standing.GOOD);
+  }
+
+  private long steadyNanos() {
+    return busyAt != 0 && context.nanos() - busyAt < Clock.SECOND
+        ? BUSY_STEADY_NANOS
+        : STEADY_NANOS;
+  }
+
+  /** Over a slow network nobody keeps up, since an entry is always on its way. */
+  private boolean isOneBehindAtMost(ReplicaId peer) {
+    return raft.matchIndex(peer) + 1 >= tail.last().index()
+        && context.nanos() - raft.follower(peer).heardAt() < SLOW_PATIENCE_NANOS;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.braid.log.replica;
+
+import dev.braid.log.Members;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.Standing;
+import dev.braid.log.raft.Raft;
+import dev.braid.log.store.Tail;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.List;
+
+/**
+ * What a leader does for its log during one term, besides replicating entries. It either hands the
+ * lead to a better replica or changes the log's members, and never both at once.
+ */
+final class Leadership {
+  private final FollowerProgress followers;
+  private final HandOver handOver;
+  private final Membership membership;
+
+  Leadership(ReplicaContext context, Raft raft, Tail tail) {
+    this.followers = new FollowerProgress(context, raft, tail);
+    this.handOver = new HandOver(context, raft, tail, followers);
+    this.membership = new Membership(context, raft, followers);
+  }
+
+  /** While it is, nothing may be proposed. */
+  boolean isHandingOver() {
+    return handOver.isUnderWay();
+  }
+
+  FollowerProgress followers() {
+    return followers;
+  }
+
+  /** The commit index or a follower's progress may have changed. */
+  void onChange(Members members) {
+    if (handOver.isUnderWay()) {
+      handOver.tryToFinish();
+    } else {
+      membership.promoteIfAtRest(members);
+    }
+  }
+
+  void tick(Members members, List<ReplicaId> wanted, Standing own) {
+    followers.tick(members);
+    handOver.observeLoad();
+    membership.cancelPromotion();
+    if (handOver.isUnderWay()) {
+      handOver.abandonIfLate();
+    } else if (!handOver.beginIfWorthwhile(members, wanted, own) && !wanted.isEmpty()) {
+      membership.stepTowards(members, wanted);
+    }
+  }
+}
