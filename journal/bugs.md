@@ -57,7 +57,7 @@
 | A deaf leader's keys waited out two timeouts, up to 1.47 s of the 1.5 allowed. | A hunt for long waits in the simulator. | `NodesTest.aDeafLeaderIsReplacedSoonAfterItStepsDown` |
 | A follower's page could reach a worker before the news of its slice. The worker dropped it, and the slice waited a second. | Reading the code. | No test of its own |
 | A slice with a very slow worker was judged by the typical worker's pace, and so was not helped. | A scripted test. | `SweepTest.aSlowWorkerIsLeftBehindAndThenHelped` |
-| A crowd of TLS clients began every handshake at once, timed out together and began again. On two cores none of 12,000 got in. | `mvn verify` on two cores. | `SiegeIT`, on two cores; `TlsNetworkTest`; `UsherTest`; see [security.md](security.md) |
+| A crowd of TLS clients began every handshake at once, timed out together and began again. On two cores none of 12,000 got in. | `mvn verify` on two cores. | `SiegeIT`, on two cores; `TlsNetworkTest`; `HandshakeThreadTest`; see [security.md](security.md) |
 | Retries after one stall kept a cluster electing until its load stopped. | A run of 100 brokers. | `OverloadTest`; see [overload.md](overload.md) |
 | A full broker's log reported a sixth of its load, and kept its lanes. | A run of 30 brokers, then a scripted test. | `SpreadingTest.aLaneFarBelowItsLimitLeavesABrokerThatCannotKeepUp` |
 | A warm lane's chance lulls added up, and hid the start of a flood. | A scripted test, once another change shifted its timing. | `SplittingTest.aWarmLaneThatJumpsPastItsWorkerSparesTheLaneMates` |

@@ -5,7 +5,7 @@ idle cheaply, 300 may share a few machines, and looking must not slow a message.
 
 ## Decisions
 - **Netty's HTTP codec**, on two threads of its own. We began with the JDK's server, which has one limit for all comers and no
-  hook at accept: 256 idle strangers kept Prometheus and the probes out. Now the port shares the lobby's rule (`Places`: the address
+  hook at accept: 256 idle strangers kept Prometheus and the probes out. Now the port shares the lobby's rule (`ConnectionSlots`: the address
   with the most gives way), and a caller who is allowed in moves to places that strangers cannot reach. A higher limit would only
   have raised the price; Jetty's is first come, first served too.
   Micrometer, Jackson and the client load at the first request that needs them. A taken port logs an error, and the node serves.

@@ -64,7 +64,7 @@ so it is given beside each, and **CPU is the steadier guide**.
 
 | design | the number, ms | hot key | producers' loops + nodes' I/O, cores | waited, s | kept |
 | --- | ---: | ---: | ---: | ---: | --- |
-| small frames written straight to the socket (`Shortcut`), and [no new memory](fresh-memory.md) | 67 | 54 | 7.9 + 5.6 | 61 | yes |
+| small frames written straight to the socket (`DirectWriter`), and [no new memory](fresh-memory.md) | 67 | 54 | 7.9 + 5.6 | 61 | yes |
 | **and a split key lingers 20 ms** (`Linger`) | 48 | 70 | 7.0 + 4.4 | 47 | yes |
 | the same again | 29 | 50 | 7.0 + 4.5 | 16 | |
 | that, with [io_uring](trials/io-uring) | 28 | 47 | 6.4 + 4.2 | 2 | no |

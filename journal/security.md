@@ -20,7 +20,7 @@ for each connection. An append then costs a comparison of its ID, its topic and 
 
 ## Strangers
 
-A handshake costs far more than a message, so handshakes have threads of their own (`Lobby`), and use BoringSSL where it loads.
+A handshake costs far more than a message, so handshakes have threads of their own (`TlsAcceptor`), and use BoringSSL where it loads.
 The usual rule for a full waiting room is to drop the oldest. A crowd of honest clients would then all be dropped half way, so
 within one address the newcomer is turned away instead, and tries again. Neither choice was measured against the other.
 
@@ -45,11 +45,11 @@ No one handshake was at fault. It takes about 2 ms, both ends together, and the 
 
 | change | 12,000 producers and their node on two cores, profiled, on a busy machine |
 | --- | --- |
-| `Turnstile`: 32 handshakes at a time with a node, the newest first; closing breaks one off | in after 47 s |
-| `Maps`: producers that start together share the fetch of their map, and so dial once and not twice | 33 s, with 12,300 dials; and back 58 s after the node was killed |
+| `HandshakeLimiter`: 32 handshakes at a time with a node, the newest first; closing breaks one off | in after 47 s |
+| `MapFetcher`: producers that start together share the fetch of their map, and so dial once and not twice | 33 s, with 12,300 dials; and back 58 s after the node was killed |
 
 That paces one process. With 300 threads on other cores standing for 300 machines, a node on one busy core let in 62 and then
-nobody. The `Usher` begins one handshake a turn, so that those begun are finished, and the same node let in a steady 40 a second.
+nobody. The `HandshakeThread` begins one handshake a turn, so that those begun are finished, and the same node let in a steady 40 a second.
 On two cores the crowd was in after 25 s without it and 32 s with it, one run each: we took the one that does not stop. Either way it
 dials some 200,000 times, since a client that is turned away is back within a second.
 
@@ -65,6 +65,6 @@ CPU by thread at 100,000 messages a second from 2,000 producers, in samples of 5
 
 So the cost falls on the threads that hold thousands of sockets, each touched for one small record. In `flash-sale` those take
 14 cores and leave 7 idle, and half as much again is those 7. We infer that the machine itself is what saturates.
-A quarter of the extra was Netty's pipeline on the way out. `Shortcut` now encrypts small writes itself, which took that part from 1,018 to 433
+A quarter of the extra was Netty's pipeline on the way out. `DirectWriter` now encrypts small writes itself, which took that part from 1,018 to 433
 samples in the nodes and from 670 to 165 in the producers: 7% of each. Much of what is left is in the TLS engine, at about
 4 µs a record however small. Four I/O threads a node, in place of two, spent twice as much on waking, so the default stands.

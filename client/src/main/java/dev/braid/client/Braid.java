@@ -1,11 +1,11 @@
 package dev.braid.client;
 
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.Maps;
+import dev.braid.client.core.MapFetcher;
 import dev.braid.client.core.SealRehearsal;
 import dev.braid.client.core.WorkerCore;
+import dev.braid.net.ClientThreads;
 import dev.braid.net.Preload;
-import dev.braid.net.Threads;
 import dev.braid.net.Tls;
 import dev.braid.protocol.Invariant;
 import dev.braid.protocol.model.Address;
@@ -40,10 +40,10 @@ public final class Braid implements AutoCloseable {
 
   private final Contact contact;
   private final boolean secure;
-  private final Threads threads;
+  private final ClientThreads threads;
   private final Duration timeout;
   private final SecureRandom identities = new SecureRandom();
-  private final Map<Host, Maps> maps = new ConcurrentHashMap<>();
+  private final Map<Host, MapFetcher> maps = new ConcurrentHashMap<>();
   private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
 
   static {
@@ -54,7 +54,7 @@ public final class Braid implements AutoCloseable {
   }
 
   private static void warmUp() {
-    Preload.packagesOf(Invariant.class, Threads.class, Braid.class);
+    Preload.packagesOf(Invariant.class, ClientThreads.class, Braid.class);
     SealRehearsal.play();
   }
 
@@ -62,7 +62,8 @@ public final class Braid implements AutoCloseable {
     this.contact = new Contact(builder.seeds, builder.tokenToSend());
     this.secure = builder.credentials.isPresent();
     this.timeout = builder.timeout;
-    this.threads = Threads.start("braid", builder.threads, builder.credentials.map(Tls::read));
+    this.threads =
+        ClientThreads.start("braid", builder.threads, builder.credentials.map(Tls::read));
   }
 
   /** With default settings, given {@code host:port} of one or more nodes, separated by commas. */
@@ -81,7 +82,7 @@ public final class Braid implements AutoCloseable {
   public Producer producer(String topic, ProducerOptions options) {
     Contact own = newContact();
     Host host = threads.next();
-    Maps shared = maps.computeIfAbsent(host, it -> new Maps(it, contact));
+    MapFetcher shared = maps.computeIfAbsent(host, it -> new MapFetcher(it, contact));
     return new BufferedProducer(host, shared, own, topic, identityOf(own), options, closers);
   }
 

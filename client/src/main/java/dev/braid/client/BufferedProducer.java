@@ -1,7 +1,7 @@
 package dev.braid.client;
 
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.Maps;
+import dev.braid.client.core.MapFetcher;
 import dev.braid.client.core.ProducerCore;
 import dev.braid.client.core.Send;
 import dev.braid.protocol.model.Message;
@@ -97,7 +97,7 @@ final class BufferedProducer implements Producer {
 
   BufferedProducer(
       Host host,
-      Maps maps,
+      MapFetcher maps,
       Contact contact,
       String topic,
       long id,

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
-import dev.braid.client.core.Maps;
+import dev.braid.client.core.MapFetcher;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.port.Host;
@@ -22,7 +22,7 @@ class BufferedProducerTest {
     Producer producer =
         new BufferedProducer(
             host,
-            new Maps(host, contact),
+            new MapFetcher(host, contact),
             contact,
             "t",
             1,

@@ -34,7 +34,7 @@ final class Dialer implements Network {
   private final NettyLoop loop;
   private final Bootstrap sockets;
   private final Optional<Tls> tls;
-  private final Map<Address, Turnstile> turnstiles = new HashMap<>();
+  private final Map<Address, HandshakeLimiter> limiters = new HashMap<>();
 
   Dialer(NettyLoop loop, Optional<Tls> tls) {
     this.tls = tls;
@@ -74,8 +74,8 @@ final class Dialer implements Network {
   private void dial(Address address, InetSocketAddress found, NettyConnection connection) {
     if (tls.isPresent()) {
       CompletableFuture<Boolean> shaken = connection.awaitHandshake();
-      turnstiles
-          .computeIfAbsent(address, unused -> new Turnstile(this::later))
+      limiters
+          .computeIfAbsent(address, unused -> new HandshakeLimiter(this::later))
           .enter(() -> dialTls(address, found, connection, shaken), shaken);
       return;
     }

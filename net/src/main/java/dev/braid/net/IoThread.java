@@ -30,39 +30,39 @@ final class IoThread {
   final SingleThreadIoEventLoop thread;
 
   private final NettyLoop loop;
-  private final Ferry ferry;
+  private final LoopInbox inbox;
   private final AtomicLong outstandingBytes = new AtomicLong();
 
   // Owned by this thread.
-  private final Hoards hoards;
+  private final SlowClients slowClients;
   private final Pace pace = new Pace();
-  private final Shortcut shortcut = new Shortcut();
+  private final DirectWriter directWriter = new DirectWriter();
   private final List<Client> paused = new ArrayList<>();
   private final Runnable endTurn = this::endTurn;
   private List<Runnable> events = new ArrayList<>();
   private long eventBytes;
 
   // Owned by the loop.
-  private final Consumer<Shortcut> resume = unused -> resume();
-  private List<Consumer<Shortcut>> posted = new ArrayList<>();
+  private final Consumer<DirectWriter> resume = unused -> resume();
+  private List<Consumer<DirectWriter>> posted = new ArrayList<>();
 
-  IoThread(String name, NettyLoop loop, Ferry ferry, Hoards hoards) {
-    this.hoards = hoards;
+  IoThread(String name, NettyLoop loop, LoopInbox inbox, SlowClients slowClients) {
+    this.slowClients = slowClients;
     this.thread = Transport.newThread(name);
     this.loop = loop;
-    this.ferry = ferry;
+    this.inbox = inbox;
   }
 
   /** From any thread. Takes on a socket that has just been accepted. */
   void adopt(Channel socket, Connection.Listener listener) {
     Client client = new Client(socket, NettyConnection.accepted(loop, listener, socket, this));
     socket.attr(CLIENT).set(client);
-    socket.pipeline().addLast(hoards.new Watch(client.reader), client.reader);
+    socket.pipeline().addLast(slowClients.new Watch(client.reader), client.reader);
     thread.register(socket).addListener(registered -> client.watch());
   }
 
   /** From the loop. Runs a task on this thread, in order, with the rest of the loop's turn. */
-  void post(Consumer<Shortcut> task) {
+  void post(Consumer<DirectWriter> task) {
     if (posted.isEmpty()) {
       loop.atEndOfTurn(this::sendPosted);
     }
@@ -75,13 +75,13 @@ final class IoThread {
   }
 
   private void sendPosted() {
-    List<Consumer<Shortcut>> tasks = posted;
+    List<Consumer<DirectWriter>> tasks = posted;
     posted = new ArrayList<>();
     thread.execute(
         () -> {
           beginTurn();
           pace.count(1);
-          tasks.forEach(task -> task.accept(shortcut));
+          tasks.forEach(task -> task.accept(directWriter));
         });
   }
 
@@ -116,7 +116,7 @@ final class IoThread {
       pace.count(events.size());
       events.add(() -> onHandled(bytes, anyPaused));
       outstandingBytes.addAndGet(bytes);
-      ferry.add(events);
+      inbox.add(events);
       events = new ArrayList<>();
       eventBytes = 0;
     }
@@ -198,8 +198,8 @@ final class IoThread {
 
     void leave() {
       halt();
-      if (socket.pipeline().get(Hoards.Watch.class) != null) {
-        socket.pipeline().remove(Hoards.Watch.class);
+      if (socket.pipeline().get(SlowClients.Watch.class) != null) {
+        socket.pipeline().remove(SlowClients.Watch.class);
       }
       socket
           .deregister()

@@ -38,7 +38,7 @@ final class NettyConnection implements Connection, FrameReader.Sink {
 
   private Optional<String> certifiedName = Optional.empty();
   private Channel socket;
-  private Shortcut.Exit exit;
+  private DirectWriter.Target directTarget;
   private IoThread ioThread;
 
   /** Null unless it is dialled by TLS, and its handshake is still to end. */
@@ -72,7 +72,7 @@ final class NettyConnection implements Connection, FrameReader.Sink {
     NettyConnection connection = new NettyConnection(loop, listener);
     connection.certifiedName = Tls.peerName(socket);
     connection.socket = socket;
-    connection.exit = Shortcut.to(socket);
+    connection.directTarget = DirectWriter.to(socket);
     connection.ioThread = ioThread;
     return connection;
   }
@@ -148,7 +148,7 @@ final class NettyConnection implements Connection, FrameReader.Sink {
   void attach(Channel socket) {
     endHandshake(true);
     this.socket = socket;
-    exit = Shortcut.to(socket);
+    directTarget = DirectWriter.to(socket);
     socket.closeFuture().addListener(ended -> loop.execute(this::onClosed));
     socket.flush();
     if (unsent != null) {
@@ -213,13 +213,13 @@ final class NettyConnection implements Connection, FrameReader.Sink {
   }
 
   /** The frames of one turn. However many there are, they take one system call. */
-  private final class Parcel implements Runnable, Consumer<Shortcut> {
+  private final class Parcel implements Runnable, Consumer<DirectWriter> {
     private final long bytesBefore;
     private final List<byte[]> frames = new ArrayList<>(2);
     private int size;
     private boolean last;
     private Channel to;
-    private Shortcut.Exit by;
+    private DirectWriter.Target by;
 
     Parcel(long bytesBefore) {
       this.bytesBefore = bytesBefore;
@@ -238,9 +238,9 @@ final class NettyConnection implements Connection, FrameReader.Sink {
       }
       unsent = null;
       to = socket;
-      by = exit;
+      by = directTarget;
       if (ioThread == null) {
-        accept(loop.shortcut);
+        accept(loop.directWriter);
       } else {
         ioThread.post(this);
       }
@@ -248,11 +248,12 @@ final class NettyConnection implements Connection, FrameReader.Sink {
 
     /** Writes it, on the socket's thread. */
     @Override
-    public void accept(Shortcut shortcut) {
-      // The first goes the long way, since a Stranger waits to see it pass.
-      boolean mayCut = by != null && size > 0 && bytesBefore > 0 && writtenBytes == bytesBefore;
+    public void accept(DirectWriter directWriter) {
+      // The first goes through the pipeline, since a HelloGate waits to see it pass.
+      boolean mayBeDirect =
+          by != null && size > 0 && bytesBefore > 0 && writtenBytes == bytesBefore;
       try {
-        int taken = mayCut ? shortcut.write(by, frames, size) : 0;
+        int taken = mayBeDirect ? directWriter.write(by, frames, size) : 0;
         WRITTEN_BYTES.addAndGet(NettyConnection.this, taken);
         if (taken < size) {
           writeThroughPipeline(taken);

@@ -18,7 +18,7 @@ final class NettyLoop implements Loop {
   private static final long ORIGIN_MILLIS = System.currentTimeMillis() - FIRST_NANOS / MILLISECOND;
 
   final SingleThreadIoEventLoop thread;
-  final Shortcut shortcut = new Shortcut();
+  final DirectWriter directWriter = new DirectWriter();
 
   private final Consumer<Throwable> onFailure;
   private final Queue<Runnable> endOfTurn = new ArrayDeque<>();

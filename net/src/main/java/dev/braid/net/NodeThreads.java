@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * its clients' sockets.
  *
  * <pre>
- * clients ── (with TLS: lobby) ── I/O threads ══ batches ══ loop ── peers
+ * clients ── (TlsAcceptor) ── I/O threads ══ batches ══ loop ── peers
  * </pre>
  */
 public final class NodeThreads implements AutoCloseable {
@@ -42,17 +42,17 @@ public final class NodeThreads implements AutoCloseable {
 
   private final NettyLoop loop;
   private final Host host;
-  private final Optional<Lobby> lobby;
+  private final Optional<TlsAcceptor> tlsAcceptor;
   private final List<IoThread> ioThreads = new ArrayList<>();
 
   private NodeThreads(int ioThreadCount, Optional<Tls> tls, Consumer<Throwable> onFailure) {
-    lobby = tls.map(it -> new Lobby(it, ioThreadCount));
+    tlsAcceptor = tls.map(it -> new TlsAcceptor(it, ioThreadCount));
     loop = new NettyLoop("braid-loop", onFailure).holdingClock();
     host = loop.newHost(tls);
-    Ferry ferry = new Ferry(loop);
+    LoopInbox inbox = new LoopInbox(loop);
     for (int i = 0; i < ioThreadCount; i++) {
-      Hoards hoards = new Hoards(Hoards.NODE_BYTES / ioThreadCount);
-      ioThreads.add(new IoThread("braid-io-" + i, loop, ferry, hoards));
+      SlowClients slowClients = new SlowClients(SlowClients.NODE_BYTES / ioThreadCount);
+      ioThreads.add(new IoThread("braid-io-" + i, loop, inbox, slowClients));
     }
   }
 
@@ -90,7 +90,11 @@ public final class NodeThreads implements AutoCloseable {
         .config()
         .setRecvByteBufAllocator(
             new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
-    lobby.map(it -> it.door).orElse(ioThreads.get(0).thread).register(socket).syncUninterruptibly();
+    tlsAcceptor
+        .map(it -> it.acceptThread)
+        .orElse(ioThreads.get(0).thread)
+        .register(socket)
+        .syncUninterruptibly();
     ChannelFuture bound = socket.bind(new InetSocketAddress(address.host(), address.port()));
     if (!bound.awaitUninterruptibly().isSuccess()) {
       socket.close().awaitUninterruptibly();
@@ -105,7 +109,7 @@ public final class NodeThreads implements AutoCloseable {
 
   @Override
   public void close() {
-    lobby.ifPresent(Lobby::close);
+    tlsAcceptor.ifPresent(TlsAcceptor::close);
     loop.stop();
     ioThreads.forEach(ioThread -> Transport.stop(ioThread.thread));
   }
@@ -127,7 +131,7 @@ public final class NodeThreads implements AutoCloseable {
       turn = (turn + 1) % ioThreads.size();
       IoThread ioThread = ioThreads.get(turn);
       Runnable adopt = () -> ioThread.adopt(socket, listener);
-      lobby.ifPresentOrElse(it -> it.enter(socket, adopt), adopt);
+      tlsAcceptor.ifPresentOrElse(it -> it.enter(socket, adopt), adopt);
     }
 
     /** Most likely the process is out of files, and trying again at once would spin. */

@@ -37,7 +37,7 @@ class NetworkTest {
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private final BlockingQueue<Object> atNode = new LinkedBlockingQueue<>();
   private final NodeThreads node = NodeThreads.start(2, failures::add);
-  private final Threads clients = Threads.start("test", 2);
+  private final ClientThreads clients = ClientThreads.start("test", 2);
   private final Address address = new Address("127.0.0.1", freePort());
 
   @AfterEach

@@ -7,7 +7,7 @@ import dev.braid.broker.lead.Proposals;
 import dev.braid.broker.lead.Term;
 import dev.braid.broker.seal.Meter;
 import dev.braid.broker.seal.Meters;
-import dev.braid.broker.seal.Weaver;
+import dev.braid.broker.seal.SealPlanner;
 import dev.braid.log.Marks;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.Routes;
@@ -70,7 +70,7 @@ public final class Intake {
 
   private final Term term;
   private final Meters meters;
-  private final Weaver weaver;
+  private final SealPlanner planner;
   private final Supplier<Routes> leaderHint;
   private final Redirects redirects;
   private final Map<Long, Queue> queues = new LinkedHashMap<>();
@@ -78,10 +78,10 @@ public final class Intake {
   private final Marks.Tally savedBytes;
   private long heldBytes;
 
-  public Intake(Term term, Meters meters, Weaver weaver, Supplier<Routes> leaderHint) {
+  public Intake(Term term, Meters meters, SealPlanner planner, Supplier<Routes> leaderHint) {
     this.term = term;
     this.meters = meters;
-    this.weaver = weaver;
+    this.planner = planner;
     this.leaderHint = leaderHint;
     this.redirects = new Redirects(term);
     this.saves = term.node().marks().durations("intake.save");
@@ -123,9 +123,9 @@ public final class Intake {
       arrival.metered = true;
       meter.offer(arrival.position, arrival.append.record(), arrival.append.resent());
     }
-    if (weaver.sealer().isClosing(lane)
+    if (planner.sealer().isClosing(lane)
         || queue.heldProducers.contains(arrival.producer)
-        || (weaver.isHoldingBack(lane, meter, queue.messages)
+        || (planner.isHoldingBack(lane, meter, queue.messages)
             && meter.isHeaviest(arrival.position))) {
       hold(arrival);
     } else if (term.node().isDiskFull()) {
@@ -175,8 +175,8 @@ public final class Intake {
       drain(queue).forEach(arrival -> arrival.refuseUnopened());
     } else if (lane != null
         && (lane.isSealed()
-            || !(weaver.sealer().isClosing(lane)
-                || weaver.isHoldingBack(lane, meters.of(lane), queue.messages)))) {
+            || !(planner.sealer().isClosing(lane)
+                || planner.isHoldingBack(lane, meters.of(lane), queue.messages)))) {
       term.mark("intake.released");
       drain(queue).forEach(this::admit);
     }

@@ -13,7 +13,7 @@ import dev.braid.broker.lead.Housekeeper;
 import dev.braid.broker.lead.Term;
 import dev.braid.broker.seal.Meter;
 import dev.braid.broker.seal.Meters;
-import dev.braid.broker.seal.Weaver;
+import dev.braid.broker.seal.SealPlanner;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
@@ -34,7 +34,7 @@ final class Leader {
 
   private final Term term;
   private final Feeds feeds;
-  private final Weaver weaver;
+  private final SealPlanner planner;
   private final Intake intake;
   private final Housekeeper housekeeper;
   private long shape;
@@ -46,9 +46,9 @@ final class Leader {
     Meters meters = new Meters(term.node().loop());
     this.term = term;
     this.feeds = new Feeds(term, roster, meters::messagesPerSecond);
-    this.weaver =
-        new Weaver(term, meters, feeds, directoryCopy::quietestLogs, directoryCopy::beatSoon);
-    this.intake = new Intake(term, meters, weaver, leaderHint);
+    this.planner =
+        new SealPlanner(term, meters, feeds, directoryCopy::quietestLogs, directoryCopy::beatSoon);
+    this.intake = new Intake(term, meters, planner, leaderHint);
     this.housekeeper = new Housekeeper(term);
   }
 
@@ -84,7 +84,7 @@ final class Leader {
   private void tick() {
     housekeeper.adopt();
     feeds.tick();
-    weaver.tick();
+    planner.tick();
     intake.tick();
     if (term.nanos() >= keepAt) {
       keepAt = term.nanos() + KEEP_NANOS;
@@ -106,7 +106,7 @@ final class Leader {
     watching = offered;
     offered = false;
     if (watching) {
-      weaver.watch();
+      planner.watch();
       intake.release();
       term.schedule(term.node().loop().untilNext(Meter.STEP_NANOS), this::watch);
     }
@@ -118,11 +118,11 @@ final class Leader {
 
   void onPeerMessage(int from, PeerMessage.ToLeader message) {
     switch (message) {
-      case PeerMessage.Reserve reserve -> weaver.nursery().onReserve(reserve);
-      case PeerMessage.Reserved reserved -> weaver.sealer().onReserved(reserved);
-      case PeerMessage.Open open -> weaver.nursery().onOpen(from, open);
-      case PeerMessage.Opened opened -> weaver.sealer().onOpened(opened);
-      case PeerMessage.Rehome rehome -> weaver.rehome(rehome.lane(), rehome.toLog());
+      case PeerMessage.Reserve reserve -> planner.reservations().onReserve(reserve);
+      case PeerMessage.Reserved reserved -> planner.sealer().onReserved(reserved);
+      case PeerMessage.Open open -> planner.reservations().onOpen(from, open);
+      case PeerMessage.Opened opened -> planner.sealer().onOpened(opened);
+      case PeerMessage.Rehome rehome -> planner.rehome(rehome.lane(), rehome.toLog());
       case PeerMessage.Await await -> feeds.onAwait(from, await);
       case PeerMessage.Finished finished -> feeds.onFinished(finished);
       case PeerMessage.Expire expire -> housekeeper.expiry().onExpire(from, expire);
@@ -135,7 +135,7 @@ final class Leader {
     if (operation instanceof Operation.ReadLane read) {
       read(read, done);
     } else {
-      weaver.byHand().perform(operation, done);
+      planner.manualSeals().perform(operation, done);
     }
   }
 
@@ -175,7 +175,7 @@ final class Leader {
   }
 
   PeerMessage.Load load() {
-    return new PeerMessage.Load(term.log(), weaver.messagesPerSecond());
+    return new PeerMessage.Load(term.log(), planner.messagesPerSecond());
   }
 
   PeerMessage.Adopted adopted() {
@@ -184,6 +184,6 @@ final class Leader {
   }
 
   Stream<NodeReport.OfLane> report() {
-    return term.lanes().all().stream().map(weaver::report);
+    return term.lanes().all().stream().map(planner::report);
   }
 }

@@ -41,7 +41,7 @@ final class Outlet implements Connection.Listener {
   private Connection connection;
   private boolean welcomed;
   private long waitingWeight;
-  private Flight flight = new Flight();
+  private RelayWindow inFlight = new RelayWindow();
   private long silentSince;
   private boolean crowded;
   private long lostAt;
@@ -97,15 +97,15 @@ final class Outlet implements Connection.Listener {
   }
 
   private long silentNanos() {
-    return flight.isEmpty() ? 0 : node.nanos() - silentSince;
+    return inFlight.isEmpty() ? 0 : node.nanos() - silentSince;
   }
 
   private void pump() {
-    while (flight.hasRoom() && !waiting.isEmpty()) {
+    while (inFlight.hasRoom() && !waiting.isEmpty()) {
       PeerMessage.Relayed request = waiting.poll().request;
-      silentSince = flight.isEmpty() ? node.nanos() : silentSince;
+      silentSince = inFlight.isEmpty() ? node.nanos() : silentSince;
       waitingWeight -= Inlet.weigh(request);
-      flight.onSent(node.nanos(), Inlet.weigh(request));
+      inFlight.onSent(node.nanos(), Inlet.weigh(request));
       connection.send(PeerMessage.CODEC.encode(request));
     }
   }
@@ -130,7 +130,7 @@ final class Outlet implements Connection.Listener {
     crowded = false;
     waiting.clear();
     waitingWeight = 0;
-    flight = new Flight();
+    inFlight = new RelayWindow();
     lostAt = node.nanos();
   }
 
@@ -139,7 +139,7 @@ final class Outlet implements Connection.Listener {
     try {
       if (from == connection) {
         silentSince = node.nanos();
-        crowded = flight.isCrowded();
+        crowded = inFlight.isCrowded();
         read(frame);
         pump();
       }
@@ -152,10 +152,10 @@ final class Outlet implements Connection.Listener {
     switch (welcomed ? PeerMessage.CODEC.decode(frame) : Reply.CODEC.decode(frame)) {
       case Reply.Welcome welcome when welcome.node() == to -> welcomed = true;
       case PeerMessage.RelayedBack back -> {
-        flight.onTaken(node.nanos(), back.weight());
+        inFlight.onTaken(node.nanos(), back.weight());
         replies.accept(back);
       }
-      case PeerMessage.Taken taken -> flight.onTaken(node.nanos(), taken.weight());
+      case PeerMessage.Taken taken -> inFlight.onTaken(node.nanos(), taken.weight());
       default -> throw new MalformedException("it does not answer as node " + to);
     }
   }

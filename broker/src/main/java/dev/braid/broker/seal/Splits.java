@@ -100,7 +100,7 @@ final class Splits {
             });
   }
 
-  /** For {@link Relief}, which has chosen how many. */
+  /** For {@link LoadShedder}, which has chosen how many. */
   Optional<Plan> inPieces(Lane lane, int ways, String reason) {
     return plan(
         lane,

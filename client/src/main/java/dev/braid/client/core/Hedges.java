@@ -16,13 +16,13 @@ final class Hedges {
   private static final int MAX_DOUBLINGS = 6;
 
   private final Loop loop;
-  private final Courier courier;
+  private final NodeRouter router;
   private final RoundTrips trips;
   private final Consumer<Outbox> pump;
 
-  Hedges(Loop loop, Courier courier, RoundTrips trips, Consumer<Outbox> pump) {
+  Hedges(Loop loop, NodeRouter router, RoundTrips trips, Consumer<Outbox> pump) {
     this.loop = loop;
-    this.courier = courier;
+    this.router = router;
     this.trips = trips;
     this.pump = pump;
   }
@@ -33,8 +33,8 @@ final class Hedges {
     long unanswered = now - outbox.doubtedAt;
     if (outbox.doubtedAt > Math.max(outbox.progressAt, outbox.vouchedAt)) {
       if (unanswered >= SLOW_RELAY_NANOS
-          || (unanswered >= patience * 2 / 3 && courier.mayHedge(outbox.link, outbox.node))) {
-        courier.distrust(outbox.link);
+          || (unanswered >= patience * 2 / 3 && router.mayHedge(outbox.link, outbox.node))) {
+        router.distrust(outbox.link);
         hedge(outbox);
       }
     } else if (now - outbox.progressAt
@@ -54,8 +54,8 @@ final class Hedges {
       long millis = silence / Clock.MILLISECOND;
       boolean broken = reached.soundMillis() <= millis || reached.silentMillis() >= millis / 2;
       // When a second relay cannot reach it either, the node is the likelier cause.
-      if (broken && (!courier.isBypass(outbox.link, outbox.node) || silence >= SLOW_RELAY_NANOS)) {
-        courier.bypass(outbox.link, outbox.node);
+      if (broken && (!router.isBypass(outbox.link, outbox.node) || silence >= SLOW_RELAY_NANOS)) {
+        router.bypass(outbox.link, outbox.node);
         hedge(outbox);
       }
     }
@@ -63,7 +63,7 @@ final class Hedges {
 
   /** Sends again by another relay. */
   private void hedge(Outbox outbox) {
-    Link other = courier.bestRelay(outbox.node, outbox.link);
+    Link other = router.bestRelay(outbox.node, outbox.link);
     outbox.rewind(outbox.hedges++ > 0);
     outbox.link = other;
     outbox.progressAt = loop.nanos();

@@ -42,7 +42,7 @@ public final class Inbox {
   /** A grant is never taken up again: its return may still be on its way to a later leader. */
   private final Map<Long, Returned> returned = new LinkedHashMap<>();
 
-  private final Stopwatch stopwatch = new Stopwatch();
+  private final HandlerTimer timer = new HandlerTimer();
   private HeldSlice running;
   private boolean closed;
   private long turnStartedAt;
@@ -112,7 +112,7 @@ public final class Inbox {
   private synchronized void endTurn(
       HeldSlice slice, long now, long nanos, int handled, boolean failed) {
     running = null;
-    stopwatch.add(nanos, failed ? 0 : handled);
+    timer.add(nanos, failed ? 0 : handled);
     slice.failures = handled > 0 ? 0 : slice.failures;
     if (failed) {
       slice.retryAt = now + (FIRST_RETRY_NANOS << Math.min(slice.failures++, MAX_DOUBLINGS));
@@ -235,11 +235,11 @@ public final class Inbox {
   }
 
   synchronized long costNanos() {
-    return stopwatch.costNanos();
+    return timer.costNanos();
   }
 
   synchronized long busyNanos() {
-    return stopwatch.busyNanos() + turnNanos();
+    return timer.busyNanos() + turnNanos();
   }
 
   /** How long the present turn has lasted. */

@@ -38,7 +38,7 @@ public final class ProducerCore implements Link.Listener {
   private final Contact contact;
   private final String topic;
   private final Links links;
-  private final Courier courier;
+  private final NodeRouter router;
   private final Hedges hedges;
   private final Leaders leaders = new Leaders();
   private final RoundTrips trips = new RoundTrips();
@@ -64,19 +64,19 @@ public final class ProducerCore implements Link.Listener {
     this.contact = contact;
     this.topic = topic;
     this.links = new Links(host, contact, this);
-    this.courier = new Courier(host, links, directConnections);
-    this.hedges = new Hedges(loop, courier, trips, this::pump);
+    this.router = new NodeRouter(host, links, directConnections);
+    this.hedges = new Hedges(loop, router, trips, this::pump);
   }
 
   /**
    * Fetches the only map that this producer will ever ask for. Calls back with the problem, if any.
    */
   public void start(long timeoutNanos, Consumer<Optional<Problem>> done) {
-    start(new Maps(host, contact), timeoutNanos, done);
+    start(new MapFetcher(host, contact), timeoutNanos, done);
   }
 
   /** The same, sharing the fetch with the other producers of its loop. */
-  public void start(Maps maps, long timeoutNanos, Consumer<Optional<Problem>> done) {
+  public void start(MapFetcher maps, long timeoutNanos, Consumer<Optional<Problem>> done) {
     maps.fetch(
         topic,
         timeoutNanos,
@@ -97,7 +97,7 @@ public final class ProducerCore implements Link.Listener {
     map = LaneMap.of(fetched.routes().lanes()).orElse(null);
     if (map != null && stoppedBecause == null) {
       learn(fetched.routes());
-      courier.start();
+      router.start();
       unrouted.forEach(this::send);
       unrouted.clear();
     }
@@ -186,10 +186,10 @@ public final class ProducerCore implements Link.Listener {
               outbox.round,
               send.resent,
               send.record);
-      if (!send.resent && !courier.relays() && map.isSplit(send.position)) {
+      if (!send.resent && !router.relays() && map.isSplit(send.position)) {
         outbox.link.sendSoon(append);
       } else {
-        Courier.send(outbox.link, outbox.node, append);
+        NodeRouter.send(outbox.link, outbox.node, append);
       }
       resends += send.resent ? 1 : 0;
       send.resent = true;
@@ -199,10 +199,10 @@ public final class ProducerCore implements Link.Listener {
   private boolean aim(Outbox outbox) {
     outbox.node = leaders.of(outbox.log());
     outbox.hedges = 0;
-    outbox.link = courier.linkFor(outbox.node);
+    outbox.link = router.linkFor(outbox.node);
     outbox.progressAt = loop.nanos();
     if (outbox.link == null) {
-      courier.locate(outbox.log(), leaders);
+      router.locate(outbox.log(), leaders);
       retryLater(outbox, "cannot reach node " + outbox.node);
     }
     return outbox.link != null;
@@ -240,7 +240,7 @@ public final class ProducerCore implements Link.Listener {
       return;
     }
     if (link == outbox.link && link.node() != outbox.node) {
-      courier.trust(link);
+      router.trust(link);
     }
     long now = loop.nanos();
     outbox.measure(now, trips);
@@ -337,7 +337,7 @@ public final class ProducerCore implements Link.Listener {
 
   @Override
   public void onLost(Link link) {
-    courier.onLost(link);
+    router.onLost(link);
     for (Outbox outbox : List.copyOf(outboxes.values())) {
       if (outbox.link == link) {
         retryLater(outbox, "lost the connection to node " + link.node());
@@ -389,7 +389,7 @@ public final class ProducerCore implements Link.Listener {
   private void keepTicking() {
     if (!ticking) {
       ticking = true;
-      loop.schedule(courier.relays() ? RELAY_TICK_NANOS : TICK_NANOS, this::tick);
+      loop.schedule(router.relays() ? RELAY_TICK_NANOS : TICK_NANOS, this::tick);
     }
   }
 
@@ -414,7 +414,7 @@ public final class ProducerCore implements Link.Listener {
     Link link = outbox.link;
     boolean heard = now - link.heardAt() < Leaders.ASK_NANOS;
     if (silence >= Leaders.ASK_NANOS && !(heard && link.node() == outbox.node)) {
-      courier.locate(outbox.log(), leaders);
+      router.locate(outbox.log(), leaders);
     }
     if (silence >= Leaders.ASK_NANOS && !heard) {
       link.probe();

@@ -16,7 +16,8 @@ class MapsTest {
 
   private final FakeHost fake = new FakeHost();
   private final List<Result> results = new ArrayList<>();
-  private final Maps maps = new Maps(fake.host, new Contact(Address.parseAll("a:1"), ""));
+  private final MapFetcher maps =
+      new MapFetcher(fake.host, new Contact(Address.parseAll("a:1"), ""));
 
   @Test
   void aCrowdSharesAFetchButNotOneThatBeganBeforeItCame() {

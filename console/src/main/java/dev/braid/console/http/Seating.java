@@ -1,6 +1,6 @@
 package dev.braid.console.http;
 
-import dev.braid.net.Places;
+import dev.braid.net.ConnectionSlots;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,19 +20,19 @@ final class Seating {
   /** From its latest request. Longer than the usual time between scrapes. */
   private static final Duration GUEST_STAY = Duration.ofSeconds(90);
 
-  private final Places strangers;
-  private final Places guests;
+  private final ConnectionSlots strangers;
+  private final ConnectionSlots guests;
 
   Seating(ScheduledExecutorService sweeper) {
-    strangers = new Places(STRANGERS, Duration.ZERO, STRANGER_STAY, sweeper);
-    guests = new Places(GUESTS, Duration.ZERO, GUEST_STAY, sweeper);
+    strangers = new ConnectionSlots(STRANGERS, Duration.ZERO, STRANGER_STAY, sweeper);
+    guests = new ConnectionSlots(GUESTS, Duration.ZERO, GUEST_STAY, sweeper);
   }
 
   boolean seatStranger(Channel socket) {
     return strangers.seat(socket);
   }
 
-  /** False if it has no place any more. */
+  /** False if it has no slot any more. */
   boolean seatGuest(Channel socket) {
     return leave(socket) && guests.seat(socket);
   }

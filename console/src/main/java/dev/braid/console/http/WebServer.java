@@ -26,10 +26,10 @@ public final class WebServer implements AutoCloseable {
   private static final int BACKLOG = 4_096;
 
   /** Only accepts, so that the kernel's queue drains however slow the handshakes are. */
-  private final EventLoopGroup door = newThread("braid-http-door");
+  private final EventLoopGroup acceptThread = newThread("braid-http-accept");
 
   private final EventLoopGroup sockets = newThread("braid-http");
-  private final Seating seating = new Seating(door);
+  private final Seating seating = new Seating(acceptThread);
 
   private WebServer() {}
 
@@ -39,10 +39,10 @@ public final class WebServer implements AutoCloseable {
     WebServer server = new WebServer();
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(server.door, server.sockets)
+            .group(server.acceptThread, server.sockets)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
-            .handler(server.new Usher())
+            .handler(server.new SlotFinder())
             .childHandler(server.new Pipeline(tls.map(Tls::accepting), site, onLoopback))
             .bind(local);
     if (!bound.awaitUninterruptibly().isSuccess()) {
@@ -59,12 +59,12 @@ public final class WebServer implements AutoCloseable {
 
   @Override
   public void close() {
-    door.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    acceptThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     sockets.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
-  /** Finds each new socket a place, before it has cost any more than its file. */
-  private final class Usher extends ChannelInboundHandlerAdapter {
+  /** Finds each new socket a slot, before it has cost any more than its file. */
+  private final class SlotFinder extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel socket = (Channel) message;

@@ -1,2 +1,2 @@
-/** HTTP on Netty, with threads of its own, and with places that strangers cannot fill. */
+/** HTTP on Netty, with threads of its own, and with slots that strangers cannot fill. */
 package dev.braid.console.http;

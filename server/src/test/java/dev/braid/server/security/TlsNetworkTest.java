@@ -3,8 +3,8 @@ package dev.braid.server.security;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.net.ClientThreads;
 import dev.braid.net.NodeThreads;
-import dev.braid.net.Threads;
 import dev.braid.net.Tls;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
@@ -36,13 +36,14 @@ class TlsNetworkTest {
 
   private final BlockingQueue<Integer> closed = new LinkedBlockingQueue<>();
   private Authority authority;
-  private Threads threads;
+  private ClientThreads threads;
   private Host client;
 
   @BeforeEach
   void start(@TempDir Path folder) {
     authority = Authority.in(folder);
-    threads = Threads.start("test", 1, Optional.of(Tls.read(authority.client(Authority.ADMIN))));
+    threads =
+        ClientThreads.start("test", 1, Optional.of(Tls.read(authority.client(Authority.ADMIN))));
     client = threads.next();
   }
 

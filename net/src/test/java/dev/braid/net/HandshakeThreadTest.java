@@ -15,16 +15,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
-class UsherTest {
+class HandshakeThreadTest {
   private static final Duration DAY = Duration.ofDays(1);
 
-  private final Places places = new Places(100, DAY, DAY, GlobalEventExecutor.INSTANCE);
-  private final Usher usher = new Usher("usher", places);
+  private final ConnectionSlots slots =
+      new ConnectionSlots(100, DAY, DAY, GlobalEventExecutor.INSTANCE);
+  private final HandshakeThread handshaker = new HandshakeThread("handshakes", slots);
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
 
   @AfterEach
   void stop() {
-    Transport.stop(usher.thread);
+    Transport.stop(handshaker.thread);
   }
 
   @Test
@@ -33,7 +34,7 @@ class UsherTest {
     Channel older = seat("10.0.0.2");
     Channel newer = seat("10.0.0.2");
     Channel gone = seat("10.0.0.2");
-    usher.thread.execute(
+    handshaker.thread.execute(
         () -> {
           queue(lone, "lone");
           queue(older, "older");
@@ -48,11 +49,11 @@ class UsherTest {
   }
 
   private void queue(Channel socket, String name) {
-    usher.queue(
+    handshaker.queue(
         socket,
         () -> {
           events.add(name);
-          usher.thread.execute(() -> events.add("other work"));
+          handshaker.thread.execute(() -> events.add("other work"));
         });
   }
 
@@ -64,7 +65,7 @@ class UsherTest {
             return new InetSocketAddress(host, 1);
           }
         };
-    assertThat(places.seat(socket)).isTrue();
+    assertThat(slots.seat(socket)).isTrue();
     return socket;
   }
 }

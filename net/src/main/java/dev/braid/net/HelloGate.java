@@ -11,31 +11,31 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslContext;
 
 /**
- * A connection that has yet to be welcomed. It may send one small frame, its hello. Whatever
+ * Holds back a connection until it is welcomed. It may send one small frame, its hello. Whatever
  * follows waits, unread, until the broker has answered that and left the connection open.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
-final class Stranger extends ChannelDuplexHandler {
+final class HelloGate extends ChannelDuplexHandler {
   private static final int HELLO_BYTES = 1024;
 
   /** Each byte counts towards this, even if it is one of a handshake that never ends. */
-  private static final int LOBBY_BYTES = 256 << 10;
+  private static final int UNWELCOMED_BYTES = 256 << 10;
 
   /** Before it is answered, a client has only one handshake message to send. */
   private static final int EARLY_BYTES = 32 << 10;
 
   private enum Stage {
-    IN_LOBBY,
-    LEAVING_LOBBY,
+    AWAITING_HELLO,
+    CHANGING_THREAD,
     ASKING,
     ANSWERED
   }
 
   private final Runnable onHello;
   private final ByteBuf held = Unpooled.buffer(0);
-  private Stage stage = Stage.IN_LOBBY;
+  private Stage stage = Stage.AWAITING_HELLO;
 
-  Stranger(Runnable onHello) {
+  HelloGate(Runnable onHello) {
     this.onHello = onHello;
   }
 
@@ -44,14 +44,14 @@ final class Stranger extends ChannelDuplexHandler {
     ByteBuf bytes = (ByteBuf) message;
     held.writeBytes(bytes);
     bytes.release();
-    if (stage != Stage.IN_LOBBY) {
+    if (stage != Stage.AWAITING_HELLO) {
       context.channel().config().setAutoRead(false);
     } else if (held.readableBytes() < Integer.BYTES) {
       return;
     } else if (held.getUnsignedInt(0) > HELLO_BYTES) {
       context.close();
     } else if (held.readableBytes() >= helloEnd()) {
-      stage = Stage.LEAVING_LOBBY;
+      stage = Stage.CHANGING_THREAD;
       context.channel().config().setAutoRead(false);
       context.executor().execute(onHello);
     }
@@ -65,7 +65,7 @@ final class Stranger extends ChannelDuplexHandler {
   @Override
   public void channelRegistered(ChannelHandlerContext context) {
     context.fireChannelRegistered();
-    if (stage == Stage.LEAVING_LOBBY) {
+    if (stage == Stage.CHANGING_THREAD) {
       stage = Stage.ASKING;
       context.pipeline().remove(Sniffer.class);
       context.fireChannelRead(held.readRetainedSlice(helloEnd()));
@@ -106,15 +106,15 @@ final class Stranger extends ChannelDuplexHandler {
                 new Problem(Problem.Code.DENIED, "this node needs TLS: give credentials")));
 
     private final SslContext tls;
-    private final Usher usher;
+    private final HandshakeThread handshaker;
     private long seenBytes;
 
-    /** What has come while it waits for the usher. Null after that. */
+    /** What has come while it waits for its turn to shake hands. Null after that. */
     private ByteBuf early = Unpooled.buffer(0);
 
-    Sniffer(SslContext tls, Usher usher) {
+    Sniffer(SslContext tls, HandshakeThread handshaker) {
       this.tls = tls;
-      this.usher = usher;
+      this.handshaker = handshaker;
     }
 
     @Override
@@ -126,7 +126,7 @@ final class Stranger extends ChannelDuplexHandler {
         bytes.release();
         context.writeAndFlush(Unpooled.buffer().writeInt(GOODBYE.length).writeBytes(GOODBYE));
         context.close();
-      } else if (seenBytes > (early == null ? LOBBY_BYTES : EARLY_BYTES)) {
+      } else if (seenBytes > (early == null ? UNWELCOMED_BYTES : EARLY_BYTES)) {
         bytes.release();
         context.close();
       } else if (early == null) {
@@ -135,7 +135,7 @@ final class Stranger extends ChannelDuplexHandler {
         early.writeBytes(bytes);
         bytes.release();
         if (first) {
-          usher.queue(context.channel(), () -> beginTls(context));
+          handshaker.queue(context.channel(), () -> beginTls(context));
         }
       }
     }

@@ -14,7 +14,7 @@ import java.util.Set;
  * without finishing one is cut off.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
-final class Hoards {
+final class SlowClients {
   /** Shared out among the I/O threads. */
   static final long NODE_BYTES = 128 << 20;
 
@@ -24,38 +24,38 @@ final class Hoards {
   private final long limitBytes;
 
   /** Those that are not empty, the longest stalled first. */
-  private final Set<Hoard> hoards = new LinkedHashSet<>();
+  private final Set<Held> holders = new LinkedHashSet<>();
 
   private long totalBytes;
 
-  Hoards(long limitBytes) {
+  SlowClients(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
-  private static final class Hoard {
+  private static final class Held {
     final Watch owner;
     long bytes;
     long movedAt;
 
-    Hoard(Watch owner) {
+    Held(Watch owner) {
       this.owner = owner;
     }
   }
 
-  private void set(Hoard hoard, long bytes, boolean moved) {
-    if (hoard.bytes > 0 && (moved || bytes == 0)) {
-      hoards.remove(hoard);
+  private void set(Held held, long bytes, boolean moved) {
+    if (held.bytes > 0 && (moved || bytes == 0)) {
+      holders.remove(held);
     }
-    if (bytes > 0 && hoards.add(hoard)) {
-      hoard.movedAt = System.nanoTime();
+    if (bytes > 0 && holders.add(held)) {
+      held.movedAt = System.nanoTime();
     }
-    totalBytes += bytes - hoard.bytes;
-    hoard.bytes = bytes;
+    totalBytes += bytes - held.bytes;
+    held.bytes = bytes;
   }
 
   private void trim() {
     while (totalBytes > limitBytes / 2) {
-      Hoard stalest = hoards.iterator().next();
+      Held stalest = holders.iterator().next();
       if (totalBytes <= limitBytes && System.nanoTime() - stalest.movedAt < STALL_NANOS) {
         return;
       }
@@ -66,8 +66,8 @@ final class Hoards {
   /** Stands between one socket, or its TLS, and its reader. */
   final class Watch extends ChannelDuplexHandler {
     private final FrameReader reader;
-    private final Hoard request = new Hoard(this);
-    private final Hoard replies = new Hoard(this);
+    private final Held request = new Held(this);
+    private final Held replies = new Held(this);
     private ChannelHandlerContext context;
     private long unsentBytes;
     private boolean gone;

@@ -15,20 +15,20 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A fixed number of places for sockets, each held for a limited time. Any thread may use it.
+ * A fixed number of slots for sockets, each held for a limited time. Any thread may use it.
  *
- * <p>When it is full, the address that has the most places gives up its oldest. If that is the
+ * <p>When it is full, the address that has the most slots gives up its oldest. If that is the
  * newcomer's own address, the newcomer is turned away unless the oldest has had its chance: in a
  * crowd of honest clients, some then get through, instead of all being cut off half way.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
-public final class Places {
+public final class ConnectionSlots {
   private static final long SWEEP_MILLIS = 500;
   private static final Comparator<Map<Channel, Long>> LARGEST_THEN_OLDEST =
       Comparator.<Map<Channel, Long>>comparingInt(Map::size)
           .thenComparingLong(sockets -> -sockets.values().iterator().next());
 
-  private final int places;
+  private final int slots;
   private final long chanceNanos;
   private final long stayNanos;
 
@@ -40,8 +40,9 @@ public final class Places {
   /** An evicted socket still takes a file, until its thread gets round to closing it. */
   private int closing;
 
-  public Places(int places, Duration chance, Duration stay, ScheduledExecutorService sweeper) {
-    this.places = places;
+  public ConnectionSlots(
+      int slots, Duration chance, Duration stay, ScheduledExecutorService sweeper) {
+    this.slots = slots;
     this.chanceNanos = chance.toNanos();
     this.stayNanos = stay.toNanos();
     sweeper.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
@@ -51,11 +52,11 @@ public final class Places {
   public synchronized boolean seat(Channel socket) {
     InetAddress from = addressOf(socket);
     long now = System.nanoTime();
-    if (count >= places) {
+    if (count >= slots) {
       Map<Channel, Long> crowd = Collections.max(seated.values(), LARGEST_THEN_OLDEST);
       Map.Entry<Channel, Long> oldest = crowd.entrySet().iterator().next();
       boolean isOwn = seated.getOrDefault(from, Map.of()).size() >= crowd.size();
-      int mostClosing = isOwn ? places / 4 : places / 2; // A crowd cannot use them all up.
+      int mostClosing = isOwn ? slots / 4 : slots / 2; // A crowd cannot use them all up.
       if (closing >= mostClosing || (isOwn && now - oldest.getValue() < chanceNanos)) {
         return false;
       }
@@ -66,7 +67,7 @@ public final class Places {
     return true;
   }
 
-  /** False if it has no place. */
+  /** False if it has no slot. */
   public synchronized boolean leave(Channel socket) {
     InetAddress from = addressOf(socket);
     Map<Channel, Long> sockets = seated.get(from);
@@ -80,7 +81,7 @@ public final class Places {
     return true;
   }
 
-  /** How many places its address holds. */
+  /** How many slots its address holds. */
   synchronized int heldLike(Channel socket) {
     return seated.getOrDefault(addressOf(socket), Map.of()).size();
   }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** Watches a log's open lanes, and seals those that should split, move or merge. */
-public final class Weaver {
+public final class SealPlanner {
   private static final long BEAT_NANOS = Strain.BEAT_STEPS * Meter.STEP_NANOS;
 
   /**
@@ -23,17 +23,17 @@ public final class Weaver {
   private final Feeds feeds;
   private final Splits splits;
   private final Merges merges;
-  private final Relief relief;
-  private final Room room;
+  private final LoadShedder shedder;
+  private final MoveAdmission moveAdmission;
   private final Sealer sealer;
-  private final Nursery nursery;
-  private final ByHand byHand;
+  private final Reservations reservations;
+  private final ManualSeals manualSeals;
 
   private List<Lane> open = List.of();
   private long shape = -1;
   private long beatAt;
 
-  public Weaver(
+  public SealPlanner(
       Term term,
       Meters meters,
       Feeds feeds,
@@ -44,23 +44,23 @@ public final class Weaver {
     this.feeds = feeds;
     this.splits = new Splits(term, meters, feeds, quietestLogs);
     this.merges = new Merges(term, meters, feeds);
-    this.relief = new Relief(term, meters, splits, merges, quietestLogs);
-    this.room = new Room(term, meters.strain(), this::messagesPerSecond);
+    this.shedder = new LoadShedder(term, meters, splits, merges, quietestLogs);
+    this.moveAdmission = new MoveAdmission(term, meters.strain(), this::messagesPerSecond);
     this.sealer = new Sealer(term, feeds, meters, this::messagesPerSecond, onSealed);
-    this.nursery = new Nursery(term, room, this::messagesPerSecond);
-    this.byHand = new ByHand(term, splits, merges, sealer);
+    this.reservations = new Reservations(term, moveAdmission, this::messagesPerSecond);
+    this.manualSeals = new ManualSeals(term, splits, merges, sealer);
   }
 
   public Sealer sealer() {
     return sealer;
   }
 
-  public Nursery nursery() {
-    return nursery;
+  public Reservations reservations() {
+    return reservations;
   }
 
-  public ByHand byHand() {
-    return byHand;
+  public ManualSeals manualSeals() {
+    return manualSeals;
   }
 
   private List<Lane> open() {
@@ -88,7 +88,7 @@ public final class Weaver {
   public void tick() {
     long now = term.nanos();
     sealer.tick(now);
-    nursery.tick(now);
+    reservations.tick(now);
     if (now >= beatAt) {
       beatAt = now + BEAT_NANOS;
       meters.beat(open(), term.proposals().queuedBytes() > 0);
@@ -102,11 +102,11 @@ public final class Weaver {
   private void relieve() {
     double load = messagesPerSecond();
     List<Plan> plans =
-        open().stream().anyMatch(sealer::isSealing) ? List.of() : relief.of(open(), load);
+        open().stream().anyMatch(sealer::isSealing) ? List.of() : shedder.of(open(), load);
     if (!plans.isEmpty()) {
       term.mark("seal.relief");
       begin(plans);
-      room.onTooMuch(load);
+      moveAdmission.onTooMuch(load);
       meters.strain().onRelieved();
     }
   }

@@ -11,18 +11,18 @@ import java.util.function.DoubleSupplier;
  * The other side of a {@link Sealer}: it reserves IDs in this log for another's children, and then
  * opens them.
  */
-public final class Nursery {
+public final class Reservations {
   /** A reservation whose claimant has lost the lead ends only when the next leader hears of it. */
   private static final long REMIND_NANOS = Clock.SECOND;
 
   private final Term term;
-  private final Room room;
+  private final MoveAdmission moveAdmission;
   private final DoubleSupplier logMessagesPerSecond;
   private long remindAt;
 
-  Nursery(Term term, Room room, DoubleSupplier logMessagesPerSecond) {
+  Reservations(Term term, MoveAdmission moveAdmission, DoubleSupplier logMessagesPerSecond) {
     this.term = term;
-    this.room = room;
+    this.moveAdmission = moveAdmission;
     this.logMessagesPerSecond = logMessagesPerSecond;
   }
 
@@ -31,7 +31,7 @@ public final class Nursery {
     boolean known = term.directory().log(term.log()).filter(log -> log.term() > 0).isPresent();
     if (known
         && !term.node().isDiskFull()
-        && (reserve.kind() != Seal.Kind.MOVE || room.admit(reserve.messagesPerSecond()))) {
+        && (reserve.kind() != Seal.Kind.MOVE || moveAdmission.admit(reserve.messagesPerSecond()))) {
       term.proposals()
           .hurry(
               reserve.command(),

@@ -10,7 +10,7 @@ import java.util.List;
  * How long a handler takes for a message, and how much of its time it is busy. Guarded by its
  * {@link Inbox}.
  */
-final class Stopwatch {
+final class HandlerTimer {
   private static final long BATCH_NANOS = 10 * Clock.MILLISECOND;
   private static final int BATCH_MESSAGES = 2_000;
   private static final int BATCHES = 9;

@@ -5,7 +5,7 @@ import dev.braid.protocol.port.Clock;
 import java.util.function.DoubleSupplier;
 
 /** Decides whether a log can take in a lane that is moving, and that could stay where it is. */
-final class Room {
+final class MoveAdmission {
   /** A log that takes this share of what one lane may is too busy. */
   private static final double BUSY_LOG = 0.4;
 
@@ -25,7 +25,7 @@ final class Room {
   private double tooMuch = Double.POSITIVE_INFINITY;
   private long tooMuchAt;
 
-  Room(Term term, Strain strain, DoubleSupplier logMessagesPerSecond) {
+  MoveAdmission(Term term, Strain strain, DoubleSupplier logMessagesPerSecond) {
     this.term = term;
     this.strain = strain;
     this.logMessagesPerSecond = logMessagesPerSecond;

@@ -9,26 +9,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A few daemon threads that any number of clients share. Each is a loop, with its own sockets. */
-public final class Threads implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Threads.class);
+public final class ClientThreads implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientThreads.class);
 
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<Host> hosts = new ArrayList<>();
   private final AtomicInteger turn = new AtomicInteger();
 
-  private Threads() {}
+  private ClientThreads() {}
 
   /** What a task throws is logged, and its loop goes on, since other clients share it. */
-  public static Threads start(String name, int count) {
+  public static ClientThreads start(String name, int count) {
     return start(name, count, Optional.empty());
   }
 
   /** Threads that dial by TLS, if it is given. */
-  public static Threads start(String name, int count, Optional<Tls> tls) {
+  public static ClientThreads start(String name, int count, Optional<Tls> tls) {
     if (count < 1) {
       throw new IllegalArgumentException("at least one thread is needed, not " + count);
     }
-    Threads threads = new Threads();
+    ClientThreads threads = new ClientThreads();
     for (int i = 0; i < count; i++) {
       NettyLoop loop = new NettyLoop(name + "-" + i, e -> LOG.error("a task failed", e)).paced();
       threads.loops.add(loop);

@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
  * as it has not begun.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // These stages cannot fail.
-final class Turnstile {
+final class HandshakeLimiter {
   static final int HANDSHAKES = 32;
 
   private final Executor loop;
@@ -23,7 +23,7 @@ final class Turnstile {
   private long arrivals;
   private int begun;
 
-  Turnstile(Executor loop) {
+  HandshakeLimiter(Executor loop) {
     this.loop = loop;
   }
 

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * Fetches first maps for the producers of one loop. Those that start together share a fetch, as
  * each takes a connection. Nobody is given an answer that was asked for before it came.
  */
-public final class Maps {
+public final class MapFetcher {
   /** With less time than this left, a fetch that has timed out is not begun again. */
   private static final long LAST_NANOS = 100 * Clock.MILLISECOND;
 
@@ -29,7 +29,7 @@ public final class Maps {
   /** For each fetch under way, the producers that wait, in order of coming and so of deadline. */
   private final Map<Wish, Queue<Waiter>> lines = new HashMap<>();
 
-  public Maps(Host host, Contact contact) {
+  public MapFetcher(Host host, Contact contact) {
     this.host = host;
     this.contact = contact;
   }

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * Decides what a strained log sheds: its heaviest lanes, the large ones in pieces. Only a log with
  * under half of its load takes any, so where all are equally busy nothing moves.
  */
-final class Relief {
+final class LoadShedder {
   /** The backlog is in the producers, so the load may be several times what the log sees. */
   private static final int WAYS = 8;
 
@@ -36,7 +36,7 @@ final class Relief {
   private final Merges merges;
   private final Supplier<List<PeerMessage.Load>> quietestLogs;
 
-  Relief(
+  LoadShedder(
       Term term,
       Meters meters,
       Splits splits,

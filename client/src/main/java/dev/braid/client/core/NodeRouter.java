@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * districts as there may be connections, and in each a random node, the producer's home there,
  * relays to the rest. So a relay talks to its district, and not to the whole cluster.
  */
-final class Courier {
+final class NodeRouter {
   private static final long SUSPECT_NANOS = Clock.SECOND;
   private static final long ANSWER_NANOS = Clock.SECOND;
   private static final long HEDGE_NANOS = Clock.SECOND;
@@ -44,7 +44,7 @@ final class Courier {
   private long askedAt;
   private long hedgeAt = Long.MIN_VALUE;
 
-  Courier(Host host, Links links, int connections) {
+  NodeRouter(Host host, Links links, int connections) {
     this.host = host;
     this.links = links;
     this.districts = Math.max(1, connections);

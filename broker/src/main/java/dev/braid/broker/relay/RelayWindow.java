@@ -7,7 +7,7 @@ import dev.braid.protocol.port.Clock;
  * narrow: when a node falters, producers try every relay in the cluster, and hundreds of wide
  * windows would put seconds of requests ahead of its heartbeats.
  */
-final class Flight {
+final class RelayWindow {
   private static final int NARROWEST = 4 << 10;
   private static final int WIDEST = 4 * Inlet.REPORTED_WEIGHT;
   private static final long CROWDED_NANOS = 50 * Clock.MILLISECOND;

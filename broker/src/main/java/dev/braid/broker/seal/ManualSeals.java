@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The splits, moves and merges that an operator asks for. */
-public final class ByHand {
+public final class ManualSeals {
   private static final String RULES =
       "a split is 2 to "
           + Splits.MAX_WAYS
@@ -25,7 +25,7 @@ public final class ByHand {
   private final Merges merges;
   private final Sealer sealer;
 
-  ByHand(Term term, Splits splits, Merges merges, Sealer sealer) {
+  ManualSeals(Term term, Splits splits, Merges merges, Sealer sealer) {
     this.term = term;
     this.splits = splits;
     this.merges = merges;

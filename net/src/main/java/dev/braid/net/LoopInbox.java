@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * the loop. From then on the loop comes back by its own timer, until it finds nothing. Each visit
  * is brief, so that a flood of frames delays no peer, timer or disk by more than one visit.
  */
-final class Ferry {
+final class LoopInbox {
   private static final long BETWEEN_VISITS_NANOS = Clock.MILLISECOND / 2;
   private static final long VISIT_NANOS = Clock.MILLISECOND / 2;
   private static final int EVENTS_PER_CLOCK_READING = 16;
@@ -29,7 +29,7 @@ final class Ferry {
   private final Runnable visit = this::visit;
   private Iterator<Runnable> inHand = Collections.emptyIterator();
 
-  Ferry(NettyLoop loop) {
+  LoopInbox(NettyLoop loop) {
     this.loop = loop;
   }
 
