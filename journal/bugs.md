@@ -88,3 +88,6 @@
 | A leader that could not send to one dead worker stopped reading its backlog for the others, for 200 ms ([backlogs.md](backlogs.md)). | `SweepTest` with other seeds. | `SweepTest.deathsCost…`, with seed 3 |
 | A pack parted because two workers had each reported one idle moment, and read its backlog twice. | `SweepTest` with other seeds. | `SweepTest.workersThatAllStall…`, with seed 7 |
 | A leader that began its term with a backlog took every commit over 10 ms for a slowed one, and kept its reads at their slowest. | `ThrottleTest` with other seeds. | `ThrottleTest`, with seed 7 |
+| While one send was unanswered, a producer kept every later one in memory, saved or not. With one log down for a minute, the heap would fill with what the other logs had saved. | Reading the code. | `ProducerOutageTest.aSavedSendIsLetGo…` |
+| Each send that failed searched all those waiting for the loop. When a full buffer timed out and was refilled, that held the shared loop: over 20 s, in the test. | Reading the code. | `ProducerOutageTest.aFullBufferFails…` |
+| A callback that sent into a full buffer blocked the thread that would have emptied it; `flush`, `stats` or an admin's call there never returned. A deadline of `Long.MAX_VALUE` overflowed. | Reading the code. | `MisuseTest` |

@@ -105,7 +105,7 @@ By someone who wrote none of the originals. The second reader's verdicts are [be
 | `RelayTest.whenEveryRelayIsLateFewSendsGoTwice`: 51df95b had loosened a fifth to a third. Now a twentieth, with two relays as before and also with six | **It could not fail**: with two relays, 60 of 7,520 sends go twice, with or without the ration. With six it is 126, and 7,670 without |
 | `SeedsTest`'s bare seed 4346 is replaced by `CalledOffTest` | The seed had drifted. The script fails without `Replicas.votersOf`, with a log that waits for ever. No bare seed is left |
 | `RankingTest` is deleted with `Ranking`, for `NetworkTest.aNodesClockStandsStill…` | It covered two sorts, and [the held clock](clocks.md) covers all. The new test fails if the clock is not held |
-| `MapsTest` and `BufferedProducerTest` share `FakeHost` | Not fault tests. The same steps and assertions |
+| `MapFetcherTest` and `BufferedProducerTest` share `FakeHost` | Not fault tests. The same steps and assertions |
 | Every seed has one more producer, which hears no answers; and three more bugs are planted | Only additions, but every seed now tells another story. [Why](clocks.md) |
 | The runner's outages, which `longest_ack_wait_ms` leaves out, now last until a restarted node answers (15 s at most) and could have heard from both others | **Looser** in that, to match promise 5's stated limit. Stricter in two ways: only sends of the stopped logs are excused, and `bench chaos` now fails on the figure ([chaos.md](chaos.md)). `TimelinessTest`'s outage names its log; its figures are the same |
 | `ReliefTest.aFloodThatTriesEveryRelayDoesNotDeposeItsLeader` failed, and its author replaced it with two easier tests | **That was against our rule**, and the independent check caught it. It is restored unchanged beside them, and the system is [mended](relief.md) |

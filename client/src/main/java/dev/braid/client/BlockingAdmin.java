@@ -161,9 +161,10 @@ final class BlockingAdmin implements Admin {
   }
 
   private CompletableFuture<Result> start(Contact nodes, Operation operation, Duration limit) {
+    Waits.requireOff(host.loop(), "an admin's operation");
     CompletableFuture<Result> result = new CompletableFuture<>();
     host.loop()
-        .execute(() -> Call.start(host, nodes, operation, limit.toNanos(), result::complete));
+        .execute(() -> Call.start(host, nodes, operation, Waits.nanos(limit), result::complete));
     return result;
   }
 

@@ -99,7 +99,7 @@ public final class Braid implements AutoCloseable {
             topic,
             group,
             options.group(),
-            options.handlerTimeout().toNanos(),
+            Waits.nanos(options.handlerTimeout()),
             options.bufferBytes());
     return new ThreadedWorker(threads.next(), own, spec, handler, timeout, closers);
   }

@@ -3,20 +3,17 @@ package dev.braid.client;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.MapFetcher;
 import dev.braid.client.core.ProducerCore;
-import dev.braid.client.core.Send;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
-import java.util.List;
-import java.util.Objects;
+import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * Hands sends from any thread to a {@link ProducerCore} on its loop, within a bound on their
@@ -29,33 +26,26 @@ final class BufferedProducer implements Producer {
   private final Loop loop;
   private final ProducerCore core;
   private final long id;
-  private final ProducerOptions options;
+  private final long retryNanos;
+  private final long maxBlockNanos;
+  private final long bufferBytes;
   private final Set<Runnable> closers;
   private final Runnable closer = this::close;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
   // Guarded by this.
-  // Sends are chained through themselves, since with thousands of producers every
-  // other object touched is a cache miss.
-  private Pending oldest;
-  private Pending newest;
-
-  /** The first send that the core has yet to be given. */
-  private Pending unhanded;
-
+  private final UnansweredSends<Pending> unanswered = new UnansweredSends<>();
   private long counter;
   private long bufferedBytes;
   private boolean closed;
 
-  private final class Pending extends Send implements Runnable {
+  private final class Pending extends UnansweredSends.Linked<Pending> implements Runnable {
     final CompletableFuture<MessageId> future = new CompletableFuture<>();
     final MessageId messageId;
     final int bytes;
-    Pending next;
-    boolean answered;
 
     Pending(MessageId messageId, byte[] record) {
-      super(record, loop.nanos() + options.deadline().toNanos());
+      super(record, loop.nanos() + retryNanos);
       this.messageId = messageId;
       this.bytes = record.length + SEND_OVERHEAD_BYTES;
     }
@@ -63,10 +53,7 @@ final class BufferedProducer implements Producer {
     /** Hands it to the core, on the loop and in order. */
     @Override
     public void run() {
-      synchronized (BufferedProducer.this) {
-        unhanded = next;
-      }
-      if (!answered) {
+      if (stopWaiting(this)) {
         core.send(this);
       }
     }
@@ -79,7 +66,7 @@ final class BufferedProducer implements Producer {
 
     @Override
     protected void failed(boolean mayBeWritten, String reason) {
-      List<Pending> behind = thoseBehind(this);
+      Collection<Pending> behind = waitingBehind(this);
       refuse(mayBeWritten, reason);
       // At once: a later send must not overtake one whose failure is yet to be told.
       behind.forEach(later -> later.refuse(false, "an earlier send of the same sub-key failed"));
@@ -106,14 +93,16 @@ final class BufferedProducer implements Producer {
     this.loop = host.loop();
     this.core = new ProducerCore(host, contact, topic, options.directConnections());
     this.id = id;
-    this.options = options;
+    this.retryNanos = Waits.nanos(options.deadline());
+    this.maxBlockNanos = Waits.nanos(options.maxBlock());
+    this.bufferBytes = options.bufferBytes();
     this.closers = closers;
     closers.add(closer);
     loop.execute(
         () ->
             core.start(
                 maps,
-                options.deadline().toNanos(),
+                retryNanos,
                 problem ->
                     problem.ifPresentOrElse(
                         it -> ready.completeExceptionally(new BraidException(it)),
@@ -132,8 +121,7 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized CompletableFuture<MessageId> send(Message message) {
-    boolean room =
-        await(() -> closed || bufferedBytes < options.bufferBytes(), options.maxBlock().toNanos());
+    boolean room = await(() -> closed || bufferedBytes < bufferBytes, maxBlockNanos);
     MessageId messageId = new MessageId(id, counter++);
     if (closed || !room) {
       throw new SendException(
@@ -142,30 +130,23 @@ final class BufferedProducer implements Producer {
           closed ? "the producer is closed" : "the producer's buffer is full");
     }
     Pending pending = new Pending(messageId, Records.encode(messageId, message));
-    if (newest != null) {
-      newest.next = pending;
-    }
-    newest = pending;
-    oldest = oldest == null ? pending : oldest;
-    unhanded = unhanded == null ? pending : unhanded;
+    unanswered.add(pending);
     bufferedBytes += pending.bytes;
     loop.execute(pending);
     return pending.future;
   }
 
+  private synchronized boolean stopWaiting(Pending pending) {
+    return unanswered.stopWaiting(pending);
+  }
+
   /** The core fails the sends that it has. These are the ones still on their way to it. */
-  private synchronized List<Pending> thoseBehind(Pending failed) {
-    return Stream.iterate(unhanded, Objects::nonNull, later -> later.next)
-        .filter(later -> !later.answered && later.sharesPositionWith(failed))
-        .toList();
+  private synchronized Collection<Pending> waitingBehind(Pending failed) {
+    return unanswered.waitingBehind(failed);
   }
 
   private synchronized void release(Pending pending) {
-    pending.answered = true;
-    while (oldest != null && oldest.answered) {
-      oldest = oldest.next;
-    }
-    newest = oldest == null && unhanded == null ? null : newest;
+    unanswered.remove(pending);
     bufferedBytes -= pending.bytes;
     notifyAll();
   }
@@ -173,18 +154,23 @@ final class BufferedProducer implements Producer {
   @Override
   public synchronized void flush() {
     long next = counter;
-    if (!await(() -> oldest == null || oldest.messageId.counter() >= next, Long.MAX_VALUE)) {
+    if (!await(() -> areAnsweredBefore(next), Long.MAX_VALUE)) {
+      Waits.requireOff(loop, "flush() or close()");
       throw new BraidException(
           new Problem(Problem.Code.UNAVAILABLE, "interrupted before every send was answered"));
     }
   }
 
-  /** False if the time ran out, or the thread was interrupted. */
+  private boolean areAnsweredBefore(long next) {
+    return unanswered.oldest() == null || unanswered.oldest().messageId.counter() >= next;
+  }
+
+  /** False if the time ran out, the thread was interrupted, or it is the one being waited for. */
   private boolean await(BooleanSupplier condition, long timeoutNanos) {
     try {
       for (long start = loop.nanos(); !condition.getAsBoolean(); ) {
         long left = timeoutNanos - (loop.nanos() - start);
-        if (left <= 0) {
+        if (left <= 0 || loop.isCurrentThread()) {
           return false;
         }
         TimeUnit.NANOSECONDS.timedWait(this, left);
@@ -201,6 +187,8 @@ final class BufferedProducer implements Producer {
     if (!closers.contains(closer)) {
       // The loop may still be closing its connections, so they cannot be counted from here.
       return stats(0);
+    } else if (loop.isCurrentThread()) {
+      return stats(core.connections());
     }
     return CompletableFuture.supplyAsync(() -> stats(core.connections()), loop).join();
   }

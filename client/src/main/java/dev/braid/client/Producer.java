@@ -30,7 +30,8 @@ public interface Producer extends AutoCloseable {
 
   /**
    * Completes once the message is synced on a majority of its lane's replicas, or fails with a
-   * {@link SendException}. Callbacks run on a shared thread, and must not block.
+   * {@link SendException}. Callbacks run on a shared thread, and must not block. A send made in one
+   * does not wait for room in the buffer.
    *
    * <p>While its key is split, a message may wait up to 20 ms to share a packet with others.
    *

@@ -44,7 +44,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     this.thread = new Thread(this::run, "braid-worker-" + spec.group());
     closers.add(closer);
     thread.start();
-    loop.execute(() -> core.start(timeout.toNanos(), () -> ready.complete(null)));
+    loop.execute(() -> core.start(Waits.nanos(timeout), () -> ready.complete(null)));
   }
 
   private void run() {
@@ -130,7 +130,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     }
     core.inbox().close();
     onLoop(core::leave);
-    if (Thread.currentThread() != thread) {
+    if (Thread.currentThread() != thread && !loop.isCurrentThread()) {
       stopped
           .exceptionally(failure -> null)
           .completeOnTimeout(null, spec.handlerTimeoutNanos(), TimeUnit.NANOSECONDS)

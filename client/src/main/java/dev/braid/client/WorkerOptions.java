@@ -16,6 +16,12 @@ public record WorkerOptions(
   public static final WorkerOptions DEFAULT =
       new WorkerOptions("", GroupSettings.DEFAULT, Duration.ofSeconds(30), 8 << 20);
 
+  public WorkerOptions {
+    if (handlerTimeout.isNegative() || handlerTimeout.isZero() || bufferBytes <= 0) {
+      throw new IllegalArgumentException("a worker needs a positive handler timeout and buffer");
+    }
+  }
+
   public WorkerOptions withName(String value) {
     return new WorkerOptions(value, group, handlerTimeout, bufferBytes);
   }

@@ -89,6 +89,11 @@ final class NettyLoop implements Loop {
     thread.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
+  @Override
+  public boolean isCurrentThread() {
+    return thread.inEventLoop();
+  }
+
   /** Runs the owner's code here and now. Netty would log what it throws, and carry on. */
   void run(Runnable task) {
     if (stopped) {

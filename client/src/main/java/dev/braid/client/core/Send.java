@@ -24,8 +24,8 @@ public abstract class Send {
     this.deadlineNanos = deadlineNanos;
   }
 
-  public final boolean sharesPositionWith(Send other) {
-    return position == other.position;
+  public final long position() {
+    return position;
   }
 
   final boolean sharesKeyWith(Send other) {

@@ -12,4 +12,9 @@ public interface Loop extends Clock, Executor {
   void execute(Runnable task);
 
   void schedule(long delayNanos, Runnable task);
+
+  /** From any thread. A loop that is simulated has no thread of its own. */
+  default boolean isCurrentThread() {
+    return false;
+  }
 }

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class MapsTest {
+class MapFetcherTest {
   private static final long TIMEOUT = 10 * Loop.SECOND;
 
   private final FakeHost fake = new FakeHost();
