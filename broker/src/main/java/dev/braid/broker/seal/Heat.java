@@ -60,15 +60,16 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * Haste is for the sake of lane-mates. A lane that is not {@code shared} among keys has none, and
    * meets the bursts that follow splits and stalls, so only long spans count.
    *
-   * @param inherited whether the lane is older than its meter, as it is under a new leader
+   * @param settled whether its load is not just what its own birth held up
+   * @param unreadNanos the work that its readers have yet to do, if they are keeping up
    */
-  Optional<Alarm> alarm(boolean shared, boolean inherited) {
-    double growth = shared ? growth(inherited) : 0;
+  Optional<Alarm> alarm(boolean shared, boolean settled, long unreadNanos) {
+    double growth = shared ? growth(settled) : 0;
     boolean sudden = growth > SUDDEN_FACTOR;
     double slope = sudden && isRising() ? slope(SLOPE_STEPS) : 0;
     return (sudden ? cliff() : Optional.<Alarm>empty())
         .or(() -> sustained(shared, sudden, slope))
-        .or(() -> growth > BEHIND_FACTOR ? behind(slope) : Optional.empty())
+        .or(() -> growth > BEHIND_FACTOR ? behind(slope, unreadNanos) : Optional.empty())
         .or(() -> rising(slope))
         .or(this::flowing);
   }
@@ -98,9 +99,9 @@ record Heat(Meter meter, double perMessage, double perByte) {
     return Optional.empty();
   }
 
-  private Optional<Alarm> behind(double slope) {
+  private Optional<Alarm> behind(double slope, long unreadNanos) {
     for (int third = 1; third <= SLOPE_STEPS; third++) {
-      if (hasFallenBehind(third)) {
+      if (hasFallenBehind(third, (double) unreadNanos / Clock.SECOND)) {
         double heat = over(0, 3 * third);
         return Optional.of(
             new Alarm(ahead(heat, slope), 3 * third, true, describe(heat, 3 * third)));
@@ -136,13 +137,14 @@ record Heat(Meter meter, double perMessage, double perByte) {
   }
 
   /**
-   * Whether three spans in a row were each too much, and have left a backlog. A slow lane has too
-   * few messages to be sure of its rate before its lane-mates suffer; but a backlog is a fact.
+   * Whether three spans in a row each nearly filled a worker, and have left a backlog. A slow lane
+   * has too few messages to be sure of its rate before its lane-mates suffer, and its worker has
+   * other lanes too; but a backlog is a fact.
    */
-  private boolean hasFallenBehind(int steps) {
-    double backlog = (over(0, 3 * steps) - 1) * seconds(3 * steps);
+  private boolean hasFallenBehind(int steps, double unreadSeconds) {
+    double backlog = Math.max(unreadSeconds, (over(0, 3 * steps) - 1) * seconds(3 * steps));
     return backlog > Math.max(BACKLOG_SECONDS, BACKLOG_MESSAGES * perMessage)
-        && IntStream.range(0, 3).allMatch(span -> over(span * steps, steps) > 1);
+        && IntStream.range(0, 3).allMatch(span -> over(span * steps, steps) > URGENT);
   }
 
   private static double ahead(double heat, double slope) {
@@ -176,10 +178,10 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * How many times its usual load the lane has now. A lane that is already warm swings widely from
    * moment to moment on a busy machine, so only longer spans can say that it has grown.
    */
-  private double growth(boolean inherited) {
+  private double growth(boolean settled) {
     if (meter.age() < 3 * LONG_STEPS) {
       // The last leader may have died as a sale began, and took what was usual with it.
-      return inherited && meter.age() > 3 * SLOPE_STEPS ? Double.MAX_VALUE : 0;
+      return settled && meter.age() > 3 * SLOPE_STEPS ? Double.MAX_VALUE : 0;
     }
     return over(0, 2) / Math.max(usual(), Double.MIN_NORMAL);
   }

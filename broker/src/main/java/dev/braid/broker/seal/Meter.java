@@ -1,16 +1,8 @@
 package dev.braid.broker.seal;
 
 import dev.braid.protocol.model.NodeReport;
-import dev.braid.protocol.model.Position;
-import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Clock;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /**
  * What has been offered to one lane in the last five seconds, in steps of 10 ms, with a sample of
@@ -25,15 +17,15 @@ public final class Meter {
   /** Fewer messages than this, in the last step or two, are no flood however slow the workers. */
   private static final int BUSY_MESSAGES = 24;
 
-  private static final int SAMPLE = 512;
   private static final int LEAST_SAMPLE = 48;
-  private static final int RECENT = 16;
-  private static final int KEYS = 64;
-  private static final int KEY_EVERY = 16;
+
+  /** So the sample's usual keys are those of the last two or three seconds. */
+  private static final int USUAL_EVERY_STEPS = 8;
 
   /**
    * A running total, and what it was at the start of each step. After a stall, of clients or of
-   * this node, a burst only makes up for the lull. That is not heat, so it is left out.
+   * this node, a burst only makes up for the lull. That is not heat, so it is left out, unless it
+   * is one key's alone.
    */
   private static final class Series {
     private static final int MEMORY_STEPS = 1_000;
@@ -53,8 +45,20 @@ public final class Meter {
     private int spanSteps;
     private boolean wasLow;
 
+    long inStep() {
+      return total - lastMark;
+    }
+
+    boolean isRepaying() {
+      return owed >= 1 && inStep() > usual;
+    }
+
+    void forgive() {
+      owed = 0;
+    }
+
     void endStep(int slot) {
-      long count = total - lastMark;
+      long count = inStep();
       long repaid = (long) Math.max(0, Math.min(count - usual, owed));
       owed += Math.max(0, usual - count) - repaid - owed / MEMORY_STEPS;
       // A warm lane's chance lulls would add up, and hide the start of a flood.
@@ -89,11 +93,9 @@ public final class Meter {
   private final Series saved = new Series();
   private final long[] savedInFactMarks = new long[STEPS];
   private final long[] lateMarks = new long[STEPS];
-  private final long[] sample = new long[SAMPLE];
-  private final String[] keys = new String[KEYS];
+  private final Sample sample = new Sample();
   private final long firstStep;
   private long step;
-  private long sampled;
   private long savedInFact;
   private long savedLate;
   private long floodMessages = Long.MAX_VALUE;
@@ -105,10 +107,7 @@ public final class Meter {
 
   /** A resend is sampled, but is not heat. */
   public void offer(long position, byte[] record, boolean resent) {
-    if (sampled % KEY_EVERY == 0) {
-      keys[(int) (sampled / KEY_EVERY % KEYS)] = Records.key(record);
-    }
-    sample[(int) (sampled++ % SAMPLE)] = position;
+    sample.add(position, record);
     if (!resent) {
       offered.total++;
       offeredBytes.total += record.length;
@@ -126,6 +125,13 @@ public final class Meter {
     long target = now / STEP_NANOS;
     for (step = Math.max(step, target - STEPS); step < target; ) {
       int slot = (int) (++step % STEPS);
+      if (offered.isRepaying() && sample.isTakenOver(offered.inStep())) {
+        offered.forgive();
+        offeredBytes.forgive();
+      }
+      if (step % USUAL_EVERY_STEPS == 0) {
+        sample.noteUsual();
+      }
       offered.endStep(slot);
       offeredBytes.endStep(slot);
       saved.endStep(slot);
@@ -193,27 +199,18 @@ public final class Meter {
   }
 
   long[] sample() {
-    return latest(SAMPLE);
+    return sample.latest(Sample.POSITIONS);
   }
 
   /** Of the last few steps alone: in a slow lane, the rest would be from before the trouble. */
   long[] sample(int steps) {
-    return latest(Math.clamp(offered.total - markOf(offered, steps), LEAST_SAMPLE, SAMPLE));
-  }
-
-  private long[] latest(int count) {
-    return LongStream.range(Math.max(0, sampled - count), sampled)
-        .map(i -> sample[(int) (i % SAMPLE)])
-        .toArray();
+    long messages = offered.total - markOf(offered, steps);
+    return sample.latest(Math.clamp(messages, LEAST_SAMPLE, Sample.POSITIONS));
   }
 
   /** Whether most of the latest messages had this position's key. */
   public boolean isHeaviest(long position) {
-    int same = 0;
-    for (long i = Math.max(0, sampled - RECENT); i < sampled; i++) {
-      same += Position.keyStart(sample[(int) (i % SAMPLE)]) == Position.keyStart(position) ? 1 : 0;
-    }
-    return same > RECENT / 2;
+    return sample.isHeaviest(position);
   }
 
   /** Over the last second, or its life if that is shorter. */
@@ -234,17 +231,6 @@ public final class Meter {
   }
 
   List<NodeReport.HotKey> hotKeys() {
-    Map<String, Long> counts =
-        Arrays.stream(keys)
-            .filter(Objects::nonNull)
-            .collect(Collectors.groupingBy(key -> key, TreeMap::new, Collectors.counting()));
-    double each =
-        messagesPerSecond()
-            / Math.max(1, counts.values().stream().mapToLong(Long::longValue).sum());
-    return counts.entrySet().stream()
-        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-        .limit(each == 0 ? 0 : 3)
-        .map(it -> new NodeReport.HotKey(it.getKey(), it.getValue() * each))
-        .toList();
+    return sample.hotKeys(messagesPerSecond());
   }
 }

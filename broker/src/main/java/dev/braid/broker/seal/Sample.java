@@ -1,0 +1,113 @@
+package dev.braid.broker.seal;
+
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.Records;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Whose messages a lane is being offered: the latest positions, and the keys that it usually has.
+ */
+final class Sample {
+  static final int POSITIONS = 512;
+
+  private static final int RECENT = 16;
+  private static final int NAMES = 64;
+  private static final int NAME_EVERY = 16;
+  private static final int USUAL_KEYS = 32;
+
+  /** A key has taken over once the others' share has fallen by this factor. */
+  private static final int TAKEOVER_FACTOR = 3;
+
+  private final long[] positions = new long[POSITIONS];
+  private final String[] names = new String[NAMES];
+
+  /** Taken by time and not by count, so that a flood does not wash them out at once. */
+  private final long[] usualKeys = new long[USUAL_KEYS];
+
+  private long count;
+  private long usualCount;
+
+  void add(long position, byte[] record) {
+    if (count % NAME_EVERY == 0) {
+      names[(int) (count / NAME_EVERY % NAMES)] = Records.key(record);
+    }
+    positions[(int) (count++ % POSITIONS)] = position;
+  }
+
+  /** Counts the latest message's key among the usual ones. */
+  void noteUsual() {
+    if (count > 0) {
+      usualKeys[(int) (usualCount++ % USUAL_KEYS)] = keyAt(count - 1);
+    }
+  }
+
+  long[] latest(int most) {
+    return LongStream.range(Math.max(0, count - most), count)
+        .map(i -> positions[(int) (i % POSITIONS)])
+        .toArray();
+  }
+
+  /** Whether most of the latest messages had this position's key. */
+  boolean isHeaviest(long position) {
+    return countOf(Position.keyStart(position), RECENT) > RECENT / 2;
+  }
+
+  /**
+   * Whether one key has far more of so many latest messages than it usually does. The burst that
+   * follows a stall has every key in its usual share, so this tells a sale from one.
+   */
+  boolean isTakenOver(long messages) {
+    int latest = Math.clamp(messages, RECENT, POSITIONS);
+    long key = candidateAmong(latest);
+    int usual = (int) Math.min(usualCount, USUAL_KEYS);
+    int usualOthers = 0;
+    for (int i = 0; i < usual; i++) {
+      usualOthers += usualKeys[i] == key ? 0 : 1;
+    }
+    return TAKEOVER_FACTOR * (latest - countOf(key, latest)) * usual < usualOthers * latest;
+  }
+
+  /** The key that has most of them, if any does: Boyer and Moore's vote. */
+  private long candidateAmong(int latest) {
+    long candidate = 0;
+    int lead = 0;
+    for (long i = Math.max(0, count - latest); i < count; i++) {
+      candidate = lead == 0 ? keyAt(i) : candidate;
+      lead += keyAt(i) == candidate ? 1 : -1;
+    }
+    return candidate;
+  }
+
+  private int countOf(long key, int latest) {
+    int same = 0;
+    for (long i = Math.max(0, count - latest); i < count; i++) {
+      same += keyAt(i) == key ? 1 : 0;
+    }
+    return same;
+  }
+
+  private long keyAt(long i) {
+    return Position.keyStart(positions[(int) (i % POSITIONS)]);
+  }
+
+  List<NodeReport.HotKey> hotKeys(double messagesPerSecond) {
+    Map<String, Long> counts =
+        Arrays.stream(names)
+            .filter(Objects::nonNull)
+            .collect(Collectors.groupingBy(key -> key, TreeMap::new, Collectors.counting()));
+    double each =
+        messagesPerSecond / Math.max(1, counts.values().stream().mapToLong(Long::longValue).sum());
+    return counts.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(each == 0 ? 0 : 3)
+        .map(it -> new NodeReport.HotKey(it.getKey(), it.getValue() * each))
+        .toList();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.Tuning;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicSettings;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The audit's load. Few orders are open at once, so a lane's rate swings widely, and each sale
+ * begins with what is left of the last one's orders.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class RepeatedSalesTest {
+  private static final int SALES = 4;
+  private static final int OPEN_ORDERS = 64;
+  private static final int EVENTS_PER_ORDER = 12;
+
+  private int sale;
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void smallSalesOnSlowWorkersSpareEveryOtherKey(long seed) {
+    Shop shop = new Shop(seed, 4, 8, TopicSettings.DEFAULT, LogSettings.DEFAULT, quickToMerge());
+    Crew ledger = shop.ledger(10, 1_080_000);
+    Traffic quiet =
+        shop.traffic(openOrders(shop, () -> "quiet-" + shop.world.dice().nextInt(500))).at(1_000);
+    Traffic hot = shop.traffic(openOrders(shop, () -> "hot-" + sale % 3));
+    for (; sale < SALES; sale++) {
+      shop.run(11);
+      hot.at(2_500);
+      shop.run(6);
+      hot.stop();
+    }
+    shop.close();
+
+    assertThat(shop.seals(Seal.Kind.MERGE)).isNotEmpty();
+    assertThat(quiet.acknowledgements().worstSecondP99()).isLessThan(QUIET_MILLIS);
+    assertThat(quiet.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
+  }
+
+  /** The key of one of a few open orders. One that is finished gives its place to a new one. */
+  private static Supplier<String> openOrders(Shop shop, Supplier<String> newKeys) {
+    String[] keys = new String[OPEN_ORDERS];
+    int[] events = new int[OPEN_ORDERS];
+    return () -> {
+      int order = shop.world.dice().nextInt(OPEN_ORDERS);
+      if (events[order]++ % EVENTS_PER_ORDER == 0) {
+        keys[order] = newKeys.get();
+      }
+      return keys[order];
+    };
+  }
+
+  private static Tuning quickToMerge() {
+    Tuning usual = Tuning.DEFAULT;
+    return new Tuning(
+        usual.logsPerNode(),
+        usual.commitPaceNanos(),
+        usual.laneMessagesPerSecond(),
+        usual.laneBytesPerSecond(),
+        3_000,
+        usual.producerWindowMillis(),
+        usual.replaceAfterMillis(),
+        usual.diskReserveBytes());
+  }
+}
