@@ -14,7 +14,28 @@ the cluster. Each rule below came from a run that got it wrong; [the earlier one
 
 **A debt that never ended.** The audit's sales were noticed 190 to 290 ms in. A meter takes a lull for a stall, and lets a later burst repay it; so after a busy spell
 it ran up a debt that hid the start of the next sale. In the simulator the split came after 410 ms and lane-mates waited 150; now that a lasting fall in load is believed, 170 and 27
-(`theLullAfterABusySpell…`). It was not the audit's only cause: the next audit was no better. A key's second sale, soon after its lanes have merged, still costs them 35 to 80 ms there: not traced.
+(`theLullAfterABusySpell…`). It was not the audit's only cause: the next audit was no better.
+
+## Whose messages are they?
+We had been guessing at the audit's late sales with loads that were *like* its own. Its exact load, copied into the simulator, failed at once and with no fault: 17 sales of 64.
+It has only 64 orders open, so a lane's rate swings widely. Each dip ran up a debt, and a cliff of 250% then spent up to 100 ms repaying it before anything saw it.
+
+No rule about *how many* messages came can tell a dip and a sale from a stall and its burst. But the burst after a stall has every key in its usual share, and a sale is one key's.
+So a lane now remembers whose messages it usually has (`Sample`), and a key that takes it over cancels the debt.
+
+| design | of 64 sales: p99 over 50 ms | any message over 50 ms | mean of the latest, ms | of 24 runs of harmless bursts, those that split |
+| --- | ---: | ---: | ---: | ---: |
+| before | 17 | 46 | about 80 | not run |
+| a takeover cancels the debt | 1 | 20 | 40 | not run |
+| and cuts use no messages from before the alarm, beyond 16 | 1 | 12 | 38 | 2 |
+| and the readers' own backlog counts, from 12 ms | 0 | 4 | 29 | 5 |
+| **the same, from 16 ms** (kept) | 0 | 4 | 30 | 3 |
+| from 15 ms, and only above 90% of a worker | 1 | 8 | 33 | 3 |
+
+The readers' backlog matters because a worker has other lanes too: one at 100% is really at 130%. The sample had been at least 48 messages, so a quick alarm
+on a slow lane cut it by what came *before* the sale, and gave half its children to idle lane-mates. `RepeatedSalesTest` holds all this.
+
+**Wrong guess.** That it was the merge, since we first saw it in a second sale. The first sale of a run was the worst.
 
 The price: workers that really slow down are believed two seconds late, and a second flood on a key that is still split waits half a second.
 

@@ -38,6 +38,11 @@ record Heat(Meter meter, double perMessage, double perByte) {
   private static final int BACKLOG_MESSAGES = 12;
 
   /**
+   * Of what seems unread, the rest is on its way to the worker, or its progress on the way back.
+   */
+  private static final double UNREAD_SHARE = 0.75;
+
+  /**
    * Children are sized for this far ahead, but for no more than this many times the present load.
    */
   private static final double PLAN_SECONDS = 2;
@@ -142,7 +147,8 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * other lanes too; but a backlog is a fact.
    */
   private boolean hasFallenBehind(int steps, double unreadSeconds) {
-    double backlog = Math.max(unreadSeconds, (over(0, 3 * steps) - 1) * seconds(3 * steps));
+    double backlog =
+        Math.max(UNREAD_SHARE * unreadSeconds, (over(0, 3 * steps) - 1) * seconds(3 * steps));
     return backlog > Math.max(BACKLOG_SECONDS, BACKLOG_MESSAGES * perMessage)
         && IntStream.range(0, 3).allMatch(span -> over(span * steps, steps) > URGENT);
   }

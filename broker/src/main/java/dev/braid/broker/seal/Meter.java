@@ -17,7 +17,7 @@ public final class Meter {
   /** Fewer messages than this, in the last step or two, are no flood however slow the workers. */
   private static final int BUSY_MESSAGES = 24;
 
-  private static final int LEAST_SAMPLE = 48;
+  private static final int LEAST_SAMPLE = 16;
 
   /** So the sample's usual keys are those of the last two or three seconds. */
   private static final int USUAL_EVERY_STEPS = 8;
