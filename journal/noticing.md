@@ -17,7 +17,7 @@ it ran up a debt that hid the start of the next sale. In the simulator the split
 (`theLullAfterABusySpell…`). It was not the audit's only cause: the next audit was no better.
 
 ## Whose messages are they?
-We had been guessing at the audit's late sales with loads that were *like* its own. Its exact load, copied into the simulator, failed at once and with no fault: 17 sales of 64.
+We had been guessing at the audit's late sales with loads that were *like* its own. Its exact load, copied into the simulator, failed at once and with no fault: 18 sales of 64.
 It has only 64 orders open, so a lane's rate swings widely. Each dip ran up a debt, and a cliff of 250% then spent up to 100 ms repaying it before anything saw it.
 
 No rule about *how many* messages came can tell a dip and a sale from a stall and its burst. But the burst after a stall has every key in its usual share, and a sale is one key's.
@@ -25,7 +25,7 @@ So a lane now remembers whose messages it usually has (`Sample`), and a key that
 
 | design | of 64 sales: p99 over 50 ms | any message over 50 ms | mean of the latest, ms | of 24 runs of harmless bursts, those that split |
 | --- | ---: | ---: | ---: | ---: |
-| before | 17 | 46 | about 80 | not run |
+| before | 18 | 48 | 80 | not run |
 | a takeover cancels the debt | 1 | 20 | 40 | not run |
 | and cuts use no messages from before the alarm, beyond 16 | 1 | 12 | 38 | 2 |
 | and the readers' own backlog counts, from 12 ms | 0 | 4 | 29 | 5 |
