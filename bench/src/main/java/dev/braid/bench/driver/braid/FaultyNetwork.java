@@ -1,6 +1,7 @@
 package dev.braid.bench.driver.braid;
 
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Network;
@@ -14,7 +15,7 @@ import java.util.Optional;
  * A stream that has lost a frame cannot go on, so it breaks at its first use after the healing.
  */
 final class FaultyNetwork {
-  private static final byte[] NO_FRAME = {};
+  private static final int HELLO = Request.Hello.class.getAnnotation(Tag.class).value();
 
   private final Impairments impairments;
 
@@ -25,7 +26,7 @@ final class FaultyNetwork {
   /** Whatever a node dials is a peer. */
   Network dialling(Network real) {
     return (address, listener) -> {
-      Link link = new Link(listener, true);
+      Link link = new Link(listener, null);
       link.real = real.connect(address, link);
       return link;
     };
@@ -37,35 +38,36 @@ final class FaultyNetwork {
     return new Connection.Listener() {
       @Override
       public void onFrame(Connection connection, byte[] frame) {
-        linkOf(connection, frame).onFrame(connection, frame);
+        if (isPeersHello(frame)) {
+          links.computeIfAbsent(connection, real -> new Link(node, real));
+        }
+        listenerOf(connection).onFrame(connection, frame);
       }
 
       @Override
       public void onOversized(Connection connection, long bytes) {
-        linkOf(connection, NO_FRAME).onOversized(connection, bytes);
+        listenerOf(connection).onOversized(connection, bytes);
       }
 
       @Override
       public void onClosed(Connection connection) {
-        linkOf(connection, NO_FRAME).onClosed(connection);
+        listenerOf(connection).onClosed(connection);
         links.remove(connection);
       }
 
-      private Link linkOf(Connection connection, byte[] firstFrame) {
+      /** Clients are not wrapped, which would add to what each message is measured to cost. */
+      private Connection.Listener listenerOf(Connection connection) {
         Link link = links.get(connection);
-        if (link == null) {
-          link = new Link(node, isPeersHello(firstFrame));
-          link.real = connection;
-          links.put(connection, link);
-        }
-        return link;
+        return link == null ? node : link;
       }
     };
   }
 
   private static boolean isPeersHello(byte[] frame) {
     try {
-      return Request.CODEC.decode(frame) instanceof Request.Hello hello
+      return frame.length > 0
+          && frame[0] == HELLO
+          && Request.CODEC.decode(frame) instanceof Request.Hello hello
           && hello.node() != Ids.NO_NODE;
     } catch (MalformedException theNodesToRefuse) {
       return false;
@@ -75,18 +77,17 @@ final class FaultyNetwork {
   private final class Link implements Connection, Connection.Listener {
     private final Connection.Listener listener;
     private Connection real;
-    private final boolean peer;
     private boolean lostOutgoing;
     private boolean lostIncoming;
 
-    Link(Connection.Listener listener, boolean peer) {
+    Link(Connection.Listener listener, Connection real) {
       this.listener = listener;
-      this.peer = peer;
+      this.real = real;
     }
 
     @Override
     public void send(byte[] frame) {
-      if (peer && impairments.isMute()) {
+      if (impairments.isMute()) {
         lostOutgoing = true;
       } else if (lostOutgoing) {
         real.close();
@@ -97,7 +98,7 @@ final class FaultyNetwork {
 
     @Override
     public void onFrame(Connection connection, byte[] frame) {
-      if (peer && impairments.isDeaf()) {
+      if (impairments.isDeaf()) {
         lostIncoming = true;
       } else if (lostIncoming) {
         real.close();
