@@ -216,6 +216,14 @@ class GuardsTest {
   }
 
   @Test
+  void aLeaderKeepsTheLeadWhenEveryDiskIsAsSlow() {
+    Cluster cluster = new Cluster(ROOMY);
+    cluster.nodes.forEach(node -> node.disk.syncTime(200 * MILLISECOND));
+    cluster.offer(Integer.MAX_VALUE);
+    assertThat(cluster.world.runUntil(() -> !cluster.node(1).isServing(), 120 * SECOND)).isFalse();
+  }
+
+  @Test
   void aLongTailIsKeptOnDiskAndNotInMemory() {
     Cluster cluster = new Cluster(new LogSettings(1 << 20, 32_768, 1000, 1 << 20, 1 << 20, false));
     cluster.isolate(cluster.node(3));

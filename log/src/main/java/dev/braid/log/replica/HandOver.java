@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives the lead to a better replica. A leader does that when it is unfit or is being replaced,
- * when its network is poor, and when the replica that the controller prefers has long kept up.
+ * when its network or its disk is worse than another's, and when the replica that the controller
+ * prefers has long kept up.
  */
 final class HandOver {
   private static final Logger LOG = LoggerFactory.getLogger(HandOver.class);
@@ -38,6 +39,9 @@ final class HandOver {
 
   /** After a stall of every disk, the first to recover is no better than the rest. */
   private static final long FIT_FOR_NANOS = 2 * Clock.SECOND;
+
+  /** Only a quick disk keeps up for this long. One that is as slow is not worth an election. */
+  private static final long QUICK_FOR_NANOS = Clock.SECOND;
 
   /** A poor network delays nobody in a log that has had no entry for this long. */
   private static final long IDLE_NANOS = Clock.SECOND;
@@ -80,13 +84,14 @@ final class HandOver {
   }
 
   /** Says whether it did. */
-  boolean beginIfWorthwhile(Members members, List<ReplicaId> wanted, Standing own) {
+  boolean beginIfWorthwhile(
+      Members members, List<ReplicaId> wanted, Standing own, boolean slowDisk) {
     if (context.nanos() - beganAt <= patienceNanos + RETRY_NANOS) {
       return false;
     }
     boolean slow = own.reach() != Standing.Reach.CLEAR;
     successor =
-        candidates(members, wanted, own)
+        candidates(members, wanted, own, slowDisk)
             .filter(members.voters()::contains)
             .filter(peer -> raft.follower(peer).hasBeenFitSince(context.nanos() - FIT_FOR_NANOS))
             .filter(peer -> followers.hasKeptUp(peer, 0) || (slow && isOneBehindAtMost(peer)))
@@ -120,7 +125,8 @@ final class HandOver {
   }
 
   /** The replicas that should lead rather than this one, the best first. */
-  private Stream<ReplicaId> candidates(Members members, List<ReplicaId> wanted, Standing own) {
+  private Stream<ReplicaId> candidates(
+      Members members, List<ReplicaId> wanted, Standing own, boolean slowDisk) {
     Stream<ReplicaId> anyone = Stream.concat(wanted.stream(), members.voters().stream());
     if (!own.fit()) {
       return byReach(anyone);
@@ -128,6 +134,8 @@ final class HandOver {
       return byReach(wanted.stream());
     } else if (own.reach() == Standing.Reach.POOR && context.nanos() < usedUntil) {
       return anyone.filter(this::isInGoodStanding);
+    } else if (slowDisk) {
+      return byReach(anyone).filter(peer -> followers.hasKeptUp(peer, QUICK_FOR_NANOS));
     }
     return wanted.stream()
         .limit(1)

@@ -41,13 +41,13 @@ final class Leadership {
     }
   }
 
-  void tick(Members members, List<ReplicaId> wanted, Standing own) {
+  void tick(Members members, List<ReplicaId> wanted, Standing own, boolean slowDisk) {
     followers.tick(members);
     handOver.observeLoad();
     membership.cancelPromotion();
     if (handOver.isUnderWay()) {
       handOver.abandonIfLate();
-    } else if (!handOver.beginIfWorthwhile(members, wanted, own) && !wanted.isEmpty()) {
+    } else if (!handOver.beginIfWorthwhile(members, wanted, own, slowDisk) && !wanted.isEmpty()) {
       membership.stepTowards(members, wanted);
     }
   }

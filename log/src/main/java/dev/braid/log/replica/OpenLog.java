@@ -136,7 +136,7 @@ final class OpenLog implements Raft.Owner {
     lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
     scrubber.tick(applier.members().all());
     if (leadership != null) {
-      leadership.tick(applier.members(), owner.wanted(), standing());
+      leadership.tick(applier.members(), owner.wanted(), owner.standing(), isDiskSlow());
       onChange();
     }
   }
@@ -265,9 +265,11 @@ final class OpenLog implements Raft.Owner {
 
   @Override
   public Standing standing() {
-    return lateTicks < SLOW_TICKS
-        ? owner.standing()
-        : new Standing(false, owner.standing().reach());
+    return isDiskSlow() ? new Standing(false, owner.standing().reach()) : owner.standing();
+  }
+
+  private boolean isDiskSlow() {
+    return lateTicks == SLOW_TICKS;
   }
 
   @Override
