@@ -5,6 +5,7 @@ import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.PageReader;
 import dev.braid.broker.lane.Slice;
+import dev.braid.broker.lane.TimeSearch;
 import dev.braid.broker.lead.Cuts;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.GroupInfo;
@@ -41,6 +42,7 @@ final class Feed {
   private final Term term;
   private final Roster roster;
   private final PageReader reader;
+  private final TimeSearch start;
   private final Map<Range, Double> plannedShares = new HashMap<>();
   private List<Flow> flows = List.of();
   private long stopAt = NO_STOP;
@@ -54,6 +56,7 @@ final class Feed {
         new BacklogReader(term, this, new StretchReader(term.replica(), roster), throttle);
     this.lane = lane;
     this.group = group;
+    this.start = new TimeSearch(term.replica(), lane.index(), group.settings().startMillis());
     if (!cursor().released()) {
       waitingFor.addAll(lane.info().parents());
     }
@@ -248,20 +251,22 @@ final class Feed {
   }
 
   NodeReport.OfCursor report() {
-    long offset = flows.stream().mapToLong(flow -> flow.handled).min().orElseThrow();
+    long owedFrom = start.offset(); // What lies before it will be skipped, and is not lag.
     double total = flows.stream().mapToDouble(flow -> flow.share).sum();
-    long lag =
-        Math.round(
-            flows.stream()
-                .mapToDouble(
-                    flow -> (lane.end() - flow.handled) * (total == 0 ? 1 : flow.share / total))
-                .sum());
+    long offset = lane.end();
+    double lag = 0;
+    for (Flow flow : flows) {
+      long next = Math.max(flow.handled, owedFrom);
+      offset = Math.min(offset, next);
+      lag += (lane.end() - next) * (total == 0 ? 1 : flow.share / total);
+    }
     long lagMillis =
         offset < lane.end() ? Math.max(0, term.logMillis() - lane.index().millisAt(offset)) : 0;
     List<NodeReport.OfSlice> slices =
         flows.stream()
             .map(flow -> new NodeReport.OfSlice(flow.range, flow.handled, flow.worker))
             .toList();
-    return new NodeReport.OfCursor(group.id(), lag, lagMillis, List.copyOf(waitingFor), slices);
+    return new NodeReport.OfCursor(
+        group.id(), Math.round(lag), lagMillis, List.copyOf(waitingFor), slices);
   }
 }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -115,6 +116,25 @@ final class Scan {
     return block == null
         ? LongStream.empty()
         : IntStream.range(from, end).mapToLong(item -> block.getLong(Run.itemAt(item)));
+  }
+
+  /**
+   * The offset of its first message that is no older than a time; empty if the index is damaged.
+   */
+  OptionalLong firstSince(long millis, Files files) {
+    int low = from;
+    for (int high = to; low < high; ) {
+      int middle = (low + high) >>> 1;
+      ByteBuffer block = block(middle / Run.BLOCK_ITEMS, files);
+      if (block == null) {
+        return OptionalLong.empty();
+      } else if (run.firstMillis() + block.getInt(Run.itemAt(middle) + 16) < millis) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return OptionalLong.of(run.firstOffset() + low);
   }
 
   /** Picks the items, and returns the offset that it got to; or -1 if the index is damaged. */
