@@ -197,10 +197,24 @@ final class Balancer {
   }
 
   /**
+   * Makes one move at most, so a strained worker's slices come before those that are only uneven.
+   */
+  void moveOne(List<Feed> feeds) {
+    List<Feed> order = new ArrayList<>(feeds);
+    Collections.shuffle(order, term.node().host().random());
+    order.sort(Comparator.comparing(feed -> feed.flows().stream().noneMatch(Balancer::isStrained)));
+    var _ = order.stream().anyMatch(this::rebalance);
+  }
+
+  private static boolean isStrained(Flow flow) {
+    return flow.member() != null && flow.member().busy() > STRAINED;
+  }
+
+  /**
    * Moves one of the feed's slices to a worker that is clearly better placed, and says whether it
    * did.
    */
-  boolean rebalance(Feed feed) {
+  private boolean rebalance(Feed feed) {
     if (feed.lane.isSealed() || isShared(feed) || term.nanos() - feed.reslicedAt < SETTLE_NANOS) {
       return false;
     }
@@ -216,10 +230,10 @@ final class Balancer {
       }
       double load = loadOf(feed) * flow.share;
       boolean relieves =
-          from.busy() > STRAINED && load > 0 && to.busy() + load < from.busy() - WORTH_MOVING;
+          isStrained(flow) && load > 0 && to.busy() + load < from.busy() - WORTH_MOVING;
       // The leaders of its other slices see the same excess, so each sheds only by chance.
       boolean evens =
-          random.nextInt(2 * from.slices()) < from.slices() - to.slices() - 1
+          random.nextInt(from.slices()) < (from.slices() - to.slices()) / 2
               && to.busy() < Math.min(IDLE, from.busy() - load + WORTH_MOVING / 3);
       if (relieves || evens) {
         from.promise(-load, -1, term.nanos());

@@ -12,7 +12,6 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -176,8 +175,7 @@ public final class Feeds {
     if (now >= rebalanceAt && !active.isEmpty()) {
       // At random moments, so that leaders see each other's moves before making their own.
       rebalanceAt = now + REBALANCE_NANOS + term.node().host().random().nextLong(REBALANCE_NANOS);
-      Collections.shuffle(byWork, term.node().host().random());
-      var _ = byWork.stream().anyMatch(balancer::rebalance);
+      balancer.moveOne(active);
     }
   }
 
