@@ -57,7 +57,7 @@ again, on cold code. That starved the workers, and a starved worker reports ever
 
 These are single runs, all safe. The cold one gave 32 when warm, but 219 as its sale began. Two more, in which the host took 8 to 17 cores, had collapsed before their drains began.
 
-- **The throttle** plans at most once in 2 ms, however many reports come. Its window of reads starts at one, and halves when a commit takes
+- **The throttle** plans at most once in 2 ms, however many reports come. Its window of reads starts at one, and halves ([not always](#yielding-only-when-it-helps)) when a commit takes
   10 ms more than twice the usual. It first grew by an eighth with each read, as in the table. That was full speed within 0.3 s, just when the
   compilers are busiest, and far too slow on a cold disk; so it now grows by one in 300 ms. A slice that has only just slipped out of memory needs no place in it.
   A new leader learns the usual time from its first 16 commits, even while it reads; it used to take it for zero, and crawl.
@@ -69,7 +69,41 @@ These are single runs, all safe. The cold one gave 32 when warm, but 219 as its 
 **What is left.** No one stall, but a fuller machine: at 1.7 million messages a second, everyone's median goes from 7 ms to 20. From a cold disk, quiet lanes'
 scattered records filled the window for the first second. And before any drain, 125,000 messages a second in one unsplit lane nearly fill its leader's loop.
 
-`ThrottleTest` fails with seeds 2 and 3 of the first ten. Its 80 ms syncs are near the limit for a slow disk, so now and then the leader hands over
-to a peer that is no better. The election costs up to a second, and the new leader takes the slow commits for usual.
+## Yielding only when it helps
+
+**Problem.** One run of `slow-drain` in five took 7.5 s, and had two seconds of about 300 ms. It was not traced, so we asked what could starve a drain, gave the
+simulated disk a time for reads, and tried each idea (`DrainPaceTest`, seed 1; undisturbed, the drain takes 3.0 s).
+
+| during the drain | before | now | the change |
+| --- | --- | --- | --- |
+| every disk hiccups five times a second | 12.2 s | 3.1 s | A stall slows one commit, however long it is. The window halves only if another follows within 16. |
+| syncs take 20 ms, for another reason | 14.0 s | 4.4 s | After 40 slow commits at one read, reading stops for 4. What they take is then the usual. |
+| every node stalls for 300 ms | a follower reads nothing more | all three read | One late read had a follower shunned for 5 s. Now that takes two in a row (`ReadSources`). |
+| every read takes 400 ms | followers read 4 MB each of 57, and 43 reads are repeated | 14 MB, and 7 | A follower is late only by comparison with the leader's own reads. |
+
+The third fits the bad run: its stall of 270 ms came 3 s into the drain, and would have left the leader to read the rest alone. That is a guess, and what caused the stalls is still unknown.
+
+**The price** is paid when reads do slow the commits. With each read adding 15 ms to its disk's syncs, live p99 over 20 seeds was:
+
+| rule | median, ms | seeds over 50 | against it |
+| --- | --- | --- | --- |
+| never yield | 78 | 20 | |
+| halve at every slow commit (before) | 31 | 1 | the first two rows above |
+| halve at the second | 38 | 2 | |
+| **that, and one read for 30 ms after any slow commit** | 34, in a trial that held for 8 commits | 1 (seed 19: 132 ms) | |
+| halve at the second, and grow four times slower near the size that hurt | 27 | 0 | One burst as a drain begins, when its code is cold, would hold it back for 2 s. Reasoned, not measured. |
+
+The window never stays below one read, so a disk that one read overloads still delays live traffic.
+
+**Equal disks.** `ThrottleTest` failed in 5 of 18 seeds: one long sync made the leader hand over to a peer whose syncs took 80 ms too. A follower has one entry in hand at a time, so
+its disk looked fit unless a single sync took over half a second. The successor must now have kept up for a second. Waiting costs little, since any two disks commit.
+
+**Evening out.** Workers that joined were still uneven after 5 s in 2 of 18 seeds, since a worker with two slices too many shed one with half the chance that it should. It is now 1 of 40.
+Those moves then took the turns of ones that relieve a strained worker (`SplittingTest.aKeyThatKeepsGrowing…`), so relief now comes first. That test still fails in one seed of eight, as it did
+before: a slice's work is reckoned as if it had its worker to itself, so one that shares a full worker is cut late.
+
+## Seeks
+
+A seek to a time puts each cursor at the start of a segment, and the reads skip what is older. Until a worker had run, that counted as lag. The leader now looks up the exact offset (`TimeSearch`), for its reports only.
 
 **A seek** waited out a whole lease. Each log now tells the controller when the old group's slices have come back (`Recalls`).

@@ -91,3 +91,7 @@
 | While one send was unanswered, a producer kept every later one in memory, saved or not. With one log down for a minute, the heap would fill with what the other logs had saved. | Reading the code. | `ProducerOutageTest.aSavedSendIsLetGo…` |
 | Each send that failed searched all those waiting for the loop. When a full buffer timed out and was refilled, that held the shared loop: over 20 s, in the test. | Reading the code. | `ProducerOutageTest.aFullBufferFails…` |
 | A callback that sent into a full buffer blocked the thread that would have emptied it; `flush`, `stats` or an admin's call there never returned. A deadline of `Long.MAX_VALUE` overflowed. | Reading the code. | `MisuseTest` |
+| Commits that were late for any reason held a backlog to one read at a time, and one stall left its leader to read alone for 5 s ([backlogs.md](backlogs.md)). | One slow run of `slow-drain`, then scripted tests. | `DrainPaceTest` |
+| A leader with a slow disk handed over to a follower whose disk was as slow. | `ThrottleTest` with other seeds. | `GuardsTest.aLeaderKeepsTheLeadWhenEveryDiskIsAsSlow` |
+| After a seek to a time, up to a segment of older messages counted as lag until a worker ran. | Known from use. | `LagTest` |
+| Workers that joined could wait over 5 s for their share, and evening out took the turns of moves that relieve a strained worker. | `WorkersTest` with other seeds. | `WorkersTest`, with seeds 14 and 19 |

@@ -5,15 +5,11 @@ import dev.braid.broker.lane.PageRequest;
 import dev.braid.broker.lane.Stretch;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.ReplicaId;
-import dev.braid.protocol.port.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * The reading from disk of one feed's backlog. Each stretch is read once for a whole {@linkplain
@@ -27,26 +23,21 @@ final class BacklogReader {
    */
   private static final long NEARLY_LIVE_MILLIS = 500;
 
-  private static final long FOLLOWER_PATIENCE_NANOS = 250 * Clock.MILLISECOND;
-  private static final long SHUN_FOLLOWER_NANOS = 5 * Clock.SECOND;
-  private static final long SHUN_SELF_NANOS = 200 * Clock.MILLISECOND;
-
   private record Read(PeerMessage.ReadFor message, List<Flow> flows, int node, long askedAt) {}
 
   private final Term term;
   private final Feed feed;
   private final StretchReader stretchReader;
   private final BacklogThrottle throttle;
+  private final ReadSources sources;
   private final Map<Long, Read> reads = new LinkedHashMap<>();
-
-  /** When each node that has failed a read may be asked again. */
-  private final Map<Integer, Long> shunnedUntil = new HashMap<>();
 
   BacklogReader(Term term, Feed feed, StretchReader stretchReader, BacklogThrottle throttle) {
     this.term = term;
     this.feed = feed;
     this.stretchReader = stretchReader;
     this.throttle = throttle;
+    this.sources = new ReadSources(term);
   }
 
   /** Asks, when its turn comes, for what credit allows. */
@@ -86,7 +77,7 @@ final class BacklogReader {
   private boolean read(List<Flow> pack, long limit) {
     long from = pack.getFirst().sent();
     Stretch stretch = feed.reader().stretchAt(feed.lane, from);
-    int node = stretch.end() > from ? readerOf(stretch, pack) : Ids.NO_NODE;
+    int node = stretch.end() > from ? sources.choose(stretch, mayShare(pack)) : Ids.NO_NODE;
     if (node == Ids.NO_NODE) {
       return false;
     }
@@ -127,21 +118,6 @@ final class BacklogReader {
     return isOld(pack.getFirst()) && pack.stream().allMatch(Flow::isKnownToWorker);
   }
 
-  /** The same for every pack, so that a later one finds the stretch in that node's page cache. */
-  private int readerOf(Stretch stretch, List<Flow> pack) {
-    Stream<Integer> followers =
-        mayShare(pack) ? term.replica().keepingUp().stream().map(ReplicaId::node) : Stream.empty();
-    List<Integer> nodes =
-        Stream.concat(Stream.of(term.node().id()), followers)
-            .filter(node -> !isShunned(node))
-            .toList();
-    return nodes.isEmpty() ? Ids.NO_NODE : nodes.get((int) (stretch.number() % nodes.size()));
-  }
-
-  private boolean isShunned(int node) {
-    return term.nanos() < shunnedUntil.getOrDefault(node, Long.MIN_VALUE);
-  }
-
   void onWasRead(PeerMessage.WasRead answer) {
     Read read = reads.remove(answer.id());
     if (read == null || term.isOver()) {
@@ -153,7 +129,9 @@ final class BacklogReader {
     // A worker that the leader cannot reach is no reason to stop reading for the others.
     boolean excused = own && answer.to() > request.from();
     if (answer.bytes().contains(PeerMessage.WasRead.NOT_SENT) && !excused) {
-      shunnedUntil.put(read.node, term.nanos() + (own ? SHUN_SELF_NANOS : SHUN_FOLLOWER_NANOS));
+      sources.onFailed(read.node);
+    } else {
+      sources.onSucceeded(read.node, read.askedAt);
     }
     for (int i = 0; i < read.flows.size(); i++) {
       int bytes = answer.bytes().get(i);
@@ -168,18 +146,14 @@ final class BacklogReader {
   /** Gives up on a follower that has not answered, and on all that it was asked for since. */
   void chase() {
     for (Read read : new ArrayList<>(reads.values())) {
-      boolean overdue = term.nanos() - read.askedAt > FOLLOWER_PATIENCE_NANOS;
-      if (read.node != term.node().id() && (overdue || isShunned(read.node))) {
+      if (sources.isOverdue(read.node, read.askedAt)) {
         term.mark("group.resent");
         onWasRead(StretchReader.failure(read.message));
       }
     }
   }
 
-  /** Pages that were sent have not arrived, perhaps because a worker cannot hear a follower. */
   void onPagesLost() {
-    for (ReplicaId follower : term.replica().keepingUp()) {
-      shunnedUntil.put(follower.node(), term.nanos() + SHUN_FOLLOWER_NANOS);
-    }
+    sources.onPagesLost();
   }
 }

@@ -10,25 +10,12 @@ import java.util.SequencedSet;
 
 /**
  * Gives one log's {@linkplain BacklogReader backlog readers} their turns, so that backlogs take
- * only what live traffic leaves: a moment of the leader's loop now and then, and a window of reads.
- * The window starts at one, grows while reads go on, and halves when a commit is slower than before
- * they began.
+ * only what live traffic leaves: a moment of the leader's loop now and then, and a {@link
+ * ReadWindow}.
  */
 final class BacklogThrottle {
-  /** Two for each replica, so that none waits to be asked. */
-  private static final int MOST_READS = 6;
-
-  /** It grows by one in this time, which lets the reading code be compiled before it is busy. */
-  private static final double GROWTH_NANOS = 300 * Clock.MILLISECOND;
-
-  /** A commit has slowed if it takes this much more than twice the usual time. */
-  private static final long SLOWER_NANOS = 10 * Clock.MILLISECOND;
-
-  /** The usual time of a commit follows about this many of them. */
-  private static final int USUAL_COMMITS = 16;
-
-  /** With no read for this long, a commit's time is not a backlog's doing. */
-  private static final long AT_REST_NANOS = 200 * Clock.MILLISECOND;
+  /** With no read for this long, the backlog has ended; its workers have not merely stalled. */
+  private static final long AT_REST_NANOS = Clock.SECOND;
 
   /** A read whose end goes unheard, as when its group is deleted, gives up its place. */
   private static final long LOST_NANOS = Clock.SECOND;
@@ -42,14 +29,13 @@ final class BacklogThrottle {
   /** When each read under way began, by its ID. */
   private final Map<Long, Long> reads = new HashMap<>();
 
-  private double window = 1;
+  private final ReadWindow window;
   private long readAt;
-  private long usualCommitNanos;
-  private long commits;
   private boolean roundDue;
 
   BacklogThrottle(Term term) {
     this.term = term;
+    this.window = new ReadWindow(term.node().loop());
   }
 
   /** Costs next to nothing, so every worker's every report may ask. */
@@ -65,7 +51,7 @@ final class BacklogThrottle {
     reads.values().removeIf(at -> term.nanos() - at > LOST_NANOS);
     for (var round = new ArrayDeque<>(waiting); !round.isEmpty(); ) {
       BacklogReader backlog = round.poll();
-      if (reads.size() < (int) window || backlog.isNearlyLive()) {
+      if (reads.size() < window.size() || backlog.isNearlyLive()) {
         waiting.remove(backlog);
         if (backlog.advance()) {
           waiting.add(backlog);
@@ -83,23 +69,25 @@ final class BacklogThrottle {
 
   void onReadEnded(long id) {
     reads.remove(id);
-    window = Math.min(MOST_READS, window + (term.nanos() - readAt) / GROWTH_NANOS);
+    window.onReadingFor(term.nanos() - readAt);
     readAt = term.nanos();
-    if (!waiting.isEmpty()) {
-      askForTurn(waiting.getFirst());
-    }
+    wakeWaiting();
   }
 
   void onCommit(long nanos) {
-    // A new leader may read from its first moment, and must learn what is usual meanwhile.
-    if (isAtRest() || commits < USUAL_COMMITS) {
-      usualCommitNanos += (nanos - usualCommitNanos) / Math.min(++commits, USUAL_COMMITS);
-    }
     if (isAtRest()) {
-      window = 1;
-    } else if (nanos > 2 * usualCommitNanos + SLOWER_NANOS) {
+      window.onCommitAtRest(nanos);
+    } else if (window.onCommit(nanos)) {
       term.mark("group.yielded");
-      window = Math.max(1, window / 2);
+    }
+    if (reads.isEmpty()) {
+      wakeWaiting();
+    }
+  }
+
+  private void wakeWaiting() {
+    if (!waiting.isEmpty()) {
+      askForTurn(waiting.getFirst());
     }
   }
 

@@ -43,6 +43,9 @@ public final class SimDisk implements Disk {
   private Consumer<byte[]> onDurable = bytes -> {};
   private long stalledUntil;
   private long syncNanos = 400_000;
+  private long readNanos;
+  private long syncNanosPerRead;
+  private int readsUnderWay;
   private long freeBytes = PLENTY;
   private long bytesRead;
   private boolean failing;
@@ -85,6 +88,12 @@ public final class SimDisk implements Disk {
   /** The typical time that a sync takes. Writes and reads take a fraction of it. */
   public void syncTime(long nanos) {
     syncNanos = nanos;
+  }
+
+  /** Each read takes this much longer, and while it lasts, syncs take {@code syncNanos} longer. */
+  public void readTime(long nanos, long syncNanos) {
+    readNanos = nanos;
+    syncNanosPerRead = syncNanos;
   }
 
   /** The next sync fails, which loses or tears what it covered and stops the process. */
@@ -221,6 +230,16 @@ public final class SimDisk implements Disk {
   }
 
   long syncNanos() {
-    return syncNanos;
+    return syncNanos + readsUnderWay * syncNanosPerRead;
+  }
+
+  /** Starts a read, and returns how long it will take. */
+  long beginRead(Dice dice) {
+    long nanos = readNanos + dice.around(syncNanos / 8);
+    if (syncNanosPerRead > 0) {
+      readsUnderWay++;
+      world.after(nanos, () -> readsUnderWay--);
+    }
+    return nanos;
   }
 }

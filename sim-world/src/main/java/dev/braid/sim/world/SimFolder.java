@@ -193,8 +193,7 @@ final class SimFolder implements Folder, Files {
     Runnable reading =
         () -> {
           T result = task.apply(this);
-          long delay = dice.around(disk.syncNanos() / 8);
-          world.after(delay, () -> process.deliver(() -> done.accept(result)));
+          world.after(disk.beginRead(dice), () -> process.deliver(() -> done.accept(result)));
         };
     world.after(dice.around(disk.syncNanos() / 8), () -> process.deliver(reading));
   }
