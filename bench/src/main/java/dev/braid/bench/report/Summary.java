@@ -68,15 +68,19 @@ public final class Summary {
             .filter(field -> report.figure("violations." + field).longValue() > 0)
             .map(field -> report.figure("violations." + field) + " " + field)
             .collect(Collectors.joining(", "));
-    return (violations.isEmpty() ? "safe" : "NOT SAFE (" + violations + ")")
-        + ", "
-        + (report.figure("timely").booleanValue()
-            ? "timely"
-            : report.isBrief() ? "brief but not timely" : "not brief")
-        + ", "
-        + report.figure("faults").size()
-        + " faults"
-        + (report.figure("problems").isEmpty() ? "" : ", WITH PROBLEMS");
+    return "%s, %s, %d faults%s"
+        .formatted(
+            violations.isEmpty() ? "safe" : "NOT SAFE (" + violations + ")",
+            timeliness(report),
+            report.figure("faults").size(),
+            report.figure("problems").isEmpty() ? "" : ", WITH PROBLEMS");
+  }
+
+  private static String timeliness(Report report) {
+    if (report.figure("timely").booleanValue()) {
+      return "timely";
+    }
+    return report.isBrief() ? "brief but not timely" : "not brief";
   }
 
   private static String fill(Report report, String template) {
@@ -86,15 +90,20 @@ public final class Summary {
   }
 
   private static String show(JsonNode value) {
-    if (value.isDouble()) {
-      double number = value.doubleValue();
-      return Double.isInfinite(number)
-          ? "never"
-          : String.format(
-              Locale.ROOT, number < 10 ? "%.2f" : number < 1_000 ? "%.1f" : "%,.0f", number);
+    if (value.isNull()) {
+      return "-";
+    } else if (value.isDouble()) {
+      return show(value.doubleValue());
     }
-    return value.isNull()
-        ? "-"
-        : value.isNumber() ? String.format(Locale.ROOT, "%,d", value.longValue()) : value.asText();
+    return value.isNumber() ? String.format(Locale.ROOT, "%,d", value.longValue()) : value.asText();
+  }
+
+  private static String show(double number) {
+    if (Double.isInfinite(number)) {
+      return "never";
+    } else if (number < 10) {
+      return String.format(Locale.ROOT, "%.2f", number);
+    }
+    return String.format(Locale.ROOT, number < 1_000 ? "%.1f" : "%,.0f", number);
   }
 }

@@ -1,11 +1,9 @@
 package dev.braid.broker.cluster;
 
-import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Reply;
-import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
 
 /**
@@ -57,11 +55,7 @@ final class PeerProbe implements Connection.Listener {
   private void dial() {
     var address = node.directory().node(peer).orElseThrow().info().address();
     welcomed = false;
-    connection = node.host().network().connect(address, this);
-    connection.send(
-        Request.CODEC.encode(
-            new Request.Hello(
-                Limits.PROTOCOL_VERSION, node.id(), node.directory().clusterId(), "")));
+    connection = node.peers().connect(address, this);
   }
 
   void hangUp() {

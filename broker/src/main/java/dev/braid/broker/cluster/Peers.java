@@ -110,6 +110,15 @@ public final class Peers {
         .send(PeerMessage.CODEC.encode(message));
   }
 
+  /** Dials another node, and says hello as this one. The caller owns the connection. */
+  public Connection connect(Address address, Connection.Listener listener) {
+    Connection connection = host.network().connect(address, listener);
+    Request hello =
+        new Request.Hello(Limits.PROTOCOL_VERSION, self.id(), directory.clusterId(), "");
+    connection.send(Request.CODEC.encode(hello));
+    return connection;
+  }
+
   /** Without this, a node would in time be connected to every other. */
   public void closeIdle() {
     bySeed.values().forEach(line -> line.hangUpIfIdle(SILENCE_NANOS));
@@ -219,10 +228,7 @@ public final class Peers {
       dialledAt = host.loop().nanos();
       unansweredSince = dialledAt;
       welcomed = false;
-      connection = host.network().connect(address, this);
-      connection.send(
-          Request.CODEC.encode(
-              new Request.Hello(Limits.PROTOCOL_VERSION, self.id(), directory.clusterId(), "")));
+      connection = connect(address, this);
       connection.send(PeerMessage.CODEC.encode(new PeerMessage.Introduce(self)));
     }
 

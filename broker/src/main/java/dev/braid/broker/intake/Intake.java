@@ -319,7 +319,7 @@ public final class Intake {
     }
 
     void refuse(Refusal refusal) {
-      client.send(new Reply.Refused(append.lane(), append.sequence(), append.round(), refusal));
+      client.send(Reply.Refused.of(append, refusal));
     }
   }
 }

@@ -81,7 +81,7 @@ final class AppendRouter {
       leader.onAppend(client, append);
     } else {
       Refusal refusal = new Refusal.NotLeader(replicas.routeTo(log));
-      client.send(new Reply.Refused(append.lane(), append.sequence(), append.round(), refusal));
+      client.send(Reply.Refused.of(append, refusal));
     }
   }
 }

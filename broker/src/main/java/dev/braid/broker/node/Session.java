@@ -112,7 +112,7 @@ public final class Session implements Client {
             problem.code() == Problem.Code.UNAVAILABLE
                 ? new Refusal.Busy(problem.message())
                 : new Refusal.Rejected(problem);
-        send(new Reply.Refused(append.lane(), append.sequence(), append.round(), refusal));
+        send(Reply.Refused.of(append, refusal));
       }
       case Request.Call call when !pass.isFlooding() ->
           send(new Reply.Answer(call.id(), new Result.Failed(problem)));

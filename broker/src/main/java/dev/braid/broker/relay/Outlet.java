@@ -2,12 +2,10 @@ package dev.braid.broker.relay;
 
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Reply;
-import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -113,14 +111,7 @@ final class Outlet implements Connection.Listener {
   private void dial() {
     node.directory()
         .node(to)
-        .ifPresent(
-            status -> {
-              connection = node.host().network().connect(status.info().address(), this);
-              connection.send(
-                  Request.CODEC.encode(
-                      new Request.Hello(
-                          Limits.PROTOCOL_VERSION, node.id(), node.directory().clusterId(), "")));
-            });
+        .ifPresent(status -> connection = node.peers().connect(status.info().address(), this));
   }
 
   private void hangUp() {

@@ -38,9 +38,7 @@ public final class Relays {
     } else if (Request.CODEC.decode(relay.request()) instanceof Request.Append append) {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
-      replies.accept(
-          Reply.CODEC.encode(
-              new Reply.Refused(append.lane(), append.sequence(), append.round(), busy)));
+      replies.accept(Reply.CODEC.encode(Reply.Refused.of(append, busy)));
     }
   }
 

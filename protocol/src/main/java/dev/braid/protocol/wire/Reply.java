@@ -23,7 +23,11 @@ public sealed interface Reply {
   record Saved(long lane, long sequence) implements Reply {}
 
   @Tag(4)
-  record Refused(long lane, long sequence, int round, Refusal refusal) implements Reply {}
+  record Refused(long lane, long sequence, int round, Refusal refusal) implements Reply {
+    public static Refused of(Request.Append append, Refusal refusal) {
+      return new Refused(append.lane(), append.sequence(), append.round(), refusal);
+    }
+  }
 
   @Tag(5)
   record Located(Routes routes) implements Reply {}

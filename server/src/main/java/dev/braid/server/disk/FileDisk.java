@@ -77,14 +77,14 @@ public final class FileDisk implements Disk, AutoCloseable {
   public static FileDisk open(Path folder, Executor loop, Consumer<Throwable> onFailure)
       throws IOException {
     Path root = folder.toAbsolutePath().normalize();
-    FolderLife.createDurably(root);
+    Folders.createDurably(root);
     FileChannel lock = FileChannel.open(root.resolve(".lock"), CREATE, WRITE);
     if (!tryLock(lock)) {
       lock.close();
       throw new IOException("another node is using " + root);
     }
     FolderLife.finishRemovals(root);
-    FolderLife.sync(root); // A killed process may have left a folder that is only in the cache.
+    Folders.sync(root); // A killed process may have left a folder that is only in the cache.
     return new FileDisk(root, lock, loop, onFailure);
   }
 
@@ -99,7 +99,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** The folders that a node has made in this data folder, which need not exist. */
   public static List<String> foldersIn(Path root) {
     try {
-      return FolderLife.names(root).stream()
+      return Folders.names(root).stream()
           .filter(name -> !name.startsWith(".") && !name.equals("lost+found"))
           .filter(name -> Files.isDirectory(root.resolve(name)))
           .toList();

@@ -41,7 +41,7 @@ final class FolderReader implements Files, AutoCloseable {
   @Override
   public List<String> list() {
     try {
-      return FolderLife.names(folder);
+      return Folders.names(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -90,7 +90,7 @@ final class FolderReader implements Files, AutoCloseable {
   public void settle(String file) {
     try {
       open(file).channel.force(false);
-      FolderLife.sync(folder);
+      Folders.sync(folder);
     } catch (NoSuchFileException missing) {
       // There is nothing to lose.
     } catch (IOException e) {

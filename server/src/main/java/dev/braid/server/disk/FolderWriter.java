@@ -61,7 +61,7 @@ final class FolderWriter implements AutoCloseable {
     }
     gathered.flip();
     while (gathered.hasRemaining()) {
-      Shortage.outwait(path, () -> file.channel.write(gathered, gatheredAt + gathered.position()));
+      Shortage.waitOut(path, () -> file.channel.write(gathered, gatheredAt + gathered.position()));
     }
     gathered.clear();
     gatheredFile = null;
@@ -78,7 +78,7 @@ final class FolderWriter implements AutoCloseable {
       namesAreDurable &= file.nameIsDurable;
     }
     if (!namesAreDurable) {
-      FolderLife.sync(folder);
+      Folders.sync(folder);
       unsynced.forEach(file -> file.nameIsDurable = true);
     }
     release();
@@ -96,20 +96,20 @@ final class FolderWriter implements AutoCloseable {
     Path source = folder.resolve(from);
     Path target = folder.resolve(to);
     try {
-      Shortage.outwait(source, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+      Shortage.waitOut(source, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
     } catch (NoSuchFileException missing) {
       return;
     }
     openFiles.forget(target);
     openFiles.forget(source);
-    FolderLife.sync(folder);
+    Folders.sync(folder);
   }
 
   void delete(String file) throws IOException {
     Path path = folder.resolve(file);
     if (Files.deleteIfExists(path)) {
       openFiles.forget(path);
-      FolderLife.sync(folder);
+      Folders.sync(folder);
     }
   }
 

@@ -72,7 +72,7 @@ final class OpenFiles {
       changesBefore = changes;
     }
     var options = create ? Set.of(READ, WRITE, CREATE) : Set.of(READ, WRITE);
-    Handle opened = new Handle(Shortage.outwait(file, () -> FileChannel.open(file, options)));
+    Handle opened = new Handle(Shortage.waitOut(file, () -> FileChannel.open(file, options)));
     Handle evicted = null;
     synchronized (this) {
       if (changes == changesBefore && !kept.containsKey(file)) {

@@ -26,7 +26,7 @@ final class Shortage {
 
   private Shortage() {}
 
-  static <T> T outwait(Path path, Attempt<T> attempt) throws IOException {
+  static <T> T waitOut(Path path, Attempt<T> attempt) throws IOException {
     for (boolean first = true; ; first = false) {
       try {
         return attempt.run();

@@ -70,7 +70,8 @@ public record Launch(
     return command;
   }
 
-  private static List<String> standardJvmFlags() {
+  /** Those in {@code node.options}, which {@code braid server} uses too. */
+  public static List<String> standardJvmFlags() {
     try (InputStream file = Server.class.getResourceAsStream("node.options")) {
       return new String(file.readAllBytes(), StandardCharsets.UTF_8)
           .lines()

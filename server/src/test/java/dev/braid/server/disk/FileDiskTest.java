@@ -174,7 +174,7 @@ class FileDiskTest {
   @Test
   void aFullDiskIsWaitedOut() throws IOException {
     int[] attempts = {0};
-    Shortage.outwait(
+    Shortage.waitOut(
         root,
         () ->
             Files.write(++attempts[0] < 3 ? Path.of("/dev/full") : root.resolve("a"), new byte[1]));

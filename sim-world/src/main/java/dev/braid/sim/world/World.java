@@ -92,6 +92,19 @@ public final class World {
     events.add(new Event(now + delayNanos, scheduled++, task));
   }
 
+  /** Runs a task again and again until a time, after random gaps of this mean length. */
+  public void repeatUntil(long end, long gapNanos, Dice dice, Runnable task) {
+    long delay = dice.between(0, 2 * gapNanos);
+    if (now() + delay < end) {
+      after(
+          delay,
+          () -> {
+            task.run();
+            repeatUntil(end, gapNanos, dice, task);
+          });
+    }
+  }
+
   public void runFor(long nanos) {
     runUntil(() -> false, nanos);
   }

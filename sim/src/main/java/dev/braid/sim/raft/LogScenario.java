@@ -77,9 +77,9 @@ public final class LogScenario implements Target {
     Nemesis nemesis = new Nemesis(world, this);
     long end = world.now() + dice.between(3 * SECOND, 20 * SECOND);
     nemesis.unleash();
-    repeat(dice.scale(3 * MILLISECOND, 100 * MILLISECOND), end, this::offer);
-    repeat(dice.scale(20 * MILLISECOND, SECOND), end, this::auditOne);
-    repeat(dice.scale(300 * MILLISECOND, 20 * SECOND), end, this::reshuffle);
+    world.repeatUntil(end, dice.scale(3 * MILLISECOND, 100 * MILLISECOND), dice, this::offer);
+    world.repeatUntil(end, dice.scale(20 * MILLISECOND, SECOND), dice, this::auditOne);
+    world.repeatUntil(end, dice.scale(300 * MILLISECOND, 20 * SECOND), dice, this::reshuffle);
     world.runFor(end - world.now());
 
     nemesis.calm();
@@ -93,18 +93,6 @@ public final class LogScenario implements Target {
     marks.counts().forEach(count -> reached.put(count.name(), count.value()));
     nemesis.used().forEach(fault -> reached.put("fault " + fault, 1L));
     return reached;
-  }
-
-  private void repeat(long gapNanos, long end, Runnable task) {
-    long delay = dice.between(0, 2 * gapNanos);
-    if (world.now() + delay < end) {
-      world.after(
-          delay,
-          () -> {
-            task.run();
-            repeat(gapNanos, end, task);
-          });
-    }
   }
 
   private void await(String what, BooleanSupplier condition) {

@@ -30,19 +30,9 @@ final class Operator {
   }
 
   void meddleUntil(long end) {
-    meddleLater(dice.scale(100 * MILLISECOND, 10 * SECOND), end);
-  }
-
-  private void meddleLater(long gapNanos, long end) {
-    long delay = dice.between(0, 2 * gapNanos);
-    if (world.now() + delay < end) {
-      world.after(
-          delay,
-          () -> {
-            meddle(dice.pick(cluster.nodes()).broker().view());
-            meddleLater(gapNanos, end);
-          });
-    }
+    long gapNanos = dice.scale(100 * MILLISECOND, 10 * SECOND);
+    world.repeatUntil(
+        end, gapNanos, dice, () -> meddle(dice.pick(cluster.nodes()).broker().view()));
   }
 
   private void meddle(ClusterView view) {

@@ -70,19 +70,8 @@ final class Workers {
   }
 
   void churnUntil(long end) {
-    churn(dice.scale(200 * MILLISECOND, 10 * SECOND), end);
-  }
-
-  private void churn(long gapNanos, long end) {
-    long delay = dice.between(0, 2 * gapNanos);
-    if (world.now() + delay < end) {
-      world.after(
-          delay,
-          () -> {
-            change(dice.pick(teams));
-            churn(gapNanos, end);
-          });
-    }
+    long gapNanos = dice.scale(200 * MILLISECOND, 10 * SECOND);
+    world.repeatUntil(end, gapNanos, dice, () -> change(dice.pick(teams)));
   }
 
   private void change(Team team) {

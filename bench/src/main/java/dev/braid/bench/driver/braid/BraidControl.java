@@ -70,32 +70,35 @@ final class BraidControl implements Control {
   }
 
   private void awaitCluster(int brokers) {
-    String state = "no answer";
-    for (long until = System.nanoTime() + FORMING; System.nanoTime() < until; Time.sleep(RETRY)) {
-      try {
-        view = admin.cluster();
-        if (view.nodes().size() >= brokers
-            && view.logs().size() > 1
-            && isWhole(view, admin.inspect(view))) {
-          return;
-        }
-        state = view.nodes().size() + " of " + brokers + " nodes; " + view.logs();
-      } catch (BraidException e) {
-        state = e.getMessage();
-      }
-    }
-    throw new IllegalStateException("the cluster did not form: " + state);
+    retry(
+        "the cluster did not form",
+        () -> {
+          view = admin.cluster();
+          if (view.nodes().size() < brokers
+              || view.logs().size() <= 1
+              || !isWhole(view, admin.inspect(view))) {
+            throw new IllegalStateException(
+                view.nodes().size() + " of " + brokers + " nodes; " + view.logs());
+          }
+        });
   }
 
   @Override
   public void startSplitting() {
+    retry(
+        "splitting could not be turned on",
+        () -> admin.alterTopic(Target.TOPIC, settings.withSplitting(true)));
+  }
+
+  /** Until the attempt throws nothing, or the cluster has had time enough to form. */
+  private static void retry(String failure, Runnable attempt) {
     for (long until = System.nanoTime() + FORMING; ; Time.sleep(RETRY)) {
       try {
-        admin.alterTopic(Target.TOPIC, settings.withSplitting(true));
+        attempt.run();
         return;
-      } catch (BraidException downForNow) {
-        if (System.nanoTime() > until) {
-          throw downForNow;
+      } catch (BraidException | IllegalStateException notYet) {
+        if (System.nanoTime() - until > 0) {
+          throw new IllegalStateException(failure + ": " + notYet.getMessage(), notYet);
         }
       }
     }

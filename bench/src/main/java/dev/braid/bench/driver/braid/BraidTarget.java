@@ -7,12 +7,8 @@ import dev.braid.bench.driver.Servers;
 import dev.braid.bench.driver.Target;
 import dev.braid.bench.workload.Workload;
 import dev.braid.protocol.model.Address;
-import dev.braid.server.Server;
+import dev.braid.server.local.Launch;
 import dev.braid.server.local.Ports;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -102,12 +98,7 @@ public final class BraidTarget implements Target {
      * As {@code braid server} has them, with {@code NODE_JAVA_OPTS} last for profilers and trials.
      */
     private static List<String> jvmFlags() {
-      try (InputStream file = Server.class.getResourceAsStream("node.options")) {
-        return JvmFlags.of(
-            new String(file.readAllBytes(), StandardCharsets.UTF_8), "NODE_JAVA_OPTS");
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      return JvmFlags.of(String.join("\n", Launch.standardJvmFlags()), "NODE_JAVA_OPTS");
     }
   }
 }
