@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Counts how often a node takes each of its rarer branches. Metrics show them, and the simulator
- * proves that it reaches them.
+ * Named counters, mostly of a node's rarer branches. Metrics show them, and the simulator proves
+ * that it reaches them.
  */
 public final class Marks {
   private final Map<String, Tally> counts = new TreeMap<>();

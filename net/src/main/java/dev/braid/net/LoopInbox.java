@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Carries what clients send from the I/O threads to the loop.
  *
  * <p>Waking a thread costs more than handling a frame, so only the first batch after a lull wakes
- * the loop. From then on the loop comes back by its own timer, until it finds nothing. Each visit
- * is brief, so that a flood of frames delays no peer, timer or disk by more than one visit.
+ * the loop. From then on the loop comes back by its own timer, until it finds nothing. Each such
+ * visit is brief, so that a flood of frames cannot hold up peers, timers or the disk.
  */
 final class LoopInbox {
   private static final long BETWEEN_VISITS_NANOS = Clock.MILLISECOND / 2;

@@ -23,7 +23,7 @@ final class SlowClients {
 
   private final long limitBytes;
 
-  /** Those that are not empty, the longest stalled first. */
+  /** The half-sent requests and unread replies that hold any memory, the longest stalled first. */
   private final Set<Held> holders = new LinkedHashSet<>();
 
   private long totalBytes;

@@ -15,7 +15,10 @@ import org.slf4j.LoggerFactory;
 public final class AccessControl {
   private static final Logger LOG = LoggerFactory.getLogger(AccessControl.class);
 
-  /** A principal may hold this many seats for each that is free, so it can never take the last. */
+  /**
+   * A seat is the right to one connection. A principal may hold this many for each that is free, so
+   * it can never take the last.
+   */
   private static final int SEATS_PER_FREE_SEAT = 8;
 
   private static final int CALL_POINTS_PER_SECOND = 10_000;

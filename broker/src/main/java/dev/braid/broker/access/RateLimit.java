@@ -2,7 +2,7 @@ package dev.braid.broker.access;
 
 import dev.braid.protocol.port.Clock;
 
-/** So much each second. */
+/** An amount that may be spent in each second. */
 final class RateLimit {
   private final long perSecond;
   private long spent;

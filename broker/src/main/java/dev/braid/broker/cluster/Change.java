@@ -27,7 +27,7 @@ public sealed interface Change {
   @Tag(4)
   record LogPlaced(int log, List<ReplicaId> wanted) implements Change {}
 
-  /** A leader's account of its log, whose members last changed at entry {@code since}. */
+  /** A leader's report of its log, whose members last changed at entry {@code since}. */
   @Tag(5)
   record LogLed(int log, int leader, int term, long since, List<ReplicaId> voters)
       implements Change {}

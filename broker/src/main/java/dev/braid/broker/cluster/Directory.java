@@ -40,7 +40,7 @@ public final class Directory {
       long catalogVersion,
       int lastId,
       long lastLaneNumber,
-      List<Change.LogLed> accounts,
+      List<Change.LogLed> reports,
       List<Departure> departures,
       ClusterView view) {
     public static final Codec<Image> CODEC = Codec.of(Image.class);
@@ -53,8 +53,11 @@ public final class Directory {
   private final Lineage lineage = new Lineage();
   private final Routing routing = new Routing(this);
 
-  /** Each log's latest account of itself. An earlier one may yet arrive, by another connection. */
-  private final Map<Integer, Change.LogLed> accounts = new TreeMap<>();
+  /**
+   * Each log's latest report of its leader and voters. An earlier one may yet arrive, by another
+   * connection.
+   */
+  private final Map<Integer, Change.LogLed> reports = new TreeMap<>();
 
   private final List<Departure> departures = new ArrayList<>();
   private final ArrayDeque<Change> recent = new ArrayDeque<>();
@@ -66,9 +69,9 @@ public final class Directory {
   private long lastLaneNumber = -1;
 
   public void restore(Image image) {
-    Stream.of(nodes, logs, topics, groups, accounts).forEach(Map::clear);
+    Stream.of(nodes, logs, topics, groups, reports).forEach(Map::clear);
     recent.clear();
-    image.accounts.forEach(led -> accounts.put(led.log(), led));
+    image.reports.forEach(led -> reports.put(led.log(), led));
     departures.clear();
     departures.addAll(image.departures);
     ClusterView view = image.view;
@@ -91,7 +94,7 @@ public final class Directory {
         catalogVersion,
         lastId,
         lastLaneNumber,
-        List.copyOf(accounts.values()),
+        List.copyOf(reports.values()),
         departures(),
         view());
   }
@@ -109,8 +112,8 @@ public final class Directory {
   }
 
   /**
-   * Whether a leader's account of its log or lanes tells the directory anything. No other change is
-   * news.
+   * Whether a leader's report of its log or lanes says something new. False for any other kind of
+   * change.
    */
   public boolean isNews(Change change) {
     return switch (change) {
@@ -127,7 +130,7 @@ public final class Directory {
     }
     return led.term() > log.term()
         || (led.term() == log.term()
-            && led.since() >= accounts.get(led.log()).since()
+            && led.since() >= reports.get(led.log()).since()
             && !led.voters().equals(log.voters()));
   }
 
@@ -154,7 +157,7 @@ public final class Directory {
               (old, afresh) -> old.term() == 0 ? afresh : asPlaced(old, placed.wanted()));
       case Change.LogLed led when isNews(led) -> {
         logs.put(led.log(), asLed(logs.get(led.log()), led));
-        accounts.put(led.log(), led);
+        reports.put(led.log(), led);
       }
       case Change.LanesSealed sealed when isNews(sealed) -> lineage.seal(sealed.seal());
       case Change.LaneRetired retired when isNews(retired) -> lineage.retire(retired.lane());
@@ -165,7 +168,8 @@ public final class Directory {
   }
 
   /**
-   * A newcomer that is called off may already vote, so it counts as a voter until a leader reports.
+   * If a move is called off, its new replica may be voting already. So that counts as a voter until
+   * the log's leader reports.
    */
   private static LogInfo asPlaced(LogInfo log, List<ReplicaId> wanted) {
     List<ReplicaId> voters =

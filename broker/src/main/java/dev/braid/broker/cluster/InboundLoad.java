@@ -1,8 +1,9 @@
 package dev.braid.broker.cluster;
 
 /**
- * Tells a network that is full from one that is faulty: far more is arriving than it is used to.
- * That would follow the lead wherever it went, so giving way would only spread the trouble.
+ * Measures what arrives at this node, to tell a network that is full from one that is faulty. A
+ * surge of traffic would follow the lead to any other node, so handing over would only spread the
+ * trouble.
  */
 public final class InboundLoad {
   private static final double FACTOR = 1.25;
@@ -10,7 +11,7 @@ public final class InboundLoad {
   /** Less than this in a tick fills no network, and varies too much to say. */
   private static final int LEAST_BYTES = 50_000;
 
-  /** It takes more to explain stray losses, among echoes that are prompt. */
+  /** If some echoes are still prompt, it takes this much in a tick to explain the late ones. */
   private static final int LOSING_BYTES = 100_000;
 
   /** What the headers of its packet add to a frame. */
@@ -19,12 +20,12 @@ public final class InboundLoad {
   private static final int LATELY_TICKS = 10;
   private static final int USUAL_TICKS = 100;
 
-  /** Producers that back off make lulls, which are not the end of it. */
+  /** Producers that back off make lulls, which are not the end of a surge. */
   private static final int LINGERING_TICKS = 100;
 
   private long bytes;
   private boolean coping;
-  private int gatheredTicks;
+  private int surgeTicks;
   private double lately;
   private double usual;
 
@@ -38,21 +39,21 @@ public final class InboundLoad {
     lately += (bytes - lately) / LATELY_TICKS;
     usual += coping ? (bytes - usual) / USUAL_TICKS : 0;
     bytes = 0;
-    boolean gathered = exceeds(gatheredTicks > 0 ? LEAST_BYTES : LOSING_BYTES);
-    gatheredTicks = gathered ? LINGERING_TICKS : Math.max(0, gatheredTicks - 1);
+    boolean surging = exceeds(surgeTicks > 0 ? LEAST_BYTES : LOSING_BYTES);
+    surgeTicks = surging ? LINGERING_TICKS : Math.max(0, surgeTicks - 1);
   }
 
   /** No echo is prompt, as when all wait in one queue. */
   void onJam() {
-    gatheredTicks = exceeds(LEAST_BYTES) ? LINGERING_TICKS : gatheredTicks;
+    surgeTicks = exceeds(LEAST_BYTES) ? LINGERING_TICKS : surgeTicks;
   }
 
   private boolean exceeds(int least) {
     return lately > Math.max(least, FACTOR * usual);
   }
 
-  /** A crowd that the network is coping with explains nothing. */
+  /** A surge that the network is coping with explains nothing. */
   public boolean isSwamping() {
-    return gatheredTicks > 0 && !coping;
+    return surgeTicks > 0 && !coping;
   }
 }

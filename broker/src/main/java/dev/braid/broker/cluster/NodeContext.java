@@ -42,7 +42,10 @@ public record NodeContext(
     return clocks[clocks.length / 2];
   }
 
-  /** The time to forget producers by, since it is behind their stamps whoever welcomed them. */
+  /**
+   * The earliest of the clocks that this node knows. Producers are forgotten by it, since it is
+   * behind their stamps whichever node gave them the time.
+   */
   public long slowestMillis() {
     return peers.wallClocks()[0];
   }

@@ -7,8 +7,9 @@ import dev.braid.protocol.wire.Reply;
 import java.util.ArrayDeque;
 
 /**
- * Pings to one peer, one at a time, on a connection of their own. They queue behind no data; and no
- * later packet hides a lost one, so they feel a loss just as a quiet client does.
+ * Pings to one peer, one at a time, on a connection of their own. There they queue behind no data,
+ * and no later packet prompts TCP to resend a lost one. So a loss delays them just as it does a
+ * quiet client.
  */
 final class PeerProbe implements Connection.Listener {
   private static final long PROMPT_NANOS = 50 * Clock.MILLISECOND;
@@ -17,13 +18,13 @@ final class PeerProbe implements Connection.Listener {
   private static final long LONE_MEMORY_NANOS = 1_500 * Clock.MILLISECOND;
   private static final long JUST_NANOS = 500 * Clock.MILLISECOND;
 
-  /** Silence for this long is a cut, which elections deal with, and is soon forgiven. */
+  /** Silence for this long means a broken link, not a slow one. That is left to elections. */
   private static final long REDIAL_NANOS = Clock.SECOND;
 
   private final NodeContext node;
   private final int peer;
 
-  /** Bounded, since each took {@link #LATE_NANOS} of the time that is remembered. */
+  /** When each recent late echo came. Pings go one at a time, so there can be only a few. */
   private final ArrayDeque<Long> lateAt = new ArrayDeque<>();
 
   private Connection connection;

@@ -148,7 +148,8 @@ public final class Peers {
   }
 
   /**
-   * A node keeps its address for as long as it answers there, so a second with its ID gets nothing.
+   * Notes a node's address. It is not changed while the old one answers, so a second node that
+   * claims the same ID is sent nothing.
    */
   public void learn(NodeInfo node) {
     Line line = byNode.get(node.id());
@@ -161,7 +162,10 @@ public final class Peers {
     }
   }
 
-  /** A peer that dials again may have stopped hearing this node, whose own line is then dead. */
+  /**
+   * A peer that dials again may have stopped hearing this node, so the connection to it is renewed
+   * too.
+   */
   public void onIntroduced(NodeInfo node) {
     Line line = byNode.get(node.id());
     if (line != null && host.loop().nanos() - line.dialledAt > SILENCE_NANOS) {

@@ -135,7 +135,10 @@ final class ControllerLeader {
     };
   }
 
-  /** Each log marks a group's "end" as it adopts it, so the group has not begun until all have. */
+  /**
+   * A group that starts at the end starts in each log when that adopts it. So the answer waits
+   * until all have.
+   */
   private void hold(Consumer<Result> done) {
     held.add(new Held(directory.catalogVersion(), node.nanos() + HOLD_NANOS, done));
     releaseHeld();

@@ -132,7 +132,7 @@ final class Decisions {
     return lanes;
   }
 
-  /** Equal parts, but for starting and ending between keys. */
+  /** Equal parts, rounded so that no key is in two. */
   private static Range startingRange(int index, int count) {
     Range part = Range.ALL.part(index, count);
     return new Range(Position.keyStart(part.start()), Position.keyStart(part.end()));

@@ -25,8 +25,8 @@ final class Liveness {
   private static final Logger LOG = LoggerFactory.getLogger(Liveness.class);
   private static final long DOWN_NANOS = 2 * Clock.SECOND;
 
-  /** What is known of a node without being worth a commit. */
-  private static final class Pulse {
+  /** What a node's last heartbeat said. It is not worth a commit. */
+  private static final class Heard {
     NodeInfo info;
     long heardAt;
     long version = -1;
@@ -34,7 +34,7 @@ final class Liveness {
 
   private final Directory directory;
   private final long since;
-  private final Map<Integer, Pulse> pulses = new TreeMap<>();
+  private final Map<Integer, Heard> heard = new TreeMap<>();
   private long coldUntil = Long.MIN_VALUE;
 
   Liveness(Directory directory, long now) {
@@ -44,27 +44,27 @@ final class Liveness {
 
   /** Takes the node to be up to date from now on. False for a second node with the same ID. */
   boolean hear(NodeInfo node, long now) {
-    Pulse pulse = pulses.computeIfAbsent(node.id(), id -> new Pulse());
-    if (pulse.info != null && !pulse.info.address().equals(node.address()) && isAlive(pulse, now)) {
+    Heard last = heard.computeIfAbsent(node.id(), id -> new Heard());
+    if (last.info != null && !last.info.address().equals(node.address()) && isAlive(last, now)) {
       return false;
     }
-    pulse.info = node;
-    pulse.heardAt = now;
-    pulse.version = directory.version();
+    last.info = node;
+    last.heardAt = now;
+    last.version = directory.version();
     return true;
   }
 
   /** The nodes that have come up or moved, and then those that have gone down. */
   List<Change> changes(long now) {
     List<Change> changes = new ArrayList<>();
-    for (Pulse pulse : pulses.values()) {
-      Optional<NodeStatus> known = directory.node(pulse.info.id());
-      if (isAlive(pulse, now)
-          && known.filter(it -> it.up() && it.info().equals(pulse.info)).isEmpty()) {
-        LOG.info("node {} is up at {}", pulse.info.id(), pulse.info.address());
+    for (Heard last : heard.values()) {
+      Optional<NodeStatus> known = directory.node(last.info.id());
+      if (isAlive(last, now)
+          && known.filter(it -> it.up() && it.info().equals(last.info)).isEmpty()) {
+        LOG.info("node {} is up at {}", last.info.id(), last.info.address());
         coldUntil = now + NodeContext.COLD_NANOS;
         boolean draining = known.filter(NodeStatus::draining).isPresent();
-        changes.add(new Change.NodeChanged(new NodeStatus(pulse.info, true, draining)));
+        changes.add(new Change.NodeChanged(new NodeStatus(last.info, true, draining)));
       }
     }
     for (NodeStatus known : directory.nodes()) {
@@ -91,21 +91,21 @@ final class Liveness {
   /** The live nodes that are behind, by the version that they have. Each is taken to catch up. */
   Map<Long, List<Integer>> takeBehind(long now) {
     Map<Long, List<Integer>> behind = new TreeMap<>();
-    for (Pulse pulse : pulses.values()) {
-      if (pulse.version < directory.version() && isAlive(pulse, now)) {
-        behind.computeIfAbsent(pulse.version, _ -> new ArrayList<>()).add(pulse.info.id());
-        pulse.version = directory.version();
+    for (Heard last : heard.values()) {
+      if (last.version < directory.version() && isAlive(last, now)) {
+        behind.computeIfAbsent(last.version, _ -> new ArrayList<>()).add(last.info.id());
+        last.version = directory.version();
       }
     }
     return behind;
   }
 
-  private static boolean isAlive(Pulse pulse, long now) {
-    return now - pulse.heardAt < DOWN_NANOS;
+  private static boolean isAlive(Heard last, long now) {
+    return now - last.heardAt < DOWN_NANOS;
   }
 
   private long silenceOf(NodeStatus node, long now) {
-    Pulse pulse = pulses.get(node.id());
-    return now - (pulse == null ? since : pulse.heardAt);
+    Heard last = heard.get(node.id());
+    return now - (last == null ? since : last.heardAt);
   }
 }

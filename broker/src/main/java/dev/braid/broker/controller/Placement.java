@@ -89,7 +89,7 @@ final class Placement {
     }
   }
 
-  /** Chooses a log's founders, and says whether there were enough. */
+  /** Chooses a new log's first replicas, and says whether there were enough nodes. */
   private boolean found(int log) {
     List<Integer> nodes = new ArrayList<>();
     available.stream()
@@ -192,7 +192,10 @@ final class Placement {
             log.id(), log.wanted().stream().map(it -> it.equals(old) ? instead : it).toList()));
   }
 
-  /** A node that has yet to lead its own logs is counted as if it did. */
+  /**
+   * The node with the fewest replicas that may hold one beside these others. While the cluster is
+   * founded, each counts as having the logs that it will lead.
+   */
   private Optional<Integer> bestBeside(List<Integer> others, IntPredicate allowed) {
     int after = others.isEmpty() ? 0 : others.getLast();
     int best = Ids.NO_NODE;

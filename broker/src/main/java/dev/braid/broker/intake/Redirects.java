@@ -16,7 +16,7 @@ import java.util.Set;
 /**
  * Tells producers that a lane is sealed, and where to go. Those with a lane-mate's send are told at
  * once. Those with only the hot key's wait their turn: thousands set free together would stall this
- * node, and then all the children's. So a cliff, or a crowd that wakes, becomes a ramp.
+ * node, and then all the children's. So a sudden load reaches the children gradually.
  */
 final class Redirects {
   private static final long TURN_NANOS = 2 * Clock.MILLISECOND;
@@ -112,7 +112,7 @@ final class Redirects {
     redirect.client.send(new Reply.Refused(lane.id(), redirect.sequence, round.round, refusal));
   }
 
-  /** A seal is a fact, whoever leads. */
+  /** The term is over. Those that wait are still told, since a seal stays true under any leader. */
   void close() {
     waiting.forEach(this::tell);
     waiting.clear();

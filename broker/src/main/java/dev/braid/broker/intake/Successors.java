@@ -51,8 +51,8 @@ final class Successors {
   }
 
   /**
-   * The other lanes that moved when this one did. A refusal costs about as much as a save, so a log
-   * that sheds many lanes would gain little until each producer had tried each of them.
+   * The other lanes that moved when this one did. Naming them saves a producer one refusal for
+   * each, and a refusal costs an overloaded log about as much as a save.
    */
   Optional<Reply.Moved> companionsOf(Lane sealed) {
     expire();

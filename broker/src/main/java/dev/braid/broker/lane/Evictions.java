@@ -5,10 +5,12 @@ import dev.braid.log.store.Entry;
 import java.util.ArrayDeque;
 
 /**
- * Lets go of a flood's page cache behind the slowest reader, so that the kernel reuses a few warm
- * pages for it. Ordinary traffic stays cached, for whoever may read it again.
+ * Drops a flood of messages from the page cache once every group has read them, so that the kernel
+ * reuses a few pages and need not find new ones. Ordinary traffic stays cached, for whoever may
+ * read it again.
  */
 public final class Evictions {
+  /** The log is judged and evicted in strides of this size. */
   private static final int STRIDE_BYTES = 1 << 20;
 
   /** A stride that takes no longer than this is part of a flood. */

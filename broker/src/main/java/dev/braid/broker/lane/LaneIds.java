@@ -55,7 +55,7 @@ public final class LaneIds {
     return reservations.remove(reservation) != null;
   }
 
-  /** Whether the lane has had its one chance to be born. */
+  /** Whether the ID has been used, or can no longer be. */
   boolean isPast(long id) {
     return Ids.numberOf(id) <= (isStarting(id) ? lastStartingNumber : lastNumber)
         && !isReserved(id);

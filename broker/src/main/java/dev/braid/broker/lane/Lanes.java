@@ -192,7 +192,7 @@ public final class Lanes {
     for (LaneInfo starting : adopt.starting()) {
       if (starting.topic() > knownId) {
         ids.onStartingLane(starting.id());
-        bear(
+        openLane(
             new Command.Child(starting, List.of()),
             new Lane.Birth(Optional.empty(), timeMillis, 0));
       }
@@ -203,7 +203,7 @@ public final class Lanes {
     if (ids.useUp(open.reservation())) {
       // Time runs on through lineage, so that a group that starts at a time meets no gap.
       timeMillis = Math.max(timeMillis, open.timeMillis());
-      bearAll(open.children(), open.kind(), open.knownId());
+      openAll(open.children(), open.kind(), open.knownId());
     }
   }
 
@@ -226,7 +226,7 @@ public final class Lanes {
             catalog.lastId(),
             parents.stream().mapToInt(parent -> parent.birth().knownId()).max().orElseThrow());
     parents.forEach(parent -> parent.seal = seal);
-    bearAll(inLog(children, log), seal.kind(), knownId);
+    openAll(inLog(children, log), seal.kind(), knownId);
     for (long reservation : command.reservations()) {
       openings.put(
           reservation,
@@ -257,12 +257,12 @@ public final class Lanes {
     return child.lane().id() == 0 ? child.withId(ids.next()) : child;
   }
 
-  private void bearAll(List<Command.Child> children, Seal.Kind cause, int knownId) {
+  private void openAll(List<Command.Child> children, Seal.Kind cause, int knownId) {
     Lane.Birth birth = new Lane.Birth(Optional.of(cause), timeMillis, knownId);
-    children.forEach(child -> bear(child, birth));
+    children.forEach(child -> openLane(child, birth));
   }
 
-  private void bear(Command.Child child, Lane.Birth birth) {
+  private void openLane(Command.Child child, Lane.Birth birth) {
     if (!isDeleted(child.lane().topic())) {
       Lane lane = new Lane(child.lane(), birth);
       check(lanes.put(lane.id(), lane) == null, "a lane is born once");
@@ -299,6 +299,7 @@ public final class Lanes {
     return topic <= catalog.lastId() && !catalog.topics().contains(topic);
   }
 
+  /** The topics and groups that this log has adopted from the directory. */
   public Command.Adopt catalog() {
     return catalog;
   }
@@ -320,7 +321,10 @@ public final class Lanes {
     return forgottenBeforeMillis;
   }
 
-  /** Changes whenever anything does but messages and progress. */
+  /**
+   * A count of the commands applied, other than progress. Whoever caches lanes or slices watches it
+   * for changes.
+   */
   public long shape() {
     return shape;
   }

@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Parents expire first, or a new group would read a parent's messages and then meet a gap where its
- * child's had been. A lane with something to drop asks its parents, which drop all that has been
- * read, and answer once nothing is left of them or of their ancestors.
+ * Makes retention drop a parent's messages before its child's. Otherwise a new group would read the
+ * parent's, and then meet a gap where the child's had been.
+ *
+ * <p>A lane with something to drop first asks its parents. They drop all that has been read, and
+ * answer once nothing is left of them or of their ancestors.
  */
 public final class Expiry {
   private final Term term;

@@ -30,6 +30,7 @@ public final class Housekeeper {
     return expiry;
   }
 
+  /** Proposes the directory's topics and groups to the log, if they have changed. */
   public void adopt() {
     Directory directory = term.directory();
     Command.Adopt adopted = term.lanes().catalog();

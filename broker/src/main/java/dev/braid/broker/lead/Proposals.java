@@ -21,10 +21,13 @@ public final class Proposals implements Lanes.Outcomes {
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 16;
 
-  /** With fewer in an entry the pace is quicker, for a caller that awaits each answer. */
+  /**
+   * After an entry with fewer items than this, the next may follow sooner, for the sake of a caller
+   * that awaits each answer.
+   */
   private static final int BUSY_ITEMS = 4;
 
-  /** What deferred appends are owed of each entry, however much else there is. */
+  /** The room that each entry keeps for deferred appends, however much else is queued. */
   private static final int DEFERRED_BYTES = ENTRY_BYTES / 4;
 
   /** An append on its way through the log. */
@@ -37,15 +40,18 @@ public final class Proposals implements Lanes.Outcomes {
     void onLost(boolean mayBeWritten);
   }
 
-  private record Order(Command command, LongConsumer done) {}
+  private record PendingCommand(Command command, LongConsumer done) {}
 
   private final NodeContext node;
   private final Replica replica;
 
-  /** Each is a {@link Pending} or an {@link Order}. */
+  /** Each is a {@link Pending} or an {@link PendingCommand}. */
   private final ArrayDeque<Object> queued = new ArrayDeque<>();
 
-  /** Appends that get the room that the rest leave in an entry, or else only their share. */
+  /**
+   * Appends of heavy lanes. They get whatever room the rest leave in an entry, and at least {@link
+   * #DEFERRED_BYTES}.
+   */
   private final ArrayDeque<Pending> deferred = new ArrayDeque<>();
 
   private final ArrayDeque<Object> proposed = new ArrayDeque<>();
@@ -64,7 +70,7 @@ public final class Proposals implements Lanes.Outcomes {
     this.replica = replica;
   }
 
-  /** One that is deferred may be overtaken by anything that is not. */
+  /** Adds an append. If it is deferred, anything that is not may overtake it. */
   public void add(Pending pending, boolean defer) {
     if (defer) {
       deferred.add(pending);
@@ -77,7 +83,7 @@ public final class Proposals implements Lanes.Outcomes {
 
   /** Adds a command that can wait for the next paced entry. */
   public void add(Command command) {
-    queued.add(new Order(command, result -> {}));
+    queued.add(new PendingCommand(command, result -> {}));
     want();
   }
 
@@ -86,7 +92,7 @@ public final class Proposals implements Lanes.Outcomes {
    * ends first.
    */
   public void hurry(Command command, LongConsumer done) {
-    queued.add(new Order(command, done));
+    queued.add(new PendingCommand(command, done));
     hurried = true;
     want();
   }
@@ -132,7 +138,7 @@ public final class Proposals implements Lanes.Outcomes {
         batch.add(pending.append());
         queuedBytes -= bytesOf(pending);
       } else {
-        batch.add(((Order) proposed.getLast()).command());
+        batch.add(((PendingCommand) proposed.getLast()).command());
       }
     }
     wanted = isAnyQueued();
@@ -172,7 +178,7 @@ public final class Proposals implements Lanes.Outcomes {
 
   @Override
   public void onCommand(long result) {
-    ((Order) proposed.remove()).done().accept(result);
+    ((PendingCommand) proposed.remove()).done().accept(result);
   }
 
   /** A time after which a majority still had this node as its leader. */

@@ -6,7 +6,7 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.log.replica.Replica;
 
-/** One spell as the leader of a log of lanes. */
+/** One Raft term as the leader of a log of lanes, and all that a leader's duties share. */
 public record Term(
     NodeContext node, int log, int number, Replica replica, Lanes lanes, Proposals proposals) {
   public long nanos() {
@@ -29,7 +29,7 @@ public record Term(
     return proposals.isClosed();
   }
 
-  /** The log's clock, run on since its last entry. */
+  /** The time by the log's clock, which never goes back when the leader changes. */
   public long logMillis() {
     return Math.max(lanes.timeMillis(), node.loop().wallMillis());
   }

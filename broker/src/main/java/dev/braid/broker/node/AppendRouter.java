@@ -12,15 +12,16 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Shows appends in to their log's leader, or says where it is. During an election they wait here:
- * refused at once, thousands of producers would ask again and again, and crowd out the votes.
+ * Passes an append to its log's leader, if that is this node, and otherwise says who is. During an
+ * election it holds appends for a moment. If it refused them at once, thousands of producers would
+ * retry again and again, and crowd out the votes.
  */
 final class AppendRouter {
   private static final long WAIT_NANOS = 400 * Clock.MILLISECOND;
-  private static final long LOOK_NANOS = 2 * Clock.MILLISECOND;
+  private static final long POLL_NANOS = 2 * Clock.MILLISECOND;
   private static final long WAITING_BYTES = 16 << 20;
 
-  private record Caller(Client client, Request.Append append, long until) {
+  private record Held(Client client, Request.Append append, long until) {
     int bytes() {
       return append.record().length + 128;
     }
@@ -28,7 +29,7 @@ final class AppendRouter {
 
   private final NodeContext node;
   private final Replicas replicas;
-  private final Map<Integer, ArrayDeque<Caller>> waiting = new TreeMap<>();
+  private final Map<Integer, ArrayDeque<Held>> waiting = new TreeMap<>();
   private long waitingBytes;
 
   AppendRouter(NodeContext node, Replicas replicas) {
@@ -43,25 +44,25 @@ final class AppendRouter {
       return;
     }
     if (waiting.putIfAbsent(log, new ArrayDeque<>()) == null) {
-      node.loop().schedule(LOOK_NANOS, () -> look(log));
+      node.loop().schedule(POLL_NANOS, () -> poll(log));
     }
-    Caller caller = new Caller(client, append, node.nanos() + WAIT_NANOS);
-    waiting.get(log).add(caller);
-    waitingBytes += caller.bytes();
+    Held held = new Held(client, append, node.nanos() + WAIT_NANOS);
+    waiting.get(log).add(held);
+    waitingBytes += held.bytes();
   }
 
-  private void look(int log) {
-    ArrayDeque<Caller> callers = waiting.get(log);
+  private void poll(int log) {
+    ArrayDeque<Held> queue = waiting.get(log);
     boolean electing = isElecting(log);
-    while (!callers.isEmpty() && (!electing || node.nanos() >= callers.peek().until)) {
-      Caller caller = callers.poll();
-      waitingBytes -= caller.bytes();
-      answer(caller.client, caller.append);
+    while (!queue.isEmpty() && (!electing || node.nanos() >= queue.peek().until)) {
+      Held held = queue.poll();
+      waitingBytes -= held.bytes();
+      answer(held.client, held.append);
     }
-    if (callers.isEmpty()) {
+    if (queue.isEmpty()) {
       waiting.remove(log);
     } else {
-      node.loop().schedule(LOOK_NANOS, () -> look(log));
+      node.loop().schedule(POLL_NANOS, () -> poll(log));
     }
   }
 

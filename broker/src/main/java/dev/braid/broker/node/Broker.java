@@ -37,7 +37,7 @@ public final class Broker implements Connection.Listener {
   private static final long TIDY_NANOS = Clock.SECOND;
   private static final long HAND_OVER_NANOS = 3 * Clock.SECOND;
 
-  /** Until clients have dialled a restarted node again, it is no place to hand a lead to. */
+  /** A restarted node is not ready for this long, which clients need in order to dial it again. */
   private static final long REDIAL_NANOS = 1_500 * Clock.MILLISECOND;
 
   /** How long a node that has handed over stays, to tell clients where to go. */
@@ -72,7 +72,10 @@ public final class Broker implements Connection.Listener {
     dispatcher = new Dispatcher(node, replicas, roster, directoryCopy, inboundLoad);
   }
 
-  /** Holds clients to these rules, and to this many connections. Call it first before starting. */
+  /**
+   * Holds clients to these rules, and to this many connections. The first call must come before
+   * {@link #start}.
+   */
   public void enforce(Rules rules, int connections) {
     access.enforce(rules, connections);
   }

@@ -20,6 +20,8 @@ import java.util.function.Consumer;
 public final class Dispatcher {
   private static final long MAX_SEQUENCE = 1L << 62;
   private static final int MAX_CREDIT_BYTES = 16 << 20;
+
+  /** About how many nodes tell a worker that the list of nodes has changed. */
   private static final int LISTERS = 16;
 
   private final NodeContext node;
@@ -69,7 +71,7 @@ public final class Dispatcher {
     }
   }
 
-  /** With an excuse, if it may be late for no fault of the network's. */
+  /** The answer to a ping. It says whether this node is so busy that it may be answering late. */
   PeerMessage.Echo echo() {
     return new PeerMessage.Echo(node.stalls().hasStalled() || inboundLoad.isSwamping());
   }

@@ -101,7 +101,10 @@ final class Leader {
     }
   }
 
-  /** Just after each step of the meters, and only while there is traffic: an idle node sleeps. */
+  /**
+   * Looks for heat just after each step of the meters. It stops when traffic does, so that an idle
+   * node sleeps.
+   */
   private void watch() {
     watching = offered;
     offered = false;

@@ -10,10 +10,13 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Says who leads a log, and says it again if that soon changes: so nobody need ask often. */
+/**
+ * Tells a producer who leads a log. If that changes soon after, it tells the producer again, so
+ * that nobody need keep asking.
+ */
 final class LeaderLocator {
   private static final long WATCH_NANOS = 400 * Clock.MILLISECOND;
-  private static final long LOOK_NANOS = 5 * Clock.MILLISECOND;
+  private static final long POLL_NANOS = 5 * Clock.MILLISECOND;
   private static final int MOST_ASKERS = 32_768;
 
   private record Asker(Client client, long until) {}
@@ -33,14 +36,14 @@ final class LeaderLocator {
     client.send(new Reply.Located(routes));
     if (count < MOST_ASKERS && !routes.logs().isEmpty()) {
       if (askers.putIfAbsent(log, new ArrayDeque<>()) == null) {
-        node.loop().schedule(LOOK_NANOS, () -> look(log, leaderIn(routes)));
+        node.loop().schedule(POLL_NANOS, () -> poll(log, leaderIn(routes)));
       }
       askers.get(log).add(new Asker(client, node.nanos() + WATCH_NANOS));
       count++;
     }
   }
 
-  private void look(int log, int known) {
+  private void poll(int log, int known) {
     Routes routes = replicas.routeTo(log);
     boolean news = leaderIn(routes) != known && leaderIn(routes) != Ids.NO_NODE;
     ArrayDeque<Asker> waiting = askers.get(log);
@@ -54,7 +57,7 @@ final class LeaderLocator {
     if (waiting.isEmpty()) {
       askers.remove(log);
     } else {
-      node.loop().schedule(LOOK_NANOS, () -> look(log, known));
+      node.loop().schedule(POLL_NANOS, () -> poll(log, known));
     }
   }
 

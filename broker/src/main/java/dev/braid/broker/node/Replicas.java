@@ -177,7 +177,9 @@ public final class Replicas {
     return routeTo(node, log, Optional.ofNullable(hosted.get(log)).map(Hosted::replica));
   }
 
-  /** A replica's own word on who leads, unless the directory's is newer. */
+  /**
+   * Who leads, according to this node's replica; or to the directory, if that knows a later term.
+   */
   static Routes routeTo(NodeContext node, int log, Optional<Replica> replica) {
     Optional<Routes.ToLog> listed = node.directory().routing().toLog(log);
     Optional<Routes.ToLog> own =
@@ -211,7 +213,10 @@ public final class Replicas {
         .toList();
   }
 
-  /** With any member that the directory takes for a voter, which must not be deleted yet. */
+  /**
+   * The log's voters, and any other member that the directory lists as one, or it would be deleted
+   * too soon.
+   */
   private List<ReplicaId> votersOf(int log, Replica replica) {
     List<ReplicaId> members =
         replica.views().stream().flatMap(view -> view.all().stream()).toList();

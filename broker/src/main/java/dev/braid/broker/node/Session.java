@@ -21,7 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One accepted connection: a client's, or another node's. Whatever is wrong with it ends it alone.
+ * One accepted connection: a client's, or another node's. A fault on it closes it, and harms no
+ * other.
  */
 public final class Session implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
@@ -76,8 +77,9 @@ public final class Session implements Client {
   }
 
   /**
-   * A relay's connection is never expedited: it carries clients' work, and waits as theirs do. And
-   * a ping has its own connection too, so it must not pass for a sign of life on the peer's line.
+   * A peer's connection is expedited, but not a relay's, which carries clients' work. A ping is
+   * answered here: it comes on a connection of its own, and proves nothing about the peer's main
+   * one.
    */
   private void onPeerMessage(PeerMessage message) {
     if (message instanceof PeerMessage.Relayed relayed) {

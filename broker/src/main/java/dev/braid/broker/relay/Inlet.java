@@ -11,7 +11,10 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.function.BiConsumer;
 
-/** The other end of an {@link Outlet}. It keeps the window open, and shows that it is alive. */
+/**
+ * The receiving end of a relay's {@link Outlet}. It reports how much it has read, which makes room
+ * in the relay's window and shows that this node is alive.
+ */
 public final class Inlet {
   /** It reports what it has read after this much, or after so long with no answer to send. */
   static final int REPORTED_WEIGHT = 32 << 10;

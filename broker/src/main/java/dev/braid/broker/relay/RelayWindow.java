@@ -12,7 +12,10 @@ final class RelayWindow {
   private static final int WIDEST = 4 * Inlet.REPORTED_WEIGHT;
   private static final long CROWDED_NANOS = 50 * Clock.MILLISECOND;
 
-  /** The quickest trip is forgotten at one part in this of the clock's pace: ways grow longer. */
+  /**
+   * The quickest trip seen grows by one part in this of the time that passes, since a route may
+   * have become slower.
+   */
   private static final int FORGETTING = 20;
 
   private long window = NARROWEST;
@@ -35,7 +38,7 @@ final class RelayWindow {
     return sentWeight - takenWeight < window;
   }
 
-  /** Seldom so for long unless requests queue, since a prompt window that is crowded widens. */
+  /** Whether it is over half full. That lasts only if requests queue, since otherwise it widens. */
   boolean isCrowded() {
     return sentWeight - takenWeight > window / 2;
   }

@@ -7,8 +7,9 @@ import dev.braid.protocol.wire.Request;
 import java.util.function.Consumer;
 
 /**
- * Decides when a silent round goes again by another relay. That is no help if the leader is slow,
- * so the relay is first asked which of them is.
+ * Decides when an outbox that has had no answer should resend through another relay. That helps
+ * only if the relay is slow, and not if the leader is, so the relay is first asked how it finds the
+ * leader.
  */
 final class Hedges {
   private static final long RELAY_PATIENCE_NANOS = 12 * Clock.MILLISECOND;

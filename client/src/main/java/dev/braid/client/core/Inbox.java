@@ -39,7 +39,10 @@ public final class Inbox {
   private final Reports reports;
   private final Map<Long, HeldSlice> slices = new LinkedHashMap<>();
 
-  /** A grant is never taken up again: its return may still be on its way to a later leader. */
+  /**
+   * The grants that it has given back. None is taken up again, since its return may still be on its
+   * way to a later leader.
+   */
   private final Map<Long, Returned> returned = new LinkedHashMap<>();
 
   private final HandlerTimer timer = new HandlerTimer();

@@ -186,7 +186,10 @@ public final class WorkerCore implements Link.Listener {
     }
   }
 
-  /** A node may only be behind, so it takes the controller's word to stop. */
+  /**
+   * A node that does not know the group may only be behind. So the worker stops only if the
+   * controller agrees.
+   */
   private void checkGroup() {
     if (loop.nanos() < checkGroupAt) {
       return;

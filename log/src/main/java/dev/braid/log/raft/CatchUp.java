@@ -9,7 +9,10 @@ import java.util.List;
  * the leader's time, network and collector from the messages of the moment.
  */
 final class CatchUp {
-  /** Of the pace at which whole files are copied, which costs the loop far less. */
+  /**
+   * Entries go this many times slower than whole files are copied, since they cost the loop far
+   * more.
+   */
   private static final int SHARE = 4;
 
   /** A fifth of the usual time between entries, so that it gains on even the busiest log. */

@@ -29,11 +29,13 @@ import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 
 /**
- * One MicroRaft node, behind a narrow interface and its guards.
+ * One MicroRaft node, behind a narrow interface. A comment that begins "Guard" names a flaw of
+ * MicroRaft's that the code below it closes.
  *
- * <p>Two gates let entries share syncs. Every {@link Outgoing} reply and vote request waits until
- * all that was written before it is synced. And a leader's own copy counts towards a commit only
- * once it is synced, so any two disks commit: a leader's slow disk delays nothing.
+ * <p>Writes return before they are synced, so that entries can share syncs. Two rules make that
+ * safe. Every {@link Outgoing} reply and vote request waits until all that was written before it is
+ * synced. And a leader's own copy counts towards a commit only once it is synced. So any two disks
+ * commit, and a leader's slow disk delays nothing.
  */
 public final class Raft {
   /** What Raft asks of, and tells, its replica. */

@@ -189,7 +189,9 @@ final class RaftStorage implements RaftStore, StateMachine {
     guarded(() -> tail.setTerm(state.getTerm()));
   }
 
-  /** Returns at once, so that entries share syncs. The gates in {@link Raft} keep its promise. */
+  /**
+   * Returns at once, so that entries share syncs. {@link Raft} holds back whatever depends on them.
+   */
   @Override
   public void flush() {}
 

@@ -17,9 +17,10 @@ import java.util.stream.Stream;
 
 /**
  * The rule for restarted replicas. A disk may be an old copy, or empty, and cannot tell; so it may
- * have forgotten votes and acknowledgements. But any of those was given to another replica, which
- * remembers. So a restarted replica takes no part until all the others have testified. It then
- * adopts their highest term, and helps elect no log behind theirs until it has caught up.
+ * have forgotten votes and acknowledgements. But each of those was given to another replica, which
+ * remembers. So a restarted replica takes no part until all the others have testified: told it
+ * their term and last entry. It then adopts their highest term, and helps elect no log behind
+ * theirs until it has caught up.
  */
 final class Inquiry {
   private static final long RETRY_NANOS = 100 * Clock.MILLISECOND;

@@ -23,12 +23,15 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * One node's copy of one log.
+/* * One node's copy of one log. This class brings it to life, and again after any damage; while it
+ * has a log, an {@link OpenLog} does the work.
  *
  * <pre>
- * recover ─▶ inquire ─▶ take part ─▶ recover again, after a refill or on finding damage
- *               └─ if empty: refill from a peer, or found the log
+ * RECOVERING ─▶ WAITING ─▶ CATCHING_UP ─▶ FOLLOWER ◀─▶ LEADER
+ *
+ * RECOVERING   reads its folder; it comes back here after a refill, or on finding damage
+ * WAITING      asks the other replicas what they have (Inquiry), and takes no part
+ * CATCHING_UP  takes entries, or copies a checkpoint (Refill), and elects no log behind theirs
  * </pre>
  */
 public final class Replica {
@@ -42,15 +45,20 @@ public final class Replica {
   private Inquiry inquiry;
   private Directive directive;
   private Standing standing = Standing.GOOD;
+
+  /** An operator or a setting says that the disk is not an old copy. */
   private boolean vouched;
+
+  /** The disk is known to have lost something, so nobody may vouch for it. */
   private boolean damaged;
+
   private boolean recovering;
   private boolean closed;
 
   /** Null while recovering, and on an empty disk. */
   private OpenLog open;
 
-  /** What an empty disk still knew. */
+  /** The term that was found on a disk that has no log. */
   private int termWhileEmpty;
 
   private Refill refill;
@@ -225,6 +233,7 @@ public final class Replica {
     }
   }
 
+  /** With no log of its own, it copies a peer's; or founds the log, if nobody has one. */
   private void fill(boolean heard) {
     List<ReplicaId> sources = inquiry.sources();
     if (!sources.isEmpty()) {
@@ -239,11 +248,15 @@ public final class Replica {
     return open != null && open.hasJoined() && inquiry.isCoveredBy(open.tail.last());
   }
 
+  /** The last committed membership, then any that follows it in the log. */
   public List<Members> views() {
     return open == null ? List.of() : open.applier.views();
   }
 
-  /** A log that does not hold a committed entry holds nothing of value after it either. */
+  /**
+   * Whether the checkpoint's last entry is missing here. If so, nothing after it here was
+   * committed, and the log may be replaced.
+   */
   private boolean lacks(Checkpoint checkpoint) {
     return open == null
         || (open.applier.applied().index() < checkpoint.point().index()

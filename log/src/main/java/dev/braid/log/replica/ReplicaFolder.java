@@ -21,7 +21,10 @@ final class ReplicaFolder {
     this.bulk = disk.open(folder);
   }
 
-  /** Once its files are tidied or refilled they look sound, though entries are still missing. */
+  /**
+   * Records on disk that entries were lost. Once the files are tidied or refilled, nothing else
+   * would show it.
+   */
   void noteLoss() {
     SmallFile.replace(bulk, Recovery.LOSS_FILE, new byte[1]);
   }

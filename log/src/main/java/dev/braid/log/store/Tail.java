@@ -21,7 +21,9 @@ import java.util.function.Consumer;
 public final class Tail {
   private static final int LOAD_BYTES = 1 << 20;
 
-  /** Less is read from disk at a time, since the collector dreads arrays of half a megabyte. */
+  /**
+   * Less is read from disk at a time, since arrays of half a megabyte are costly for the collector.
+   */
   private static final int READ_BYTES = 256 << 10;
 
   private record Waiter(long write, Runnable action) {}

@@ -10,7 +10,10 @@ public final class ByteWriter {
   /** An array this long is copied only once, straight into the result. */
   private static final int LOAN_BYTES = 96;
 
-  /** An array that belongs at an index of {@code bytes}. */
+  /**
+   * An array that is not copied until {@link #finish}, and the index of {@code bytes} at which it
+   * belongs.
+   */
   private record Loan(int at, byte[] value) {}
 
   private byte[] bytes;

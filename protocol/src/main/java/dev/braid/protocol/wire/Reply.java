@@ -64,15 +64,17 @@ public sealed interface Reply {
   record NoSuchGroup() implements Reply {}
 
   /**
-   * How a relay's way to a node is.
+   * The state of a relay's connection to a node.
    *
-   * @param soundMillis for so long it has lost nothing
-   * @param silentMillis for so long the node has had requests to read, and has said nothing
+   * @param soundMillis how long it is since it last lost a request
+   * @param silentMillis how long the node has had requests to read, and has said nothing
    */
   @Tag(13)
   record Reached(int node, long soundMillis, long silentMillis) implements Reply {}
 
-  /** The lane's next {@link Saved} took the leader this long, for which the way is not to blame. */
+  /**
+   * The lane's next {@link Saved} took the leader this long, for which the network is not to blame.
+   */
   @Tag(14)
   record Took(long lane, long millis) implements Reply {}
 

@@ -98,7 +98,7 @@ public sealed interface Request {
     }
   }
 
-  /** Asks a relay how its way to another node is. Answered by {@link Reply.Reached}. */
+  /** Asks a relay about its connection to another node. Answered by {@link Reply.Reached}. */
   @Tag(10)
   record Reach(int node) implements Request {}
 }

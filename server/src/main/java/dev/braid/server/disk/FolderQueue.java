@@ -38,7 +38,7 @@ final class FolderQueue implements Folder {
   private final FolderLife life;
   private final Thread thread;
 
-  /** The loop cannot wait, so the bound is its own: a log limits what it has yet to see synced. */
+  /** Unbounded here, since the loop must not block. Each log limits how much it has unsynced. */
   private final BlockingQueue<Change> changes = new LinkedBlockingQueue<>();
 
   FolderQueue(FileDisk disk, FolderLife life) {

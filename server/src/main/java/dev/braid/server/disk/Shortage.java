@@ -9,8 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Running out of space or of file descriptors passes, and says nothing about the data. Never for a
- * sync: after one fails, the kernel may have dropped the pages that a retry would seem to save.
+ * Retries a system call while space or file descriptors have run out: that passes, and says nothing
+ * about the data. Never use it for a sync: after one fails, the kernel may have dropped the pages
+ * that a retry would seem to save.
  */
 final class Shortage {
   private static final Logger LOG = LoggerFactory.getLogger(Shortage.class);
