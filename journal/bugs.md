@@ -95,3 +95,4 @@
 | A leader with a slow disk handed over to a follower whose disk was as slow. | `ThrottleTest` with other seeds. | `GuardsTest.aLeaderKeepsTheLeadWhenEveryDiskIsAsSlow` |
 | After a seek to a time, up to a segment of older messages counted as lag until a worker ran. | Known from use. | `LagTest` |
 | Workers that joined could wait over 5 s for their share, and evening out took the turns of moves that relieve a strained worker. | `WorkersTest` with other seeds. | `WorkersTest`, with seeds 14 and 19 |
+| After a torn write, recovery read the whole of the last segment into one array. With `segment-bytes` near the size of the heap, the node could not have restarted. Sizes near 2 GiB, which overflow a segment's offsets, were accepted. | Reading the code. | `StoreTest.aTornTailIsJudged…`, `aSegmentTooLarge…` |

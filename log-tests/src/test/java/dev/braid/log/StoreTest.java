@@ -8,6 +8,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.log.disk.Files;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Recovery;
@@ -16,6 +17,7 @@ import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.world.SimDisk;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,49 @@ class StoreTest {
       flip(node, FIRST, at);
     }
     assertThat(recover(node).isTorn()).isFalse();
+  }
+
+  /** A segment may be larger than the heap. */
+  @Test
+  void aTornTailIsJudgedWithoutReadingItsWholeSegmentAtOnce() {
+    Cluster cluster = new Cluster(1, 1, ROOMY);
+    Node node = cluster.node(1);
+    cluster.write(20);
+    node.machine.kill();
+    flip(node, FIRST, contents(node, FIRST).length - 1);
+
+    Recovery recovery = node.read(files -> new Recovery(LOG, inReadsOfOneFrame(files)));
+    assertThat(recovery.isTorn()).isTrue();
+    assertThat(recovery.isDamaged()).isFalse();
+  }
+
+  private static Files inReadsOfOneFrame(Files real) {
+    return new Files() {
+      @Override
+      public List<String> list() {
+        return real.list();
+      }
+
+      @Override
+      public long size(String file) {
+        return real.size(file);
+      }
+
+      @Override
+      public boolean read(String file, long at, byte[] into, int from, int length) {
+        assertThat(length).isLessThanOrEqualTo(Node.FRAME_BYTES);
+        return real.read(file, at, into, from, length);
+      }
+
+      @Override
+      public void settle(String file) {}
+    };
+  }
+
+  @Test
+  void aSegmentTooLargeForItsOffsetsIsRefused() {
+    assertThatThrownBy(() -> new LogSettings(Integer.MAX_VALUE, 64, 500, 1, 1, false))
+        .hasMessageContaining("segment-bytes");
   }
 
   @Test

@@ -21,4 +21,13 @@ public record LogSettings(
     boolean trustDisk) {
   public static final LogSettings DEFAULT =
       new LogSettings(64 << 20, 32_768, 4 << 20, 100 << 20, 4 << 20, false);
+
+  /** Places in a segment are ints, and its last entry may run some way past its size. */
+  private static final int MOST_SEGMENT_BYTES = 1 << 30;
+
+  public LogSettings {
+    if (segmentBytes > MOST_SEGMENT_BYTES) {
+      throw new IllegalArgumentException("segment-bytes must be 1GiB or less");
+    }
+  }
 }

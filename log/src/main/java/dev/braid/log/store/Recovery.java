@@ -135,13 +135,16 @@ public final class Recovery {
     if (size <= from) {
       return false;
     }
-    ByteBuffer rest = ByteBuffer.wrap(files.readAll(file).orElse(new byte[0]));
-    for (int start = from; start + Entry.HEADER_BYTES <= rest.limit(); start++) {
+    ByteBuffer rest = ByteBuffer.allocate(Math.toIntExact(size - from));
+    if (!files.read(file, from, rest.array(), 0, rest.limit())) {
+      return false;
+    }
+    for (int start = 0; start + Entry.HEADER_BYTES <= rest.limit(); start++) {
       long ahead = rest.getLong(start + 12) - last().index();
       if (rest.getInt(start + 8) == log
           && ahead > 1
           && ahead < size
-          && frameAt(files, file, size, start)
+          && frameAt(files, file, size, (long) from + start)
               .filter(entry -> entry.commitIndex() > last().index())
               .isPresent()) {
         return true;
