@@ -36,6 +36,28 @@ simulator, so they have only their own tests. No format changed, and a message g
 | `cli.Session` | `ClusterOptions` | a session is a node's side of a connection |
 | two `Rehearsal`s | `SaleRehearsal`, `SealRehearsal` | a node rehearses a sale, and a client only a seal |
 
+## The second reading: metaphors
+
+Tuning by many hands left classes named for a picture in their author's mind. A newcomer had to open each to learn what it did. They are now named for what they do.
+120 seeds of the system and 120 of the log gave the same digests before and after. The tables above keep the names of their day.
+
+| where | was, and is |
+| --- | --- |
+| `broker.node`, `lead` | Anteroom `AppendRouter`, Lookout `LeaderLocator`, Keeper `Housekeeper` |
+| `broker.seal` | Weaver `SealPlanner`, Nursery `Reservations`, ByHand `ManualSeals`, Relief `LoadShedder`, Room `MoveAdmission` |
+| `broker.group`, `lane` | Gate `ParentGate`, Sweep `BacklogReader`, Dealer `StretchReader`, Throttle `BacklogThrottle`, Lasting `RecentMinimum`, Pile `PageBuilder` |
+| `broker.cluster`, `relay` | Echoes `NetworkProbe`, Sounding `PeerProbe`, Crowd `InboundLoad`, Flight `RelayWindow` |
+| `broker.controller`, `access` | Governor `ControllerLeader`, RollCall `Liveness`, Guard `AccessControl`, Allowance `RateLimit` |
+| `log` | Canvass and Ballot `RequestVote` and `Vote` (Raft's own words), Handles `RaftStorage`, Succession `EarlyElection`, Mender `Scrubber`, Shelf `ReplicaFolder` |
+| `client` | Courier `NodeRouter`, Maps `MapFetcher`, Stopwatch `HandlerTimer` |
+| `net` | Ferry `LoopInbox`, Hoards `SlowClients`, Lobby `TlsAcceptor`, Usher `HandshakeThread`, Turnstile `HandshakeLimiter`, Stranger `HelloGate`, Places `ConnectionSlots`, Shortcut `DirectWriter`, Threads `ClientThreads` |
+| `server` | Given `GivenSettings`, Linking `ClassLinker` |
+
+Three classes were parted. Steward became `Leadership`, over `FollowerProgress`, `HandOver` and `Membership`. `UnansweredSends` left `BufferedProducer`, and `Folders` left `FolderLife`.
+
+The reading also found [bugs](bugs.md), all in code that the simulator does not run, or runs only at small sizes. The worst was in the list that
+`UnansweredSends` replaced: it was unlinked only from its head, so one stuck send kept every later one in memory.
+
 ## Left, and why
 
 - **`Replica` and `ProducerCore` are still over 400 lines.** The rest of each is one state machine, whose flags
@@ -47,4 +69,4 @@ simulator, so they have only their own tests. No format changed, and a message g
 - **`Run`** went into the glossary. Nothing else in the broker is called that now.
 - **Names shared with `bench`, `audit` and `sim`** (`History`, `Checker`, `Nemesis`). Each is a program of its own, and the audit
   shares no code on purpose.
-- **Repeated lines.** A search found only MicroRaft's builders, which have no common type, and lists of fields.
+- **Repeated lines.** What a search still finds is MicroRaft's builders, which have no common type, lists of fields, and the set-up of tests.

@@ -12,10 +12,7 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -275,21 +272,7 @@ final class CheckedPass implements Pass {
         || rules.allowsSeeing(principal, Rules.ALL)) {
       return result;
     }
-    List<TopicInfo> topics =
-        view.topics().stream().filter(it -> rules.allowsSeeing(principal, it.name())).toList();
-    Set<Integer> ids = topics.stream().map(TopicInfo::id).collect(Collectors.toSet());
-    return new Result.Cluster(
-        new ClusterView(
-            view.clusterId(),
-            view.version(),
-            view.nodes(),
-            view.logs(),
-            topics,
-            view.groups().stream().filter(it -> ids.contains(it.topic())).toList(),
-            view.lanes().stream().filter(it -> ids.contains(it.topic())).toList(),
-            view.seals().stream()
-                .filter(it -> it.children().stream().anyMatch(lane -> ids.contains(lane.topic())))
-                .toList()));
+    return new Result.Cluster(view.only(topic -> rules.allowsSeeing(principal, topic.name())));
   }
 
   @Override

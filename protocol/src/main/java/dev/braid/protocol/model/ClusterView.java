@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -27,6 +28,23 @@ public record ClusterView(
 
   public Optional<LogInfo> log(int id) {
     return logs.stream().filter(log -> log.id() == id).findFirst();
+  }
+
+  /** The same, without the other topics and their groups, lanes and seals. */
+  public ClusterView only(Predicate<TopicInfo> wanted) {
+    List<TopicInfo> kept = topics.stream().filter(wanted).toList();
+    Set<Integer> ids = kept.stream().map(TopicInfo::id).collect(Collectors.toSet());
+    return new ClusterView(
+        clusterId,
+        version,
+        nodes,
+        logs,
+        kept,
+        groups.stream().filter(group -> ids.contains(group.topic())).toList(),
+        lanes.stream().filter(lane -> ids.contains(lane.topic())).toList(),
+        seals.stream()
+            .filter(seal -> seal.children().stream().anyMatch(lane -> ids.contains(lane.topic())))
+            .toList());
   }
 
   /** The lanes that own the topic's positions now, in range order. */

@@ -3,8 +3,8 @@ package dev.braid.protocol.port;
 import java.util.concurrent.Executor;
 
 /**
- * One thread, which owns the state machines that it is handed to. Only its clock and {@link
- * #execute} may be used from other threads.
+ * One thread, which owns the state machines that it is handed to. Only its clock, {@link #execute}
+ * and {@link #isCurrentThread} may be used from other threads.
  */
 public interface Loop extends Clock, Executor {
   /** Runs the task after the work in hand, in order of submission. */
@@ -13,7 +13,7 @@ public interface Loop extends Clock, Executor {
 
   void schedule(long delayNanos, Runnable task);
 
-  /** From any thread. A loop that is simulated has no thread of its own. */
+  /** False for a simulated loop, which has no thread of its own. */
   default boolean isCurrentThread() {
     return false;
   }
