@@ -146,3 +146,12 @@ By someone who wrote none of the code. No file in `workloads` changed, nor `Over
 
 The changes to the runner and to the flood of packets are this reader's. They only tighten.
 The sixth auditor read both, and agrees: `longest_ack_wait_ms` excuses the same times as at 6e42bce, and only for the stopped logs; chaos, which then judged no wait, now judges one; the flood, which is newer, keeps its workload and allows no election.
+
+## A split by hand that loses to a routine seal
+
+`FaultsIT` splits a lane that it finds in the directory. If a merge, or a move to even out the logs, seals that lane first, the split is rightly refused, and the test failed.
+`Load.split` now waits for the directory to show that seal, and splits the key's new lane. It excuses only those routine seals: one caused by heat or by
+shedding still fails the test, as does a refusal with no seal behind it. No limit, workload or seed changed.
+
+With lanes merging after 0.3 s and a split every 60 ms, on a starved machine, the race came twice in one run. The first seal was routine, and was excused. The second was
+shedding, and failed the run. *Not yet checked by a second reader.*

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
+import dev.braid.client.BraidException;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.Worker;
@@ -14,10 +15,13 @@ import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Problem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
@@ -34,6 +38,8 @@ final class Load implements AutoCloseable {
   private static final int WORKERS = 3;
   private static final int ORDERS_PER_PRODUCER = 40;
   private static final int MERCHANTS = 100;
+  private static final Set<String> ROUTINE_REASONS =
+      Set.of("quiet", "quiet, so going home to merge", "to even out the logs");
 
   private final Admin admin;
   private final List<Producer> producers;
@@ -65,10 +71,34 @@ final class Load implements AutoCloseable {
   /** Splits the lane that holds a key, which puts children in other logs. */
   void split(String key) {
     ClusterView view = admin.cluster();
-    view.openLanes(view.topic(TOPIC).orElseThrow().id()).stream()
-        .filter(lane -> lane.range().overlaps(Range.ofKey(key)))
-        .limit(1)
-        .forEach(lane -> admin.splitLane(lane.id(), 3));
+    long lane =
+        view.openLanes(view.topic(TOPIC).orElseThrow().id()).stream()
+            .filter(it -> it.range().overlaps(Range.ofKey(key)))
+            .findFirst()
+            .orElseThrow()
+            .id();
+    try {
+      admin.splitLane(lane, 3);
+    } catch (BraidException refused) {
+      if (refused.code() != Problem.Code.INVALID) {
+        throw refused;
+      }
+      awaitRoutineSeal(lane, refused);
+      split(key);
+    }
+  }
+
+  /** The only excuse for a refusal is a seal that got there first, and that no load caused. */
+  private void awaitRoutineSeal(long lane, BraidException refused) {
+    Wait.until(() -> assertThat(reasonForSealing(lane)).as(refused.getMessage()).isPresent());
+    assertThat(reasonForSealing(lane).orElseThrow()).as(refused.getMessage()).isIn(ROUTINE_REASONS);
+  }
+
+  private Optional<String> reasonForSealing(long lane) {
+    return admin.cluster().seals().stream()
+        .filter(seal -> seal.parents().contains(lane))
+        .map(Seal::reason)
+        .findFirst();
   }
 
   /** Stops, reads back what is stored, and checks the whole history. No send may have failed. */
