@@ -9,6 +9,7 @@ The 24 lanes did other harm: each was small, so after 30 s they all went home as
 
 With nodes of limited capacity, the simulator shows the same (`ReliefTest`, `SpreadingTest`).
 All but two of the tests were seen to fail without their fix: that nothing moves in a full cluster has two guards, and `lanesThatFallQuietTogether…` passed with the one that we removed.
+`SheddingTest` now holds each of those guards by itself.
 
 | a leader that can take about 2,500 a second, with 1,000 producers | before | after, three seeds |
 | --- | --- | --- |

@@ -78,8 +78,11 @@ final class LoadShedder {
     return plans;
   }
 
-  /** At random, since other logs may be shedding too; last, those whose leaders follow this one. */
-  private Map<Integer, Double> takers(double load) {
+  /**
+   * The logs that may take lanes, with their loads. They are drawn at random, since other logs may
+   * be shedding too; those led by this one's followers come last.
+   */
+  Map<Integer, Double> takers(double load) {
     List<PeerMessage.Load> logs = new ArrayList<>(quietestLogs.get());
     Collections.shuffle(logs, term.node().host().random());
     Map<Integer, Double> takers = new TreeMap<>();

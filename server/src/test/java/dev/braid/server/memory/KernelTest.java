@@ -37,6 +37,22 @@ class KernelTest {
     }
   }
 
+  @Test
+  void onlyTheGivenPartOfAFileIsEvicted() throws IOException {
+    int part = 8 * PART_BYTES; // The kernel may cache a file in pieces of 2 MB.
+    Files.write(path, new byte[3 * part]);
+    try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+      file.force(true);
+      Kernel.evict(path, part, 2L * part);
+
+      assertThat(isCached(file, part / 2)).isTrue();
+      assertThat(isCached(file, part + part / 2)).isFalse();
+      assertThat(isCached(file, 2L * part + part / 2)).isTrue();
+    } finally {
+      Files.delete(path);
+    }
+  }
+
   private static boolean isCached(FileChannel file, long at) throws IOException {
     return file.map(FileChannel.MapMode.READ_ONLY, at, 1).isLoaded();
   }
