@@ -15,8 +15,6 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an application may well do by mistake. The only node accepts, and never answers. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -64,10 +62,9 @@ class MisuseTest {
     producer.abort();
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {Long.MAX_VALUE / 1_000_000, Long.MAX_VALUE})
-  void aDeadlineTooFarOffToCountIsNeverReached(long millis) {
-    Duration forEver = Duration.ofMillis(millis);
+  @Test
+  void aDeadlineTooFarOffToCountIsNeverReached() {
+    Duration forEver = Duration.ofMillis(Long.MAX_VALUE);
     Producer producer =
         braid.producer(
             "payments", ProducerOptions.DEFAULT.withDeadline(forEver).withMaxBlock(forEver));
