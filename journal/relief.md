@@ -25,7 +25,7 @@ All but two of the tests were seen to fail without their fix: that nothing moves
 | Strain was judged for each lane, needed saves in each of 3 s, and could split only a lane with a quarter of the load. | It is judged for the log, in 1 s (`Strain`). Its heaviest lanes all leave at once, for logs with under half its load (`LoadShedder`). |
 | A split settled for any answers after 150 ms. | A wide one waits longer, and one on a log that is behind waits 2 s. |
 | Lanes went home together, each finding room that the others were about to take. | A log counts what it has let in, and remembers what was too much for ten minutes (`MoveAdmission`). |
-| A refusal costs about what a save does, and each producer needed one for each lane. At Tallyway that is 11 s. | One refusal names all the lanes that moved together (`Moved`). Sends that are known to be unwritten follow at once. |
+| A refusal costs about what a save does, and each producer needed one for each lane. At Tallyway that is 11 s. | One refusal settles all the lanes that moved together (`Moved`). At first it only named them, and each send in doubt still needed its own: six refusals a producer. |
 | Producers of a slow leader try other relays, and each of hundreds had a full window. Heartbeats queued behind those. | A relay's window starts at 4 KB, and follows the delay (`RelayWindow`). |
 | A relay refused after 0.5 s of queueing, and some retries lost again and again. | It queues for 1 s. |
 

@@ -1,6 +1,7 @@
 package dev.braid.broker.intake;
 
 import dev.braid.broker.cluster.Client;
+import dev.braid.broker.intake.Successors.Companions;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.LaneInfo;
@@ -10,8 +11,11 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Tells producers that a lane is sealed, and where to go. Those with a lane-mate's send are told at
@@ -32,15 +36,21 @@ final class Redirects {
 
   private static final long TOLD_NANOS = 20 * Clock.MILLISECOND;
 
+  /** What was queued at a full broker can be this long in arriving. */
+  private static final long TOLD_OF_MOVES_NANOS = 3 * Clock.SECOND;
+
   /** One round of one outbox. One refusal settles all of it. */
   private record Round(long producer, long lane, long floor, int round) {}
 
   private record Redirect(Client client, Lane lane, long sequence) {}
 
+  private record Moves(List<Lane> lanes, long toldMillis) {}
+
   private final Term term;
   private final Successors successors;
   private final SequencedMap<Round, Redirect> waiting = new LinkedHashMap<>();
   private final Set<Round> told = new HashSet<>();
+  private final Long2ObjectHashMap<Moves> toldOfMoves = new Long2ObjectHashMap<>();
   private long forgetAt;
 
   /** For how many more sends there is room before the next turn. */
@@ -59,7 +69,7 @@ final class Redirects {
       told.clear();
     }
     Round round = new Round(producer, sealed.id(), append.floor(), append.round());
-    if (told.contains(round)) {
+    if (told.contains(round) || wasSettledByAMove(producer, sealed, append)) {
       return;
     }
     Redirect redirect = new Redirect(client, sealed, append.sequence());
@@ -70,6 +80,15 @@ final class Redirects {
       waiting.remove(round);
       tell(round, redirect);
     }
+  }
+
+  /** Only a first attempt that was already on its way: a later one shows that the news was lost. */
+  private boolean wasSettledByAMove(long producer, Lane sealed, Request.Append append) {
+    Moves moves = toldOfMoves.get(producer);
+    return moves != null
+        && append.round() == 0
+        && append.stampMillis() < moves.toldMillis
+        && moves.lanes.contains(sealed);
   }
 
   private static boolean isOfSplitKey(Lane sealed, long position) {
@@ -103,13 +122,29 @@ final class Redirects {
     term.mark("intake.redirected");
     told.add(round);
     Lane lane = redirect.lane;
-    successors.companionsOf(lane).ifPresent(redirect.client::send);
+    Optional<Companions> companions = successors.companionsOf(lane);
+    if (companions.isPresent()) {
+      tellOf(companions.get(), round.producer, redirect.client);
+    }
     Refusal refusal =
         new Refusal.Sealed(
             lane.sequences().next(round.producer),
             term.lanes().forgottenBeforeMillis(),
             successors.of(lane));
     redirect.client.send(new Reply.Refused(lane.id(), redirect.sequence, round.round, refusal));
+  }
+
+  private void tellOf(Companions companions, long producer, Client client) {
+    List<Reply.Moved.Ended> ends =
+        companions.lanes().stream()
+            .map(lane -> new Reply.Moved.Ended(lane.id(), lane.sequences().next(producer)))
+            .toList();
+    client.send(
+        new Reply.Moved(ends, term.lanes().forgottenBeforeMillis(), companions.successors()));
+    if (toldOfMoves.isEmpty()) {
+      term.schedule(TOLD_OF_MOVES_NANOS, toldOfMoves::clear);
+    }
+    toldOfMoves.put(producer, new Moves(companions.lanes(), term.node().medianMillis()));
   }
 
   /** The term is over. Those that wait are still told, since a seal stays true under any leader. */

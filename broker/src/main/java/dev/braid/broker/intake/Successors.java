@@ -8,7 +8,6 @@ import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.port.Clock;
-import dev.braid.protocol.wire.Reply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,9 +26,12 @@ final class Successors {
   private static final long TOGETHER_MILLIS = 1_000;
   private static final int MAX_COMPANIONS = 64;
 
+  /** Lanes that left a log together, and where they went. */
+  record Companions(List<Lane> lanes, Routes successors) {}
+
   private final Term term;
   private final Map<Long, Routes> recent = new HashMap<>();
-  private final Map<Long, Optional<Reply.Moved>> companions = new HashMap<>();
+  private final Map<Long, Optional<Companions>> companions = new HashMap<>();
   private long staleAt;
 
   Successors(Term term) {
@@ -54,27 +56,24 @@ final class Successors {
    * The other lanes that moved when this one did. Naming them saves a producer one refusal for
    * each, and a refusal costs an overloaded log about as much as a save.
    */
-  Optional<Reply.Moved> companionsOf(Lane sealed) {
+  Optional<Companions> companionsOf(Lane sealed) {
     expire();
     return hasMoved(sealed)
         ? companions.computeIfAbsent(sealed.id(), _ -> findCompanions(sealed))
         : Optional.empty();
   }
 
-  private Optional<Reply.Moved> findCompanions(Lane moved) {
-    List<LaneInfo> lanes =
+  private Optional<Companions> findCompanions(Lane moved) {
+    List<Lane> lanes =
         term.lanes().all().stream()
             .filter(lane -> lane != moved && lane.info().topic() == moved.info().topic())
             .filter(
                 lane ->
                     hasMoved(lane) && Math.abs(sealedAt(lane) - sealedAt(moved)) < TOGETHER_MILLIS)
             .limit(MAX_COMPANIONS)
-            .map(Lane::info)
             .toList();
-    Routes routes = routesTo(lanes.stream().flatMap(lane -> find(lane).stream()).toList());
-    return lanes.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Reply.Moved(lanes.stream().map(LaneInfo::id).toList(), routes));
+    Routes routes = routesTo(lanes.stream().flatMap(lane -> find(lane.info()).stream()).toList());
+    return lanes.isEmpty() ? Optional.empty() : Optional.of(new Companions(lanes, routes));
   }
 
   private static boolean hasMoved(Lane lane) {

@@ -67,6 +67,15 @@ final class Outbox {
     return flying.isEmpty() ? waiting.peek() : flying.peek();
   }
 
+  /**
+   * Whether a send that is older than this may have been written. Numbers are dense, so if the
+   * first is known to be unwritten, all are.
+   */
+  boolean isInDoubtBefore(long millis) {
+    Send first = first();
+    return first != null && first.doubts > 0 && first.stampMillis < millis;
+  }
+
   /** The next send that the window lets out, now counted as in flight; or null. */
   Send launch() {
     boolean full = flying.size() >= window.sends() || flyingBytes >= WINDOW_BYTES;

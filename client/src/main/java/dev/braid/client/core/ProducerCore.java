@@ -290,9 +290,7 @@ public final class ProducerCore implements Link.Listener {
     redirects++;
     mapFetches += sealed.next() == Refusal.Sealed.RETIRED ? 1 : 0;
     learn(sealed.successors());
-    // Numbers are dense, so if the first is known to be unwritten, all are.
-    Send first = outbox.first();
-    if (first != null && first.doubts > 0 && first.stampMillis < sealed.forgottenBeforeMillis()) {
+    if (outbox.isInDoubtBefore(sealed.forgottenBeforeMillis())) {
       fail(outbox, "its lane was sealed, and no longer remembers it");
       return;
     }
@@ -306,14 +304,16 @@ public final class ProducerCore implements Link.Listener {
     }
   }
 
-  /** A lane that may have written a send must settle it itself, or later ones would overtake. */
+  /** A lane that may have forgotten a send is left to refuse it, which may clear the doubt. */
   private void onMoved(Reply.Moved moved) {
     learn(moved.successors());
-    for (long lane : moved.lanes()) {
-      Outbox outbox = outboxes.get(lane);
+    for (Reply.Moved.Ended ended : moved.lanes()) {
+      Outbox outbox = outboxes.get(ended.lane());
       if (outbox == null) {
-        map.replace(lane, moved.successors().lanes());
-      } else if (outbox.first().doubts == 0 && map.replace(lane, moved.successors().lanes())) {
+        map.replace(ended.lane(), moved.successors().lanes());
+      } else if (!outbox.isInDoubtBefore(moved.forgottenBeforeMillis())
+          && map.replace(ended.lane(), moved.successors().lanes())) {
+        outbox.saveBelow(ended.next());
         reroute(outbox);
       }
     }

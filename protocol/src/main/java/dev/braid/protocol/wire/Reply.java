@@ -80,8 +80,11 @@ public sealed interface Reply {
 
   /**
    * Precedes the refusal for a lane that has moved, and names those that left its log with it. It
-   * settles nothing, so it is only for lanes with no sends in doubt.
+   * settles the producer's sends to each as a {@link Refusal.Sealed} would.
    */
   @Tag(15)
-  record Moved(List<Long> lanes, Routes successors) implements Reply {}
+  record Moved(List<Ended> lanes, long forgottenBeforeMillis, Routes successors) implements Reply {
+    /** The producer's appends below {@code next} are saved, and no other will be. */
+    public record Ended(long lane, long next) {}
+  }
 }
