@@ -24,6 +24,7 @@ public final class DirectoryCopy {
   private static final long BEAT_NANOS = 250 * Clock.MILLISECOND;
   private static final long LOST_NANOS = 600 * Clock.MILLISECOND;
   private static final long SAVE_NANOS = Clock.SECOND;
+  private static final int SAVE_TURNS = 5;
   private static final int FOUNDERS = 3;
   private static final String FILE = "directory";
 
@@ -95,12 +96,24 @@ public final class DirectoryCopy {
     if (directory.version() == 0 && node.settings().formatNodes() > 0) {
       format();
     }
+    saveIfDue(now);
+  }
+
+  /**
+   * A save holds up the logs' syncs. So it is not made just as a lane has split, nor by all of a
+   * log's replicas at once.
+   */
+  private void saveIfDue(long now) {
     if (directory.version() > savedVersion && now >= saveAt) {
       savedVersion = directory.version();
       saveAt = Long.MAX_VALUE;
       SmallFile.replace(
           folder, FILE, SmallFile.encode(Saved.CODEC, new Saved(node.id(), directory.image())));
       folder.sync(() -> saveAt = node.nanos() + SAVE_NANOS);
+    } else if (directory.version() == savedVersion && savedVersion > 0) {
+      saveAt =
+          Math.max(
+              saveAt, now + (SAVE_TURNS + node.id() % SAVE_TURNS) * SAVE_NANOS / (2 * SAVE_TURNS));
     }
   }
 

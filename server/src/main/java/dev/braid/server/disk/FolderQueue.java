@@ -12,13 +12,18 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A queue of changes with a thread of its own. All that gathers during one sync is written together
  * and shares the next.
  */
 final class FolderQueue implements Folder {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderQueue.class);
   private static final Duration END_WAIT = Duration.ofSeconds(10);
+  private static final Duration SLOW_SYNC = Duration.ofMillis(40);
+  private static final Duration WARN_EVERY = Duration.ofSeconds(5);
 
   private sealed interface Change {}
 
@@ -40,6 +45,8 @@ final class FolderQueue implements Folder {
 
   /** Unbounded here, since the loop must not block. Each log limits how much it has unsynced. */
   private final BlockingQueue<Change> changes = new LinkedBlockingQueue<>();
+
+  private long warnedAt = System.nanoTime() - WARN_EVERY.toNanos();
 
   FolderQueue(FileDisk disk, FolderLife life) {
     this.disk = disk;
@@ -172,8 +179,21 @@ final class FolderQueue implements Folder {
   }
 
   private void commit(FolderWriter writer, List<Runnable> waiting) throws IOException {
+    long began = System.nanoTime();
     writer.sync();
     waiting.forEach(disk::onLoop);
     waiting.clear();
+    warnIfSlow(began, System.nanoTime());
+  }
+
+  /** A percentile hides the one sync that explains a bad second. */
+  private void warnIfSlow(long began, long ended) {
+    if (ended - began > SLOW_SYNC.toNanos() && ended - warnedAt > WARN_EVERY.toNanos()) {
+      warnedAt = ended;
+      LOG.warn(
+          "a sync of {} took {} ms",
+          life.path.getFileName(),
+          Duration.ofNanos(ended - began).toMillis());
+    }
   }
 }
