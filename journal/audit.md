@@ -146,6 +146,8 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 26 | b8a6e3e | as 2, at a load of about 50 | 277,500 | safe |
 | 27 | b8a6e3e | as 4 | 485,000 | Safe; worst write in a single fault 1.1 s. **Failed** `QUIET` in 6 of 213 s |
 | 28 | b8a6e3e, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,881 of 60,295 lost |
+| 29 | 22c984d, run by its author | four machines: only a rolling restart, one node every 18 s, each down for 2 s | 185,000 | **Passed**, `QUIET` too: 28 ms at worst in 99 s. No send failed |
+| 30 | 22c984d, run by its author | as 4 | 485,000 | Safe; worst write in a single fault 1.1 s. **Failed** `QUIET` in 1 of 213 s |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -277,6 +279,14 @@ The cluster ended healthy, on three nodes, whose logs show no crash; the destroy
 - Findings 1 and 3 were not seen. The lossy leader was seen replaced within 3.7 s, the delayed one within 1.6 s, and the one with a slow disk within 1 s.
 - With several nodes failing at once, which promise 5 does not cover, writes waited up to 7.2 s.
 - Run 26's times are not judged, since its machine was shared and overloaded. It had 38 bad seconds, 36 of them after the last fault, and 606 ms at worst. They were not traced.
+
+### After sales were told from stalls
+
+The late sales were [reproduced in the simulator, and mended](noticing.md#whose-messages-are-they). In run 30 no sale was noticed late, where four to eight had been.
+
+Its one bad second was 232 (101 ms), with a machine destroyed and not yet replaced, so that three logs needed both of their disks. Thirty milliseconds after a split, the two of them
+that needed node 1's stopped for 100 ms, and the log that could do without it took 40. So node 1's disk probably stalled, and the others' were slow. What every node does just then is to
+save its copy of the directory, with a rename. Nodes now do that half a second later, and in turns. That is a guess, so a node now also logs any sync that takes over 40 ms.
 
 ### Where the audit itself was wrong
 

@@ -111,7 +111,7 @@ The simulator had passed all of these, since computing and deleting are free the
 - A new node was given lanes a second after it started, in the midst of compiling. It now gets neither lanes nor leads for 7 s, unless a leader has nobody better.
 - Deleting a replaced replica held up every sync on the disk, for 10 to 30 ms a segment. Its files are now shaved 4 MB at a time.
 - We expected the wait to mend the rolling restart too, and it did not. In all three runs a node was handed two logs at once, and one of them took three terms to settle.
-  A voter whose candidate is slow stood itself at its next heartbeat. It now waits out the first election, as it did any later one. That cause is inferred, and the run has not been repeated since.
+  A voter whose candidate is slow stood itself at its next heartbeat. It now waits out the first election, as it did any later one. That cause is inferred. Since then a rolling restart on four machines, under the audit's lighter load, [kept within 28 ms](audit.md#results) (run 29).
 
 ## Faults at splits, merges and drains
 
