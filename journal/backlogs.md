@@ -100,7 +100,8 @@ The window never stays below one read, so a disk that one read overloads still d
 
 **Equal disks.** `ThrottleTest` failed in 5 of 18 seeds: one long sync made the leader hand over to a peer whose syncs took 80 ms too. A follower has one entry in hand at a time, so
 its disk looked fit unless a single sync took over half a second. The successor must now have kept up for a second, or be 12 entries ahead of the leader's disk.
-The first alone passed in the simulator, but on real processes, on a crowded host, no follower kept up for that long and a slow leader stayed.
+The second is for a busy machine, where no follower keeps up for that long; it is reasoned, and has no test of its own. We added it on a wrong guess: that this was why the runner's `slow-disk` caused no
+hand-over. But that fault ends all waiting syncs together every 200 ms, so they are never late for ten ticks in a row, and the leader does not think its disk slow. No write waited over 20 ms.
 
 **Evening out.** Workers that joined were still uneven after 5 s in 2 of 18 seeds, since a worker with two slices too many shed one with half the chance that it should. It is now 1 of 40.
 Those moves then took the turns of ones that relieve a strained worker (`SplittingTest.aKeyThatKeepsGrowing…`), so relief now comes first. That test still fails in one seed of eight, as it did
