@@ -2,12 +2,9 @@ package dev.braid.client;
 
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.MapFetcher;
-import dev.braid.client.core.SealRehearsal;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.net.ClientThreads;
-import dev.braid.net.Preload;
 import dev.braid.net.Tls;
-import dev.braid.protocol.Invariant;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.port.Host;
@@ -22,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.LoggerFactory;
 
 /**
  * The way in to a cluster. It owns a few threads, which any number of producers, workers and admins
@@ -46,18 +42,6 @@ public final class Braid implements AutoCloseable {
   private final Map<Host, MapFetcher> maps = new ConcurrentHashMap<>();
   private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
 
-  static {
-    LoggerFactory.getILoggerFactory(); // It complains if two threads start it at once.
-    Thread thread = new Thread(Braid::warmUp, "braid-rehearsal");
-    thread.setDaemon(true);
-    thread.start();
-  }
-
-  private static void warmUp() {
-    Preload.packagesOf(Invariant.class, ClientThreads.class, Braid.class);
-    SealRehearsal.play();
-  }
-
   private Braid(Builder builder) {
     this.contact = new Contact(builder.seeds, builder.tokenToSend());
     this.secure = builder.credentials.isPresent();
@@ -80,6 +64,7 @@ public final class Braid implements AutoCloseable {
   }
 
   public Producer producer(String topic, ProducerOptions options) {
+    WarmUp.beginOnce();
     Contact own = newContact();
     Host host = threads.next();
     MapFetcher shared = maps.computeIfAbsent(host, it -> new MapFetcher(it, contact));
@@ -91,6 +76,7 @@ public final class Braid implements AutoCloseable {
   }
 
   public Worker worker(String topic, String group, WorkerOptions options, Handler handler) {
+    WarmUp.beginOnce();
     Contact own = newContact();
     var spec =
         new WorkerCore.Spec(
