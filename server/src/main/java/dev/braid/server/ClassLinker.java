@@ -4,9 +4,15 @@ import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.net.Preload;
 import dev.braid.protocol.Invariant;
+import dev.braid.server.disk.FileDisk;
+import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Loads a node's classes, and resolves their references to other classes. HotSpot compiles a {@code
@@ -14,21 +20,30 @@ import java.lang.reflect.Method;
  * all first run at its busiest moment. No public interface does this.
  */
 final class ClassLinker {
+  private static final Logger LOG = LoggerFactory.getLogger(ClassLinker.class);
+
   private ClassLinker() {}
 
-  /** It needs the two openings that {@code node.options} makes for it. */
   static void linkAll() throws ReflectiveOperationException {
     var classes =
         Preload.packagesOf(
-            Invariant.class, Preload.class, LogSettings.class, Tuning.class, Server.class);
+            Invariant.class, Preload.class, LogSettings.class, Tuning.class, FileDisk.class);
     classes.stream().filter(Class::isRecord).forEach(ClassLinker::prepareConstructors);
-    Method poolOf = Class.class.getDeclaredMethod("getConstantPool");
-    if (!poolOf.trySetAccessible()) {
-      return;
+    try {
+      resolve(classes);
+    } catch (InaccessibleObjectException closed) {
+      LOG.warn(
+          "the JVM lacks flags of node.options, so the first sale will be slower: {}",
+          closed.getMessage());
     }
+  }
+
+  private static void resolve(List<Class<?>> classes) throws ReflectiveOperationException {
+    Method poolOf = Class.class.getDeclaredMethod("getConstantPool");
     Method size = poolOf.getReturnType().getMethod("getSize");
     Method tagAt = poolOf.getReturnType().getMethod("getTagAt", int.class);
     Method classAt = poolOf.getReturnType().getMethod("getClassAt", int.class);
+    AccessibleObject.setAccessible(new Method[] {poolOf, size, tagAt, classAt}, true);
     for (Class<?> type : classes) {
       Object pool = poolOf.invoke(type);
       for (int i = (int) size.invoke(pool) - 1; i > 0; i--) {

@@ -6,22 +6,26 @@ import dev.braid.broker.node.Broker;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.ProducerCore;
-import dev.braid.client.core.SealRehearsal;
 import dev.braid.client.core.Send;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Refusal;
+import dev.braid.protocol.wire.Reply;
 import dev.braid.server.memory.Kernel;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
@@ -46,6 +50,9 @@ final class SaleRehearsal {
 
   /** With fewer, it would take more from the node than it gives. */
   private static final int LEAST_CORES = 4;
+
+  /** Reflection writes code for a record once it has been used about half this often. */
+  private static final int CROWD = 256;
 
   private static final String TOPIC = "rehearsal";
   private static final int NODES = 3;
@@ -83,35 +90,47 @@ final class SaleRehearsal {
 
   static void startSoon() {
     if (Runtime.getRuntime().availableProcessors() >= LEAST_CORES) {
-      Thread thread =
-          Thread.ofPlatform()
-              .name("braid-rehearsal")
-              .daemon()
-              .unstarted(SaleRehearsal::playUnheard);
-      mute(thread);
-      thread.start();
+      Thread.ofPlatform().name("braid-rehearsal").daemon().start(SaleRehearsal::warmUp);
     }
   }
 
-  private static void playUnheard() {
+  private static void warmUp() {
     try {
+      long began = System.nanoTime();
       ClassLinker.linkAll();
+      long linkMillis = (System.nanoTime() - began) / Clock.MILLISECOND;
       Thread.sleep(DELAY);
+      began = System.nanoTime();
       Kernel.rehearse();
-      SealRehearsal.play();
-      new SaleRehearsal().play();
+      refuseCrowd();
+      unheard(() -> new SaleRehearsal().play());
+      long playMillis = (System.nanoTime() - began) / Clock.MILLISECOND;
+      LOG.info("warmed up: linking took {} ms, and rehearsing {} ms", linkMillis, playMillis);
     } catch (InterruptedException
         | ReflectiveOperationException
         | RuntimeException
         | AssertionError
         | LinkageError e) {
-      Thread.ofVirtual()
-          .start(() -> LOG.warn("the rehearsal failed, so the first split will be slower", e));
+      LOG.warn("the rehearsal failed, so the first split will be slower", e);
+    }
+  }
+
+  /** The small sale has one producer to tell of its split, and a real one has thousands. */
+  private static void refuseCrowd() {
+    Routes routes =
+        new Routes(
+            List.of(new Routes.ToLane(2, 1, Range.ALL)),
+            List.of(new Routes.ToLog(1, 1, 1, List.of(1))),
+            List.of(new Routes.ToNode(1, new Address("node", 1))));
+    for (int i = 0; i < CROWD; i++) {
+      Reply.CODEC.decode(
+          Reply.CODEC.encode(new Reply.Refused(1, i, 0, new Refusal.Sealed(0, 0, routes))));
     }
   }
 
   /** The log is on standard error, and must not tell of nodes and splits that are not real. */
-  private static void mute(Thread thread) {
+  private static void unheard(Runnable play) {
+    Thread thread = Thread.currentThread();
     PrintStream real = System.err;
     OutputStream filter =
         new OutputStream() {
@@ -128,6 +147,11 @@ final class SaleRehearsal {
           }
         };
     System.setErr(new PrintStream(filter, true, real.charset()));
+    try {
+      play.run();
+    } finally {
+      System.setErr(real);
+    }
   }
 
   /** Returns the seals that the sale caused. */
