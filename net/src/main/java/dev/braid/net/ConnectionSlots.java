@@ -31,11 +31,13 @@ public final class ConnectionSlots {
   private final int slots;
   private final long chanceNanos;
   private final long stayNanos;
+  private final ScheduledExecutorService sweeper;
 
   /** For each address, when each of its sockets came, oldest first. */
   private final Map<InetAddress, Map<Channel, Long>> seated = new HashMap<>();
 
   private int count;
+  private boolean sweepDue;
 
   /** An evicted socket still takes a file, until its thread gets round to closing it. */
   private int closing;
@@ -45,7 +47,7 @@ public final class ConnectionSlots {
     this.slots = slots;
     this.chanceNanos = chance.toNanos();
     this.stayNanos = stay.toNanos();
-    sweeper.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+    this.sweeper = sweeper;
   }
 
   /** False if it is turned away. Otherwise it must {@link #leave}, at the latest when it closes. */
@@ -64,6 +66,7 @@ public final class ConnectionSlots {
     }
     seated.computeIfAbsent(from, address -> new LinkedHashMap<>()).put(socket, now);
     count++;
+    sweepSoon();
     return true;
   }
 
@@ -86,6 +89,14 @@ public final class ConnectionSlots {
     return seated.getOrDefault(addressOf(socket), Map.of()).size();
   }
 
+  /** Only while a place is taken: an idle node sleeps. */
+  private void sweepSoon() {
+    if (!sweepDue && count > 0 && !sweeper.isShutdown()) {
+      sweepDue = true;
+      sweeper.schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
   private synchronized void sweep() {
     long now = System.nanoTime();
     List<Channel> overdue = new ArrayList<>();
@@ -95,6 +106,8 @@ public final class ConnectionSlots {
           .forEach(each -> overdue.add(each.getKey()));
     }
     overdue.forEach(this::evict);
+    sweepDue = false;
+    sweepSoon();
   }
 
   private void evict(Channel socket) {

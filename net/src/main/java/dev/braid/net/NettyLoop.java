@@ -86,7 +86,9 @@ final class NettyLoop implements Loop {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // run() reports failures.
   public void schedule(long delayNanos, Runnable task) {
-    thread.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
+    // From the task's own time, so that timers that were set for one instant share a turn.
+    long elapsed = runningNanos() - nanos();
+    thread.schedule(() -> run(task), delayNanos - Math.max(0, elapsed), TimeUnit.NANOSECONDS);
   }
 
   @Override
