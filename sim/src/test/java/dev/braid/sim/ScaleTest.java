@@ -18,6 +18,7 @@ class ScaleTest {
     assertThat(figures.get("peers that a broker sends to, after 75 sends a producer"))
         .isLessThan(16);
     assertThat(figures.get("and in the next 3 s")).as("slices moved").isLessThan(10);
+    assertThat(figures.get("idle: the controller sends, KB a second")).isLessThan(40);
     assertThat(figures.get("a zone is lost: every write is saved, ms")).isLessThan(5_000);
   }
 }

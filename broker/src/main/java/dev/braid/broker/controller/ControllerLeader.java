@@ -7,7 +7,6 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
@@ -15,13 +14,12 @@ import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -32,7 +30,6 @@ final class ControllerLeader {
   private static final long REVIEW_NANOS = 200 * Clock.MILLISECOND;
   private static final long PUSH_NANOS = 10 * Clock.MILLISECOND;
   private static final int MAX_REQUESTS = 4_096;
-  private static final int HINTED_LOGS = 64;
 
   private record Asked(Operation operation, Consumer<Result> done) {}
 
@@ -44,20 +41,23 @@ final class ControllerLeader {
   private final Directory directory;
   private final Adoptions adoptions;
   private final Liveness liveness;
-  private final Map<Integer, PeerMessage.Load> loads = new TreeMap<>();
+  private final Hints hints;
   private final Set<Change> news = new LinkedHashSet<>();
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
   private final List<Runnable> answers = new ArrayList<>();
   private final ArrayDeque<Held> held = new ArrayDeque<>();
-  private List<PeerMessage.Load> quietest = List.of();
   private long reviewAt;
   private boolean pushing;
   private boolean deposed;
+
+  /** The version of the directory in which nothing was found to move. */
+  private long tidyVersion;
 
   ControllerLeader(NodeContext node, Replica replica, Directory directory) {
     this.node = node;
     this.replica = replica;
     this.directory = directory;
+    this.hints = new Hints(directory);
     this.adoptions = new Adoptions(directory);
     this.liveness = new Liveness(directory, node.nanos());
   }
@@ -68,12 +68,12 @@ final class ControllerLeader {
     }
     heartbeat.adopted().forEach(adoptions::hear);
     releaseHeld();
-    heartbeat.loads().forEach(load -> loads.put(load.log(), load));
+    heartbeat.loads().forEach(hints::hear);
     heartbeat.news().stream().filter(directory::isNews).forEach(news::add);
+    int from = heartbeat.node().id();
+    List<PeerMessage.Load> quietest = hints.takeFor(from, node.nanos());
     node.peers()
-        .send(
-            heartbeat.node().id(),
-            PeerMessage.Update.from(directory, heartbeat.version(), node.id(), quietest));
+        .send(from, PeerMessage.Update.from(directory, heartbeat.version(), node.id(), quietest));
     propose();
   }
 
@@ -101,7 +101,8 @@ final class ControllerLeader {
               Math.max(founders.size(), node.settings().formatNodes())));
       changes.add(new Change.LogPlaced(Ids.CONTROLLER_LOG, founders));
     } else if (node.nanos() >= reviewAt) {
-      reviewAt = node.nanos() + REVIEW_NANOS;
+      boolean founding = directory.logs().size() == 1;
+      reviewAt = node.nanos() + (founding ? PUSH_NANOS : REVIEW_NANOS);
       changes.addAll(review());
     }
     while (changes.isEmpty() && !requests.isEmpty()) {
@@ -165,25 +166,26 @@ final class ControllerLeader {
     if (!changes.isEmpty()) {
       return changes;
     }
-    quietest = quietestLogs();
-    if (!liveness.isAnyCold(now)) {
-      Homes.nextMove(directory, node.host().random()).ifPresent(node.peers()::sendToLeader);
-    }
+    hints.review();
     changes.addAll(adoptions.endedLeases(now));
     Set<Integer> lost = liveness.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);
-    changes.addAll(new Placement(directory, node.tuning().logsPerNode(), lost).decide());
-    directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
-    lost.forEach(id -> changes.add(new Change.NodeRemoved(id)));
+    if (directory.version() != tidyVersion || !lost.isEmpty()) {
+      changes.addAll(rearrange(lost));
+    }
     return changes;
   }
 
-  private List<PeerMessage.Load> quietestLogs() {
-    return directory.logsOfLanes().stream()
-        .filter(log -> directory.node(log.leader()).filter(NodeStatus::isAvailable).isPresent())
-        .map(log -> loads.getOrDefault(log.id(), new PeerMessage.Load(log.id(), 0)))
-        .sorted(Comparator.comparingDouble(PeerMessage.Load::messagesPerSecond))
-        .limit(HINTED_LOGS)
-        .toList();
+  /** It reads every log and lane, and with the same directory would come to the same answer. */
+  private List<Change> rearrange(Set<Integer> lost) {
+    Optional<PeerMessage.Rehome> move = Homes.nextMove(directory, node.host().random());
+    if (!liveness.isAnyCold(node.nanos())) {
+      move.ifPresent(node.peers()::sendToLeader);
+    }
+    List<Change> changes = new Placement(directory, node.tuning().logsPerNode(), lost).decide();
+    tidyVersion = move.isEmpty() && changes.isEmpty() && lost.isEmpty() ? directory.version() : 0;
+    directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
+    lost.forEach(id -> changes.add(new Change.NodeRemoved(id)));
+    return changes;
   }
 
   void onApplied() {

@@ -13,6 +13,7 @@ import dev.braid.broker.cluster.Stalls;
 import dev.braid.broker.group.Roster;
 import dev.braid.log.Marks;
 import dev.braid.log.Standing;
+import dev.braid.log.Ticks;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.Limits;
@@ -33,7 +34,6 @@ import java.util.Map;
  * and network, so the same code runs under Netty and in the simulator.
  */
 public final class Broker implements Connection.Listener {
-  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long TIDY_NANOS = Clock.SECOND;
   private static final long HAND_OVER_NANOS = 3 * Clock.SECOND;
 
@@ -102,7 +102,7 @@ public final class Broker implements Connection.Listener {
   private void awaitHandOver(long deadline, Runnable done) {
     if (node.nanos() < deadline
         && replicas.all().anyMatch(replica -> replica.isServing() && replica.voters().size() > 1)) {
-      node.loop().schedule(TICK_NANOS, () -> awaitHandOver(deadline, done));
+      node.loop().schedule(Ticks.NANOS, () -> awaitHandOver(deadline, done));
     } else {
       node.loop().schedule(FAREWELL_NANOS, done);
     }
@@ -144,7 +144,8 @@ public final class Broker implements Connection.Listener {
     replicas.all().forEach(replica -> replica.setStanding(standing));
     directoryCopy.tick();
     roster.prune();
-    long untilNext = node.loop().untilNext(TICK_NANOS);
+    boolean idle = node.directory().version() > 0 && replicas.all().allMatch(Replica::isIdle);
+    long untilNext = Ticks.untilNext(node.loop(), idle);
     node.stalls().onTick(untilNext);
     node.loop().schedule(untilNext, this::tick);
   }

@@ -139,7 +139,7 @@ public final class DirectoryCopy {
 
   private void beat() {
     beatQueued = false;
-    beatAt = node.nanos() + BEAT_NANOS;
+    beatAt = node.nanos() + node.loop().untilNext(BEAT_NANOS);
     PeerMessage heartbeat =
         new PeerMessage.Heartbeat(
             node.settings().self(),

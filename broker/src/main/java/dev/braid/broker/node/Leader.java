@@ -14,6 +14,7 @@ import dev.braid.broker.lead.Term;
 import dev.braid.broker.seal.Meter;
 import dev.braid.broker.seal.Meters;
 import dev.braid.broker.seal.SealPlanner;
+import dev.braid.log.Ticks;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
@@ -29,7 +30,6 @@ import java.util.stream.Stream;
 
 /** The duties of a log's leader, wired together for one term. */
 final class Leader {
-  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long KEEP_NANOS = Clock.SECOND;
 
   private final Term term;
@@ -90,7 +90,7 @@ final class Leader {
       keepAt = term.nanos() + KEEP_NANOS;
       housekeeper.tick();
     }
-    term.schedule(term.node().loop().untilNext(TICK_NANOS), this::tick);
+    term.schedule(Ticks.untilNext(term.node().loop(), term.replica().isIdle()), this::tick);
   }
 
   void onAppend(Client client, Request.Append append) {

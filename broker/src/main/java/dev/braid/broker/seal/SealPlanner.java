@@ -90,7 +90,7 @@ public final class SealPlanner {
     sealer.tick(now);
     reservations.tick(now);
     if (now >= beatAt) {
-      beatAt = now + BEAT_NANOS;
+      beatAt = now + term.node().loop().untilNext(BEAT_NANOS);
       meters.beat(open(), term.proposals().queuedBytes() > 0);
       if (meters.strain().isStrained()) {
         relieve();

@@ -101,7 +101,7 @@ public final class Raft {
                 .setRaftNodeReportListener(this::onReport)
                 .build();
     this.state = node.state();
-    timekeeper.observe(state.term(), true);
+    timekeeper.observe(state.term(), true, false);
     this.ringGuard = new RingGuard(state.log());
     this.earlyElection = new EarlyElection(context, timekeeper, node);
   }
@@ -274,6 +274,7 @@ public final class Raft {
     if (tail.syncDelayNanos() > Followers.QUIET_NANOS) {
       context.send(from, new LogMessage.Syncing(state.term()));
     }
+    timekeeper.onLeaderHeard();
     hand(from, append, entries);
   }
 
@@ -324,7 +325,7 @@ public final class Raft {
       throw new AssertionError(
           "log " + context.log() + " failed inside MicroRaft", storage.failure);
     }
-    timekeeper.observe(state.term(), state.leader() != null);
+    timekeeper.observe(state.term(), state.leader() != null, isLeader());
     if (isLeader()
         && tail.durableIndex() < tail.last().index()
         && syncAskedUpTo != tail.last().index()) {

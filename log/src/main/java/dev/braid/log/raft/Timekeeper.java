@@ -2,11 +2,13 @@ package dev.braid.log.raft;
 
 import dev.braid.log.LogSettings;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.Ticks;
 import dev.braid.protocol.port.Clock;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.state.LeadershipTransferState;
 import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.impl.task.TransferLeadershipTask;
 import java.time.Instant;
@@ -44,6 +46,9 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   private long skippedMillis;
   private long readAt;
   private long awakeNanos;
+  private long heardUntil = Long.MIN_VALUE;
+  private boolean leading;
+  private boolean inStep;
   private boolean running;
   private boolean stopped;
 
@@ -72,8 +77,9 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
         .build();
   }
 
-  /** Notes the term, and whether anyone is known to lead in it. */
-  void observe(int newTerm, boolean led) {
+  /** Notes the term, whether anyone is known to lead in it, and whether this replica does. */
+  void observe(int newTerm, boolean led, boolean leads) {
+    leading = leads;
     if (led) {
       failedTerms = 0;
     } else if (newTerm != term) {
@@ -95,6 +101,10 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   boolean isElecting() {
     return failedTerms > 0
         && context.nanos() - termBegan < patience() * ELECTION_MILLIS * Clock.MILLISECOND;
+  }
+
+  void onLeaderHeard() {
+    heardUntil = context.nanos() + STALL_NANOS;
   }
 
   /** Makes it seem that the leader has been silent for too long, until it is next heard. */
@@ -132,7 +142,6 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
 
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
-    // Its own jitter shrinks with the scale, to less than a slow disk's sync.
     long nanos =
         unit.toNanos(delay) / SPEED * (task instanceof LeaderElectionTimeoutTask ? patience() : 1);
     Runnable due =
@@ -140,7 +149,27 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
     context
         .loop()
         .schedule(
-            nanos - context.host().random().nextLong(nanos / JITTER_SHARE + 1), () -> execute(due));
+            task instanceof HeartbeatTask ? untilHeartbeat() : jittered(nanos), () -> execute(due));
+  }
+
+  /**
+   * While all is well, a node's logs beat in step, so that they share one wake-up and one packet. A
+   * follower that misses its leader falls out of step, or it would stand just when the other does.
+   */
+  private long untilHeartbeat() {
+    boolean wasInStep = inStep;
+    inStep = leading || context.nanos() < heardUntil;
+    if (inStep) {
+      return context.loop().untilNext(Ticks.HEARTBEAT_NANOS);
+    }
+    return wasInStep
+        ? context.host().random().nextLong(Ticks.HEARTBEAT_NANOS)
+        : jittered(Ticks.HEARTBEAT_NANOS);
+  }
+
+  /** MicroRaft's own jitter shrinks with the scale, to less than a slow disk's sync. */
+  private long jittered(long nanos) {
+    return nanos - context.host().random().nextLong(nanos / JITTER_SHARE + 1);
   }
 
   /** Guard: a transfer's retry outlives it, and would then report an error or drive the next. */

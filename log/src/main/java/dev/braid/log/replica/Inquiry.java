@@ -28,6 +28,7 @@ final class Inquiry {
   private final ReplicaContext context;
   private final long nonce;
   private final Map<ReplicaId, LogMessage.Testimony> testimonies = new TreeMap<>();
+  private final Set<ReplicaId> askedBack = new TreeSet<>();
   private long askAt;
 
   /** Null until the inquiry is over. */
@@ -54,6 +55,19 @@ final class Inquiry {
       newest(own).forEach(members -> everyone.addAll(members.all()));
       everyone.remove(context.self());
       everyone.forEach(peer -> context.send(peer, new LogMessage.Inquire(nonce)));
+    }
+  }
+
+  /**
+   * A peer that inquires has only just begun to listen, and so missed the question. One that the
+   * directory does not name was never asked, and may be left from an earlier founding.
+   */
+  void askBack(ReplicaId peer, List<ReplicaId> hints) {
+    if (!isOver()
+        && hints.contains(peer)
+        && !testimonies.containsKey(peer)
+        && askedBack.add(peer)) {
+      context.send(peer, new LogMessage.Inquire(nonce));
     }
   }
 

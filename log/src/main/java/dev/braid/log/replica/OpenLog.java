@@ -40,6 +40,8 @@ final class OpenLog implements Raft.Owner {
 
   private static final int SLOW_TICKS = 10;
 
+  private static final long IDLE_NANOS = Clock.SECOND;
+
   /** What an open log asks of its replica. */
   interface Owner {
     List<ReplicaId> wanted();
@@ -64,6 +66,7 @@ final class OpenLog implements Raft.Owner {
   private Raft raft;
   private long joinedAt;
   private int lateTicks;
+  private long workedAt;
 
   /** Not null just while this replica serves as leader. */
   private Leadership leadership;
@@ -171,6 +174,10 @@ final class OpenLog implements Raft.Owner {
     return leadership != null;
   }
 
+  boolean isIdle() {
+    return raft != null && context.nanos() - workedAt > IDLE_NANOS;
+  }
+
   boolean canPropose() {
     return leadership != null
         && !leadership.isHandingOver()
@@ -220,6 +227,10 @@ final class OpenLog implements Raft.Owner {
       stepDown();
     }
     tail.setLeading(raft.isLeader());
+    if (raft.leader().isEmpty()
+        || Math.min(appliedIndex(), tail.durableIndex()) < tail.last().index()) {
+      workedAt = context.nanos();
+    }
     applier.applyUpTo(raft.commitIndex());
     if (leadership == null
         && raft.isLeader()

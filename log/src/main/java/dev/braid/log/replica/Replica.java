@@ -5,6 +5,7 @@ import dev.braid.log.Members;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Standing;
+import dev.braid.log.Ticks;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Files;
 import dev.braid.log.store.Checkpoint;
@@ -16,7 +17,6 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ReplicaId;
-import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,7 +36,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
 
   private final ReplicaContext context;
   private final ReplicaFolder folder;
@@ -102,7 +101,10 @@ public final class Replica {
   public void receive(ReplicaId from, LogMessage message) {
     switch (message) {
       case LogMessage.OfRaft raft when open != null -> open.receive(from, raft);
-      case LogMessage.Inquire inquire when !recovering -> testify(from, inquire.nonce());
+      case LogMessage.Inquire inquire when !recovering -> {
+        testify(from, inquire.nonce());
+        inquiry.askBack(from, directive.info().replicas());
+      }
       case LogMessage.Testimony testimony -> {
         inquiry.hear(from, testimony);
         advance();
@@ -156,7 +158,7 @@ public final class Replica {
     if (open != null) {
       open.tick();
     }
-    context.loop().schedule(context.loop().untilNext(TICK_NANOS), this::tick);
+    context.loop().schedule(Ticks.untilNext(context.loop(), isIdle()), this::tick);
   }
 
   private void recover() {
@@ -312,6 +314,11 @@ public final class Replica {
   /** Whether this replica leads, and has applied all that earlier leaders committed. */
   public boolean isServing() {
     return open != null && open.isServing();
+  }
+
+  /** Whether its log has a leader, and has had no work for a while. */
+  public boolean isIdle() {
+    return open != null && open.isIdle();
   }
 
   /** One entry is in flight at a time, so each is decided against committed state. */
