@@ -24,6 +24,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Sudden events](sudden-events.md): six reasons why a cliff cost 200 ms
 - [One scan for all slices](backlogs.md) of a backlog
 - [What grows with the cluster](scale.md)
+- [An idle node, and its start](idleness.md)
 - [Overload must not feed itself](overload.md)
 - [A broker that is full, though no lane is](relief.md)
 

@@ -42,7 +42,7 @@ The relay that was cut off answered `Busy` once its queue was full, which kept i
 
 ### Connections
 A new node tried its seeds in turn, though only the first three know of a new cluster. It now asks those each time, and one more. Connections to seeds close after 2 s
-idle; those of relays, and of peers in a cluster of over 32, after a minute. The idle controller's time is spread over its heartbeats and reviews, and was left.
+idle; those of relays, and of peers in a cluster of over 32, after a minute. For the idle controller's time, see [idleness.md](idleness.md).
 
 ## On real machines
 - **Resending after 20 ms collapsed the first relayed sale.** Once the cluster was merely busy, every send went twice: 400,000 a second
