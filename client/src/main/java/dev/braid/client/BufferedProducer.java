@@ -23,6 +23,8 @@ final class BufferedProducer implements Producer {
   /** What a send holds beyond its record. */
   private static final int SEND_OVERHEAD_BYTES = 128;
 
+  private static final String BEHIND_A_FAILURE = "an earlier send of the same sub-key failed";
+
   private final Loop loop;
   private final ProducerCore core;
   private final long id;
@@ -35,6 +37,10 @@ final class BufferedProducer implements Producer {
 
   // Guarded by this.
   private final UnansweredSends<Pending> unanswered = new UnansweredSends<>();
+
+  /** The last send to have failed, or to be about to. Null if none has. */
+  private Pending failing;
+
   private long counter;
   private long bufferedBytes;
   private boolean closed;
@@ -69,7 +75,7 @@ final class BufferedProducer implements Producer {
       Collection<Pending> behind = waitingBehind(this);
       refuse(mayBeWritten, reason);
       // At once: a later send must not overtake one whose failure is yet to be told.
-      behind.forEach(later -> later.refuse(false, "an earlier send of the same sub-key failed"));
+      behind.forEach(later -> later.refuse(false, BEHIND_A_FAILURE));
     }
 
     private void refuse(boolean mayBeWritten, String reason) {
@@ -130,6 +136,10 @@ final class BufferedProducer implements Producer {
           closed ? "the producer is closed" : "the producer's buffer is full");
     }
     Pending pending = new Pending(messageId, Records.encode(messageId, message));
+    if (failing != null && !failing.future.isDone() && failing.position() == pending.position()) {
+      // Too late to be failed along with it, and too early for the caller to have known.
+      throw new SendException(messageId, SendException.Outcome.NOT_WRITTEN, BEHIND_A_FAILURE);
+    }
     unanswered.add(pending);
     bufferedBytes += pending.bytes;
     loop.execute(pending);
@@ -142,6 +152,7 @@ final class BufferedProducer implements Producer {
 
   /** The core fails the sends that it has. These are the ones still on their way to it. */
   private synchronized Collection<Pending> waitingBehind(Pending failed) {
+    failing = failed;
     return unanswered.waitingBehind(failed);
   }
 

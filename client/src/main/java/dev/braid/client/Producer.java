@@ -35,8 +35,8 @@ public interface Producer extends AutoCloseable {
    *
    * <p>While its key is split, a message may wait up to 20 ms to share a packet with others.
    *
-   * @throws SendException if the buffer stayed full for {@link ProducerOptions#maxBlock}, or the
-   *     producer is closed
+   * @throws SendException if the buffer stayed full for {@link ProducerOptions#maxBlock}, the
+   *     producer is closed, or an earlier send of the same sub-key is just then failing
    * @throws IllegalArgumentException if the message is over a limit
    */
   CompletableFuture<MessageId> send(Message message);

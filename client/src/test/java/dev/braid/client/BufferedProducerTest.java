@@ -7,39 +7,80 @@ import dev.braid.client.core.FakeHost;
 import dev.braid.client.core.MapFetcher;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Message;
-import dev.braid.protocol.port.Host;
+import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.port.Loop;
 import java.util.HashSet;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingDeque;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class BufferedProducerTest {
+  private final FakeHost fake = new FakeHost();
+  private final Contact contact = new Contact(Address.parseAll("nowhere:1"), "");
+  private final Producer producer =
+      new BufferedProducer(
+          fake.host,
+          new MapFetcher(fake.host, contact),
+          contact,
+          "t",
+          1,
+          ProducerOptions.DEFAULT,
+          new HashSet<>());
+
   /** If it were told later, a send made in between could be stored with it still unanswered. */
   @Test
   void aSendOnItsWayToTheLoopFailsTogetherWithTheOneAheadOfIt() {
-    FakeHost fake = new FakeHost();
-    Host host = fake.host;
-    Contact contact = new Contact(Address.parseAll("nowhere:1"), "");
-    Producer producer =
-        new BufferedProducer(
-            host,
-            new MapFetcher(host, contact),
-            contact,
-            "t",
-            1,
-            ProducerOptions.DEFAULT,
-            new HashSet<>());
-    var first = producer.send(Message.of("key", "order", new byte[0]));
+    var first = sendToTheLoop();
+    var behind = send("order");
+    var unrelated = send("other");
+
+    timeOut(first);
+    assertThat(behind).isCompletedExceptionally();
+    assertThat(unrelated).isNotDone();
+  }
+
+  @RepeatedTest(50)
+  void noSendThatIsMadeBeforeAFailureIsReportedGoesOn() throws InterruptedException {
+    var first = sendToTheLoop();
+    var early = new LinkedBlockingDeque<CompletableFuture<MessageId>>();
+    Thread sender = new Thread(() -> sendUntilDone(first, early));
+    sender.start();
+    early.add(early.take());
+
+    timeOut(first);
+    sender.join();
+    assertThat(early).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private void sendUntilDone(
+      CompletableFuture<?> first, Queue<CompletableFuture<MessageId>> early) {
+    try {
+      for (var later = send("order"); !first.isDone(); later = send("order")) {
+        early.add(later);
+      }
+    } catch (SendException refused) {
+      early.add(CompletableFuture.failedFuture(refused));
+    }
+  }
+
+  private CompletableFuture<MessageId> send(String subKey) {
+    return producer.send(Message.of("key", subKey, new byte[0]));
+  }
+
+  private CompletableFuture<MessageId> sendToTheLoop() {
+    var sent = send("order");
     while (!fake.tasks.isEmpty()) {
       fake.tasks.remove().run();
     }
-    var behind = producer.send(Message.of("key", "order", new byte[0]));
-    var unrelated = producer.send(Message.of("key", "other", new byte[0]));
+    return sent;
+  }
 
+  private void timeOut(CompletableFuture<MessageId> sent) {
     fake.now += 3_600 * Loop.SECOND;
-    while (!first.isDone()) {
+    while (!sent.isDone()) {
       fake.timers.remove().run();
     }
-    assertThat(behind).isCompletedExceptionally();
-    assertThat(unrelated).isNotDone();
   }
 }
