@@ -82,11 +82,15 @@ final class Redirects {
     }
   }
 
-  /** Only a first attempt that was already on its way: a later one shows that the news was lost. */
+  /**
+   * Only a first attempt that was already on its way: a later one shows that the news was lost. And
+   * no news settles a send that is old enough to have been forgotten.
+   */
   private boolean wasSettledByAMove(long producer, Lane sealed, Request.Append append) {
     Moves moves = toldOfMoves.get(producer);
     return moves != null
         && append.round() == 0
+        && append.stampMillis() >= term.lanes().forgottenBeforeMillis()
         && append.stampMillis() < moves.toldMillis
         && moves.lanes.contains(sealed);
   }
