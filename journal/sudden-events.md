@@ -69,7 +69,9 @@ but three pairs cannot rule out that it suffers more from one. The whole sale's 
 
 ## What is left
 - **Catching up doubles the load.** However slowly a crowd is let go, the last producers bring the whole delay's backlog. One entry is in flight, and a message
-  adds about 12 µs to its round, so entries of 3,000 take 35 ms while no thread is over half busy. Proposing the next entry before applying the last might take a third off that. Not built.
+  adds about 12 µs to its round, so entries of 3,000 take 35 ms while no thread is over half busy. We thought that proposing the next entry before applying the last would take a third off that.
+  So we timed each part of the round, in a sale on a busy machine. Of 18.6 ms for 870 messages, building and proposing the entry took 1.6 and applying and sending it 2.6.
+  The other 14 were the way to a follower's disk and back. It could save a seventh at most, and was not built.
 - **`stale-producers`** still cost lane-mates 153 ms as 12,000 wake, and the hot key 375. One loop must refuse them all.
   We could tell sleeping producers of a split beforehand. We did not: it would not reach those that relay, and the workload would stop testing stale maps.
 

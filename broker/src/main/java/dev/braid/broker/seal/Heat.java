@@ -10,7 +10,16 @@ import java.util.stream.IntStream;
  * Reads a lane's meter against what the lane can take. A heat of 1 is all of it: one worker never
  * idle, or the most that one lane may ask of its broker.
  *
- * <p>The hotter a lane, the sooner it is believed: a cliff in 10 ms, a creep in five seconds.
+ * <p>The hotter a lane, the sooner it is believed. Five rules can raise the alarm:
+ *
+ * <ul>
+ *   <li>{@link #cliff}: one step of 10 ms had far too much.
+ *   <li>{@link #sustained}: two spans in a row had too much. The longer they are, the less it
+ *       takes.
+ *   <li>{@link #behind}: its readers have a backlog, and more is coming.
+ *   <li>{@link #rising}: at its present slope it will soon have too much.
+ *   <li>{@link #heldUp}: for a second it has saved far too much, though little of it was fresh.
+ * </ul>
  */
 record Heat(Meter meter, double perMessage, double perByte) {
   /** A lane is hot if it was above {@code limit} in each of the last two spans of so many steps. */
@@ -23,17 +32,28 @@ record Heat(Meter meter, double perMessage, double perByte) {
           new Span(5, 0.85),
           new Span(25, 0.7),
           new Span(250, 0.6));
+
+  /** A span this long is believed whatever came before it. Shorter ones need a sudden growth. */
+  private static final int LONG_STEPS = 25;
+
+  /** How many times its usual load is sudden; and how many is enough, if there is a backlog. */
+  private static final double SUDDEN_FACTOR = 5;
+
+  private static final double BEHIND_FACTOR = 2;
+
+  /** Above this heat a split does not wait to hear from every log. */
+  private static final double URGENT = 0.8;
+
   private static final double CLIFF_LIMIT = 2.5;
   private static final int CLIFF_MESSAGES = 1_000;
-  private static final double URGENT = 0.8;
-  private static final double FLOWING_LIMIT = 1.5;
-  private static final int LONG_STEPS = 25;
-  private static final double SUDDEN_FACTOR = 5;
-  private static final double BEHIND_FACTOR = 2;
+
   private static final int SLOPE_STEPS = 5;
   private static final double SLOPE_FROM = 0.3;
   private static final double SOON_SECONDS = 0.3;
   private static final double SOON_LIMIT = 0.7;
+
+  private static final double HELD_UP_LIMIT = 1.5;
+
   private static final double BACKLOG_SECONDS = 0.012;
   private static final int BACKLOG_MESSAGES = 12;
 
@@ -65,7 +85,7 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * Haste is for the sake of lane-mates. A lane that is not {@code shared} among keys has none, and
    * meets the bursts that follow splits and stalls, so only long spans count.
    *
-   * @param settled whether its load is not just what its own birth held up
+   * @param settled false for a new lane, which may still be getting what its parent's seal held up
    * @param unreadNanos the work that its readers have yet to do, if they are keeping up
    */
   Optional<Alarm> alarm(boolean shared, boolean settled, long unreadNanos) {
@@ -76,7 +96,7 @@ record Heat(Meter meter, double perMessage, double perByte) {
         .or(() -> sustained(shared, sudden, slope))
         .or(() -> growth > BEHIND_FACTOR ? behind(slope, unreadNanos) : Optional.empty())
         .or(() -> rising(slope))
-        .or(this::flowing);
+        .or(this::heldUp);
   }
 
   /** One step is enough, if it had far too much and is no mere batch. */
@@ -129,11 +149,11 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * Sends that were held up are not offered as heat, and after a stall a sale may have no others.
    * But a burst is soon over, so a whole second of far too much is believed, whatever it is called.
    */
-  private Optional<Alarm> flowing() {
+  private Optional<Alarm> heldUp() {
     long latest = meter.savedInFact(2 * LONG_STEPS);
     long least = Math.min(latest, meter.savedInFact(4 * LONG_STEPS) - latest);
     double heat = least * perMessage / seconds(2 * LONG_STEPS);
-    if (heat <= FLOWING_LIMIT) {
+    if (heat <= HELD_UP_LIMIT) {
       return Optional.empty();
     }
     String reason =

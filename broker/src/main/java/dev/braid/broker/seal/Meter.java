@@ -12,7 +12,7 @@ public final class Meter {
   public static final long STEP_NANOS = 10 * Clock.MILLISECOND;
   public static final int LATELY_PER_SECOND = 10;
 
-  private static final int STEPS = 512;
+  static final int STEPS = 512;
 
   /** Fewer messages than this, in the last step or two, are no flood however slow the workers. */
   private static final int BUSY_MESSAGES = 24;
@@ -21,72 +21,6 @@ public final class Meter {
 
   /** So the sample's usual keys are those of the last two or three seconds. */
   private static final int USUAL_EVERY_STEPS = 8;
-
-  /**
-   * A running total, and what it was at the start of each step. After a stall, of clients or of
-   * this node, a burst only makes up for the lull. That is not heat, so it is left out, unless it
-   * is one key's alone.
-   */
-  private static final class Series {
-    private static final int MEMORY_STEPS = 1_000;
-
-    /** Less that keeps coming for two such spans is no stall: the load has fallen. */
-    private static final int FALLEN_STEPS = 75;
-
-    private static final double FALLEN_SHARE = 0.75;
-
-    final long[] marks = new long[STEPS];
-    long total;
-    private long lastMark;
-    private int steps;
-    private double usual;
-    private double owed;
-    private long spanCount;
-    private int spanSteps;
-    private boolean wasLow;
-
-    long inStep() {
-      return total - lastMark;
-    }
-
-    boolean isRepaying() {
-      return owed >= 1 && inStep() > usual;
-    }
-
-    void forgive() {
-      owed = 0;
-    }
-
-    void endStep(int slot) {
-      long count = inStep();
-      long repaid = (long) Math.max(0, Math.min(count - usual, owed));
-      owed += Math.max(0, usual - count) - repaid - owed / MEMORY_STEPS;
-      // A warm lane's chance lulls would add up, and hide the start of a flood.
-      owed = Math.max(0, owed - Math.max(0, Math.sqrt(usual) - 1) / 2);
-      steps = Math.min(steps + 1, MEMORY_STEPS);
-      usual += (count - usual) / steps;
-      total -= repaid;
-      marks[slot] = total;
-      lastMark = total;
-      spanCount += count;
-      if (++spanSteps == FALLEN_STEPS) {
-        endSpan();
-      }
-    }
-
-    /** Otherwise a busy spell's end would run up a debt, which would hide the next sale. */
-    private void endSpan() {
-      double mean = (double) spanCount / spanSteps;
-      boolean low = mean > 0 && mean < FALLEN_SHARE * usual;
-      if (low && wasLow) {
-        usual = mean;
-        owed = 0;
-      }
-      wasLow = low;
-      spanCount = 0;
-      spanSteps = 0;
-    }
-  }
 
   private final Series offered = new Series();
   private final Series offeredBytes = new Series();
@@ -125,6 +59,7 @@ public final class Meter {
     long target = now / STEP_NANOS;
     for (step = Math.max(step, target - STEPS); step < target; ) {
       int slot = (int) (++step % STEPS);
+      // A burst that is one key's alone is a sale, and repays nothing.
       if (offered.isRepaying() && sample.isTakenOver(offered.inStep())) {
         offered.forgive();
         offeredBytes.forgive();

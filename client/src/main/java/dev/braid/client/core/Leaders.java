@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A producer's guess at who leads each log, and at what the log's clock says. */
+/** A producer's guess at who leads each log. */
 final class Leaders {
   static final long ASK_NANOS = 150 * Clock.MILLISECOND;
 
@@ -17,7 +17,6 @@ final class Leaders {
     int asked;
     int questions;
     long questionedAt;
-    long clockOffsetMillis;
   }
 
   private final Map<Integer, Guess> guesses = new HashMap<>();
@@ -85,13 +84,5 @@ final class Leaders {
     guess.questionedAt = now;
     guess.questions = since > 2 * every ? 1 : guess.questions + 1;
     return guess.questions;
-  }
-
-  long clockOffsetMillis(int log) {
-    return guesses.get(log).clockOffsetMillis;
-  }
-
-  void setClockOffsetMillis(int log, long offset) {
-    guesses.get(log).clockOffsetMillis = offset;
   }
 }

@@ -40,14 +40,13 @@ public final class ProducerCore implements Link.Listener {
   private final Links links;
   private final NodeRouter router;
   private final Hedges hedges;
+  private final Stamps stamps;
   private final Leaders leaders = new Leaders();
   private final RoundTrips trips = new RoundTrips();
   private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
   private final List<Send> unrouted = new ArrayList<>();
   private LaneMap map;
   private int topicId;
-  private long clockOffsetMillis;
-  private boolean clockIsSet;
 
   /** Above every sequence number used so far, so that any lane can be started afresh. */
   private long sequences;
@@ -62,6 +61,7 @@ public final class ProducerCore implements Link.Listener {
     this.host = host;
     this.loop = host.loop();
     this.contact = contact;
+    this.stamps = new Stamps(loop);
     this.topic = topic;
     this.links = new Links(host, contact, this);
     this.router = new NodeRouter(host, links, directConnections);
@@ -165,15 +165,15 @@ public final class ProducerCore implements Link.Listener {
   }
 
   private void pump(Outbox outbox) {
-    if (outbox.paused || outbox.first() == null || (outbox.link == null && !aim(outbox))) {
+    if (outbox.paused
+        || outbox.first() == null
+        || (outbox.link == null && !aim(outbox))
+        || !stamps.areSet()) {
       return;
-    } else if (!clockIsSet) {
-      return; // A stamp from this machine's clock might be too old for a doubt to be settled.
     }
     for (Send send = outbox.launch(); send != null; send = outbox.launch()) {
       if (send.doubts++ == 0) {
-        send.stampMillis =
-            loop.wallMillis() + clockOffsetMillis + leaders.clockOffsetMillis(outbox.log());
+        send.stampMillis = stamps.nowIn(outbox.log());
       }
       send.sentAt = loop.nanos();
       Request append =
@@ -225,9 +225,8 @@ public final class ProducerCore implements Link.Listener {
       outboxes.get(took.lane()).tookNanos = took.millis() * Clock.MILLISECOND;
     } else if (reply instanceof Reply.Reached reached) {
       onReached(link, reached);
-    } else if (reply instanceof Reply.Welcome welcome && !clockIsSet) {
-      clockIsSet = true;
-      clockOffsetMillis = welcome.wallMillis() - loop.wallMillis();
+    } else if (reply instanceof Reply.Welcome welcome && !stamps.areSet()) {
+      stamps.set(welcome.wallMillis());
       List.copyOf(outboxes.values()).forEach(this::pump);
     } else if (reply instanceof Reply.Goodbye goodbye
         && goodbye.problem().code() != Problem.Code.UNAVAILABLE) {
@@ -326,8 +325,7 @@ public final class ProducerCore implements Link.Listener {
   }
 
   private void onTooOld(Outbox outbox, long sequence, Refusal.TooOld tooOld) {
-    leaders.setClockOffsetMillis(
-        outbox.log(), tooOld.logMillis() - loop.wallMillis() - clockOffsetMillis);
+    stamps.correct(outbox.log(), tooOld.logMillis());
     if (outbox.first().sequence == sequence && outbox.first().doubts > 0) {
       fail(outbox, "its lane no longer remembers it");
     } else {
