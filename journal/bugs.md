@@ -98,3 +98,4 @@
 | After a torn write, recovery read the whole of the last segment into one array. With `segment-bytes` near the size of the heap, the node could not have restarted. Sizes near 2 GiB, which overflow a segment's offsets, were accepted. | Reading the code. | `StoreTest.aTornTailIsJudged…`, `aSegmentTooLarge…` |
 | A send made in the few microseconds between an earlier one's failure and its report was stored, after a gap in its sub-key. | Reading the code. | `BufferedProducerTest.noSendThatIsMadeBefore…` |
 | A lane's chance lulls ran up a debt that hid the first 100 ms of a sale, and a quick split cut by messages from before it ([noticing.md](noticing.md#whose-messages-are-they)). | The audit; then its load, in the simulator. | `RepeatedSalesTest` |
+| A producer whose stamps were older than its lane's memory could not use a `Moved`, and waited for a refusal that the `Moved` had replaced. After 2 s a send that was never written failed as "unknown". | Reading the code. | `MovedTest.aProducerWhoseClock…` |
