@@ -93,15 +93,16 @@ The third fits the bad run: its stall of 270 ms came 3 s into the drain, and wou
 | **that, and one read for 30 ms after any slow commit** | 34, in a trial that held for 8 commits | 1 (seed 19: 132 ms) | |
 | halve at the second, and grow four times slower near the size that hurt | 27 | 0 | One burst as a drain begins, when its code is cold, would hold it back for 2 s. Reasoned, not measured. |
 
-**On real processes it is not confirmed.** The host took 9 to 21 cores in every run. `slow-drain` collapsed before its drain, with the old code and the new (both safe; sends failed in the second).
+**On real processes** the seed that had taken 7.5 s then took 3.9, again as a fresh VM's first run, and other keys' worst second of the drain was 46 ms, not 311. That is one run.
+Our own machine could show nothing: its host took 9 to 21 cores in every run. `slow-drain` collapsed before its drain, with the old code and the new (both safe; sends failed in the second).
 A smaller backlog, evicted from the page cache, took 11.6 s before and 10.3 s now, with live traffic far over 50 ms in both.
 
 The window never stays below one read, so a disk that one read overloads still delays live traffic.
 
 **Equal disks.** `ThrottleTest` failed in 5 of 18 seeds: one long sync made the leader hand over to a peer whose syncs took 80 ms too. A follower has one entry in hand at a time, so
-its disk looked fit unless a single sync took over half a second. The successor must now have kept up for a second, or be 12 entries ahead of the leader's disk.
-The second is for a busy machine, where no follower keeps up for that long; it is reasoned, and has no test of its own. We added it on a wrong guess: that this was why the runner's `slow-disk` caused no
-hand-over. But that fault ends all waiting syncs together every 200 ms, so they are never late for ten ticks in a row, and the leader does not think its disk slow. No write waited over 20 ms.
+its disk looked fit unless a single sync took over half a second. The successor must now have kept up for a second.
+We guessed wrongly that this was why the runner's `slow-disk` causes no
+hand-over, added a second rule, and took it out again. That fault ends all waiting syncs together every 200 ms, so they are never late for ten ticks in a row, and the leader does not think its disk slow. No write waited over 20 ms.
 
 **Evening out.** Workers that joined were still uneven after 5 s in 2 of 18 seeds, since a worker with two slices too many shed one with half the chance that it should. It is now 1 of 40.
 Those moves then took the turns of ones that relieve a strained worker (`SplittingTest.aKeyThatKeepsGrowing…`), so relief now comes first. That test still fails in one seed of eight, as it did

@@ -175,4 +175,4 @@ or in `ThrottleTest` and `ReliefTest`: when those two failed, the system was men
 
 `MovedTest` is this reader's. Its cases fail, in turn, if `Moved` completes no saved send, if a resend goes unrefused, and without the fix in [bugs.md](bugs.md).
 The second case's draft allowed 500 ms from the send, and took 502: it counted the 300 ms or more for which it holds the reply itself. It now allows 275 ms from the end of that fault, so more in all.
-*That change has had no second reader.*
+A second reader agrees: the draft timed the fault and not the system, and the bound is still far below the 2 s of silence that the test is there to catch.

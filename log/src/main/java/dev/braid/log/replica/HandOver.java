@@ -43,11 +43,6 @@ final class HandOver {
   /** Only a quick disk keeps up for this long. One that is as slow is not worth an election. */
   private static final long QUICK_FOR_NANOS = Clock.SECOND;
 
-  /**
-   * On a busy machine none keeps up for long, but a quicker one gets this far ahead of our disk.
-   */
-  private static final int QUICKER_BY_ENTRIES = 12;
-
   /** A poor network delays nobody in a log that has had no entry for this long. */
   private static final long IDLE_NANOS = Clock.SECOND;
 
@@ -140,7 +135,7 @@ final class HandOver {
     } else if (own.reach() == Standing.Reach.POOR && context.nanos() < usedUntil) {
       return anyone.filter(this::isInGoodStanding);
     } else if (slowDisk) {
-      return byReach(anyone).filter(this::hasQuickerDisk);
+      return byReach(anyone).filter(peer -> followers.hasKeptUp(peer, QUICK_FOR_NANOS));
     }
     return wanted.stream()
         .limit(1)
@@ -150,11 +145,6 @@ final class HandOver {
 
   private Stream<ReplicaId> byReach(Stream<ReplicaId> peers) {
     return peers.sorted(Comparator.comparing(peer -> raft.follower(peer).standing().reach()));
-  }
-
-  private boolean hasQuickerDisk(ReplicaId peer) {
-    return followers.hasKeptUp(peer, QUICK_FOR_NANOS)
-        || raft.matchIndex(peer) - tail.durableIndex() >= QUICKER_BY_ENTRIES;
   }
 
   private boolean isInGoodStanding(ReplicaId peer) {
