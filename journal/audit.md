@@ -4,7 +4,7 @@ Written by someone who wrote none of Braid, from the design's promises, `docs/` 
 code and tests, and the bench's checker, were not read. (The client's public package was read whole, bodies included.)
 There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the second check](#the-second-check).
 A third did the same after the next round of work: [the last check](#the-last-check). A fourth repeated it [after the crash's fix](#after-the-crashs-fix),
-a fifth [after the third round](#after-the-third-round), and a sixth [after its last two fixes](#after-the-last-two-fixes).
+a fifth [after the third round](#after-the-third-round), a sixth [after its last two fixes](#after-the-last-two-fixes), and a seventh [after the fourth round](#after-the-fourth-round).
 
 `audit/run` repeats it on one machine. [Its README](../audit/README.md) has the plan of faults for several.
 
@@ -59,7 +59,7 @@ Their seven promises are those above. These are their further claims.
 | 5 | A silent leader is replaced after 0.7 s; a send is retried for 60 s | In part: `BRIEF` allows 5 s, and `ANSWERED` 65 s |
 | 5 | Overload is pushed back on | No |
 | 6 | Lane-mates stay quiet in a split or a merge; a failure touches only what that node led | Yes: `QUIET`, on separate machines |
-| 6 | A leader with a slow disk hands over | No: it is caused, but that leader's keys are excused for as long as it leads |
+| 6 | A leader with a slow disk hands over, if a follower's is quick | No: it is caused, but that leader's keys are excused for as long as it leads |
 | 6 | Splitting stops at a depth of 16, or at 2,048 more lanes | No |
 | 7 | Seals go on while the controller is down | No: nothing times a seal |
 | README | A sale of 250,000 events a second | No: 2,500, on slow workers |
@@ -88,18 +88,34 @@ The seven promises, the driver and the checker are still unchanged.
 
 | where | claim | does the driver check it? |
 | --- | --- | --- |
-| 4 | No clock can shorten a producer's 2 minutes; wrong clocks may only make a send "unknown" sooner | In part: `STORED_ONCE`, with one clock an hour out for 6 s, and no answer lost meanwhile |
+| 4 | A wrong clock never causes a second copy; it may only make a send "unknown" sooner | In part: `STORED_ONCE`, with one clock an hour out for 6 s, and no answer lost meanwhile |
 | 6 | A leader that loses 10% of its packets gives way in 3 to 5 s, unless its traffic has surged | No rule does. It is read from the history |
 | 6 | The stall at a hand-back after a partition is fixed | Yes: `QUIET`, after three partitions |
 | architecture | A node that has just started gets no log or lane for 7 s | No rule does. Its logs are read from the history |
 | architecture | A cliff is believed in 10 ms; lane-mates are redirected first | Only by their effect: `QUIET`, in a sale's first second |
 | 6, protocol | A split key's sends may wait 20 ms for a packet and about a second for a redirect, and are sure of a quarter of a log that is behind | Only that they wait under 5 s: `BRIEF` |
-| architecture, protocol | A log that is late for a second sheds lanes, which later go home; `Moved` settles nothing | No: the load is too light to aim at it. Any move is held to the rules of order and `LINEAGE` |
+| architecture, protocol | A log that is late for a second sheds lanes, which later go home | No: the load is too light to aim at it. Any move is held to the rules of order and `LINEAGE` |
 | architecture | Reading a backlog yields to commits; a silent follower is read around | No: no group falls far behind |
 | protocol | A client hangs up on a node that ignores it for 3 s | Only by its effect: `QUIET` |
 | design | A merge never goes below the topic's starting lanes; a burst of resends is not heat; a worker shares its time fairly among its slices | No |
 | design | A replica is replaced at a pace that keeps promise 6 | Yes: `QUIET`, after the machine is destroyed, but with little to copy |
 | design | A single node says that it is unreplicated; an empty disk never founds a log | The second only: `audit/run`'s wipe |
+
+### What the fourth round added
+
+Listed at 13c8f65. The seven promises, the driver and the checker are still unchanged.
+
+| where | claim | does the driver check it? |
+| --- | --- | --- |
+| protocol | `Moved` settles the sends in doubt on each lane that it names, and they may get no other answer (it used to settle nothing) | Only by its effect: a wrong settlement would break `ACKNOWLEDGED_IS_STORED`, `NOT_WRITTEN_IS_TRUE`, `STORED_ONCE` or `NO_GAPS`, and a missing one `ANSWERED` or `BRIEF`. Run 32 had 86 moves, but the history does not say whether `Moved` settled any send |
+| protocol | `Moved`, like `Sealed`, says how far back its lanes remember | No: no send is that old. Nor does any rule object to a needless "unknown" |
+| 6 | A leader with a slow disk keeps its logs if no follower's is quick | No: only one disk is slowed |
+| 6 | When a log is behind, other lanes may take three quarters of each entry from a split key (reworded) | Only that its sends wait under 5 s: `BRIEF` |
+| architecture | Reads of a backlog start one at a time, halve when commits slow, and pause to see whether that helps; a slow slice leaves its pack | No: no group falls far behind |
+| architecture | One rule for restarts covers a torn tail, damage, a rollback and an empty disk | In part: `ACKNOWLEDGED_IS_STORED`, under power loss, a wipe and rollbacks. No block is torn or damaged |
+| architecture | A node that has been down for 30 s has its replicas replaced | That it happens: `cluster health` at the end. No rule times it |
+| operations | A segment is at most 1 GiB, and its index takes 24 bytes a message | No |
+| performance, scale | An idle node's memory, CPU and time to start; what forming and idling cost at 300 nodes | No |
 
 ## How it is judged
 
@@ -148,6 +164,9 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 28 | b8a6e3e, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,881 of 60,295 lost |
 | 29 | 22c984d, run by its author | four machines: only a rolling restart, one node every 18 s, each down for 2 s | 185,000 | **Passed**, `QUIET` too: 28 ms at worst in 99 s. No send failed |
 | 30 | 22c984d, run by its author | as 4 | 485,000 | Safe; worst write in a single fault 1.1 s. **Failed** `QUIET` in 1 of 213 s |
+| 31 | 13c8f65 | as 2, with 24% of its CPU stolen | 277,500 | safe |
+| 32 | 13c8f65 | as 4 | 485,000 | Safe; worst write in a single fault 1.0 s. **Failed** `QUIET` in 3 of 213 s |
+| 33 | 13c8f65, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,516 of 59,736 lost |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -287,6 +306,29 @@ The late sales were [reproduced in the simulator, and mended](noticing.md#whose-
 Its one bad second was 232 (101 ms), with a machine destroyed and not yet replaced, so that three logs needed both of their disks. Thirty milliseconds after a split, the two of them
 that needed node 1's stopped for 100 ms, and the log that could do without it took 40. So node 1's disk probably stalled, and the others' were slow. What every node does just then is to
 save its copy of the directory, with a rename. Nodes now do that half a second later, and in turns. That is a guess, so a node now also logs any sync that takes over 40 ms.
+
+### After the fourth round
+
+A seventh outsider made runs 31 to 33, once each. Load, faults, limits and seed were unchanged.
+**Promises 1 to 5 and 7 held. Promise 6 did not**: 3 bad seconds, and 117 ms at worst, against 1 and 101 ms in run 30.
+
+All 482,045 acknowledged messages were stored once and delivered in order, through 18 splits, 86 moves and 73 merges. None of the 2,364 that were "not written" was stored.
+The cluster ended healthy, on three nodes, whose logs show no crash; the destroyed one's log went with it.
+
+| bad second of run 32 | p99, to delivery | what happened |
+| --- | --- | --- |
+| 28 | 50.5 ms | A sale began while node 1 had no power. The last sale's open orders put 69 messages in one lane in 36 ms, and its split was committed 70 ms in; 10 lane-mates' messages were late |
+| 96 | 58 ms | A sale began, 0.3 s after logs 0 and 1 were handed back. The new merchant's lane split 170 ms in, at 114% of what it can take; 12 lane-mates' messages were late, and 2 more beside the last sale's open orders |
+| 147 | 117 ms | A sale began, with no fault in force, 3 s after a clock was put right. The last sale's open orders put 165 messages in one lane in 77 ms, before it split; 24 lane-mates' messages were late, by up to 160 ms |
+
+- **A sale's first second missed again, in 3 sales of 15**; in run 30 none did. Every late message was in a lane that split, or in its children, and acknowledgements kept p99 within 29 ms.
+  They probably waited for the parent's one worker, which takes over 1 ms a message. In second 147 the leader was node 4, whose log is lost, so its reasons are not known.
+- Nothing points at the machines. The clients' and the three surviving nodes had under 1% of their CPU stolen, and those three logged no slow sync but on the disk that was slowed.
+  The clients, node 2 and node 3 retransmitted one packet between them in those seconds; there are no such figures for nodes 1 and 4.
+- Run 30's stall after a split, with a machine destroyed, was not seen: 31 ms at worst. Nor were findings 1 and 3.
+- The lossy leader gave way in 3.0 s, the delayed one in 0.6 s, and the one with a slow disk within 1.1 s.
+- With several nodes failing at once, which promise 5 does not cover, writes waited up to 8.5 s, against 7.2 s in run 27. Two nodes were off for nearly 6 s, and took 3 s to be ready.
+- Run 31's times are not judged, since its host was crowded. About 70 of its seconds were bad, 496 ms at worst. They were not traced.
 
 ### Where the audit itself was wrong
 
