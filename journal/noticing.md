@@ -35,7 +35,16 @@ So a lane now remembers whose messages it usually has (`Sample`), and a key that
 The readers' backlog matters because a worker has other lanes too: one at 100% is really at 130%. The sample had been at least 48 messages, so a quick alarm
 on a slow lane cut it by what came *before* the sale, and gave half its children to idle lane-mates. `RepeatedSalesTest` holds all this.
 
-**Wrong guess.** That it was the merge, since we first saw it in a second sale. The first sale of a run was the worst.
+**Two more, from the next audit.** It still had three late sales of fifteen, where the one before had none. In the worst, a lane took 70 messages before it began to count.
+
+| the cause | lane-mates' worst second, simulated | the rule |
+| --- | --- | --- |
+| After a merge, every producer's map still names the last sale's lanes. So a key's next sale begins with sends that are refused and sent again, and a resend was not heat. The more producers, the longer the sale was unseen. | 109 to 300 ms with 200 producers; now under 40 | A send that is promptly turned away to a single successor is fresh again. |
+| The quick rules waited for a new lane to be 750 ms old. A second key's sale could begin in the lane-mates' child of the first. | 140 ms; now under 50 | They wait 150 ms, as under a new leader. |
+
+Making *every* promptly rerouted send fresh failed `ReliefTest`, by more refusals than it allows. And testing whether the key is still split did nothing: a map that is half mended says that it is.
+
+**Wrong guess.** That it was only the merge, since we first saw it in a second sale; and then, when first sales failed too, that it was not the merge at all.
 
 The price: workers that really slow down are believed two seconds late, and a second flood on a key that is still split waits half a second.
 

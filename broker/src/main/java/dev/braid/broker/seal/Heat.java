@@ -85,11 +85,10 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * Haste is for the sake of lane-mates. A lane that is not {@code shared} among keys has none, and
    * meets the bursts that follow splits and stalls, so only long spans count.
    *
-   * @param settled false for a new lane, which may still be getting what its parent's seal held up
    * @param unreadNanos the work that its readers have yet to do, if they are keeping up
    */
-  Optional<Alarm> alarm(boolean shared, boolean settled, long unreadNanos) {
-    double growth = shared ? growth(settled) : 0;
+  Optional<Alarm> alarm(boolean shared, long unreadNanos) {
+    double growth = shared ? growth() : 0;
     boolean sudden = growth > SUDDEN_FACTOR;
     double slope = sudden && isRising() ? slope(SLOPE_STEPS) : 0;
     return (sudden ? cliff() : Optional.<Alarm>empty())
@@ -204,10 +203,10 @@ record Heat(Meter meter, double perMessage, double perByte) {
    * How many times its usual load the lane has now. A lane that is already warm swings widely from
    * moment to moment on a busy machine, so only longer spans can say that it has grown.
    */
-  private double growth(boolean settled) {
+  private double growth() {
     if (meter.age() < 3 * LONG_STEPS) {
-      // The last leader may have died as a sale began, and took what was usual with it.
-      return settled && meter.age() > 3 * SLOPE_STEPS ? Double.MAX_VALUE : 0;
+      // Nothing is usual yet, in a new lane or under a new leader. But a birth's burst is over.
+      return meter.age() > 3 * SLOPE_STEPS ? Double.MAX_VALUE : 0;
     }
     return over(0, 2) / Math.max(usual(), Double.MIN_NORMAL);
   }

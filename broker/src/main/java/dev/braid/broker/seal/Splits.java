@@ -69,12 +69,12 @@ final class Splits {
     }
     Heat heat = Heat.of(meter, feeds.readersOf(lane, true).costNanos(), term.tuning());
     boolean shared = !lane.info().range().isWithinOneKey();
-    boolean young = isSettling(lane);
+    boolean young = term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
     meter.floodAt(shared ? heat.floodMessages() : Long.MAX_VALUE);
     if (meter.latestMessages() == 0 && meter.savedInFact(2) == 0) {
       return Optional.empty();
     }
-    return heat.alarm(shared, !young, feeds.unreadNanos(lane, 0))
+    return heat.alarm(shared, feeds.unreadNanos(lane, 0))
         .flatMap(
             alarm -> {
               double rate = alarm.heat() / heat.perMessage();
@@ -98,12 +98,6 @@ final class Splits {
                   alarm.urgent(),
                   alarm.reason());
             });
-  }
-
-  /** Whether it may still be meeting what its own birth held up. Merged lanes were quiet. */
-  private boolean isSettling(Lane lane) {
-    return term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS
-        && lane.birth().cause().filter(Seal.Kind.MERGE::equals).isEmpty();
   }
 
   /** For {@link LoadShedder}, which has chosen how many. */

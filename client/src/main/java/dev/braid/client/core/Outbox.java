@@ -1,6 +1,7 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -12,6 +13,9 @@ import java.util.List;
  */
 final class Outbox {
   private static final int WINDOW_BYTES = 2 << 20;
+
+  /** Enough for a send to linger, and to be refused. */
+  private static final long PROMPT_NANOS = 40 * Clock.MILLISECOND;
 
   final long lane;
   private final ArrayDeque<Send> flying = new ArrayDeque<>();
@@ -119,6 +123,13 @@ final class Outbox {
           return;
         }
       }
+    }
+  }
+
+  /** If its sends have lost no time here, their next lane is to count them as heat. */
+  void refreshIfPrompt(long now) {
+    if (round == 0 && now - progressAt < PROMPT_NANOS) {
+      flying.forEach(send -> send.resent = false);
     }
   }
 

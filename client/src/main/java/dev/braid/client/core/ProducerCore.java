@@ -293,6 +293,10 @@ public final class ProducerCore implements Link.Listener {
       fail(outbox, "its lane was sealed, and no longer remembers it");
       return;
     }
+    if (sealed.successors().lanes().size() == 1) {
+      // A key's next sale begins with every producer being turned away from the last one's lanes.
+      outbox.refreshIfPrompt(loop.nanos());
+    }
     reroute(outbox);
   }
 

@@ -27,7 +27,7 @@ public sealed interface Request {
    * @param floor the lowest sequence number that the producer still waits for; those below are void
    * @param stampMillis when it was first sent to this lane, on the brokers' clock
    * @param round echoed in a refusal, so that the producer can tell old refusals from new
-   * @param resent whether it has been sent before, to any lane; resends are not heat
+   * @param resent whether it was held up, or has been sent before; resends are not heat
    */
   @Tag(2)
   record Append(

@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +8,11 @@ import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.cluster.SimProducer;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +49,43 @@ class RepeatedSalesTest {
     assertThat(shop.seals(Seal.Kind.MERGE)).isNotEmpty();
     assertThat(quiet.acknowledgements().worstSecondP99()).isLessThan(QUIET_MILLIS);
     assertThat(quiet.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
+  }
+
+  /** Its first thousands of sends are all refused by the last sale's lanes, and sent again. */
+  @Test
+  void aSecondSaleIsNoticedThoughEveryProducersMapIsFromTheFirst() {
+    Shop shop = new Shop(1, 3, 3, TopicSettings.DEFAULT, LogSettings.DEFAULT, quickToMerge());
+    Crew ledger = shop.ledger(16, MILLISECOND);
+    List<SimProducer> crowd =
+        Stream.generate(() -> shop.cluster.producer(Shop.TOPIC)).limit(200).toList();
+    Traffic mates = shop.matesOf("hot").at(100);
+    Traffic sale = shop.merchant("hot").from(crowd).ofOrdersAtOnce(10_000);
+    shop.run(3);
+    for (int i = 0; i < 2; i++) {
+      sale.at(3_000);
+      shop.run(2);
+      sale.stop();
+      shop.run(12);
+      assertThat(shop.hasItsStartingRanges()).isTrue();
+    }
+    shop.close();
+
+    assertThat(mates.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
+  }
+
+  @Test
+  void aSaleIsNoticedInALaneThatAnotherHasOnlyJustLeftBehind() {
+    Shop shop = new Shop(3, 1);
+    Crew ledger = shop.ledger(24, MILLISECOND);
+    Traffic mates = shop.everyone().at(200);
+    shop.run(3);
+    shop.merchant("first").at(2_500);
+    shop.run(0.25);
+    shop.merchant("second").at(2_500);
+    shop.run(2);
+    shop.close();
+
+    assertThat(mates.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
   }
 
   /** The key of one of a few open orders. One that is finished gives its place to a new one. */
