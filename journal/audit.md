@@ -4,7 +4,8 @@ Written by someone who wrote none of Braid, from the design's promises, `docs/` 
 code and tests, and the bench's checker, were not read. (The client's public package was read whole, bodies included.)
 There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the second check](#the-second-check).
 A third did the same after the next round of work: [the last check](#the-last-check). A fourth repeated it [after the crash's fix](#after-the-crashs-fix),
-a fifth [after the third round](#after-the-third-round), a sixth [after its last two fixes](#after-the-last-two-fixes), and a seventh [after the fourth round](#after-the-fourth-round).
+a fifth [after the third round](#after-the-third-round), a sixth [after its last two fixes](#after-the-last-two-fixes), a seventh [after the fourth round](#after-the-fourth-round),
+and an eighth [after the fix for second sales](#after-the-fix-for-second-sales).
 
 `audit/run` repeats it on one machine. [Its README](../audit/README.md) has the plan of faults for several.
 
@@ -103,7 +104,7 @@ The seven promises, the driver and the checker are still unchanged.
 
 ### What the fourth round added
 
-Listed at 13c8f65. The seven promises, the driver and the checker are still unchanged.
+Listed at 13c8f65, and the last two rows at 8d91de9. The seven promises, the driver and the checker are still unchanged.
 
 | where | claim | does the driver check it? |
 | --- | --- | --- |
@@ -116,6 +117,8 @@ Listed at 13c8f65. The seven promises, the driver and the checker are still unch
 | architecture | A node that has been down for 30 s has its replicas replaced | That it happens: `cluster health` at the end. No rule times it |
 | operations | A segment is at most 1 GiB, and its index takes 24 bytes a message | No |
 | performance, scale | An idle node's memory, CPU and time to start; what forming and idling cost at 300 nodes | No |
+| 6 | A sudden flood is believed at once in a lane that is 150 ms old (it was about a second) | Only by its effect: `QUIET`, when a sale meets a new lane. The load does not aim at that |
+| protocol | A send that a merge or a move promptly turns away is fresh again, and so counts as heat | Only by its effect: `QUIET`, as a key's next sale begins, and with only eight producers. No rule objects to a needless split |
 
 ## How it is judged
 
@@ -167,6 +170,8 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 31 | 13c8f65 | as 2, with 24% of its CPU stolen | 277,500 | safe |
 | 32 | 13c8f65 | as 4 | 485,000 | Safe; worst write in a single fault 1.0 s. **Failed** `QUIET` in 3 of 213 s |
 | 33 | 13c8f65, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,516 of 59,736 lost |
+| 34 | 8d91de9 | as 4 | 485,000 | Safe; worst write in a single fault 1.0 s. **Failed** `QUIET` in 1 of 213 s |
+| 35 | 8d91de9 | as 2, with 28% of its CPU stolen | 277,500 | safe |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -329,6 +334,30 @@ The cluster ended healthy, on three nodes, whose logs show no crash; the destroy
 - The lossy leader gave way in 3.0 s, the delayed one in 0.6 s, and the one with a slow disk within 1.1 s.
 - With several nodes failing at once, which promise 5 does not cover, writes waited up to 8.5 s, against 7.2 s in run 27. Two nodes were off for nearly 6 s, and took 3 s to be ready.
 - Run 31's times are not judged, since its host was crowded. About 70 of its seconds were bad, 496 ms at worst. They were not traced.
+
+### After the fix for second sales
+
+Two more causes of late sales were [mended](noticing.md#whose-messages-are-they), so an eighth outsider made runs 34 and 35, once each. Load, faults, limits and seed were unchanged.
+The run with no fsync was not repeated: the disk's code has not changed since run 33.
+**Promises 1 to 5 and 7 held. Promise 6 did not**: 1 bad second, of 51 ms, against 3 and 117 ms in run 32.
+
+All 482,198 acknowledged messages were stored once and delivered in order, through 20 splits, 88 moves and 75 merges. None of the 2,487 that were "not written" was stored.
+The cluster ended healthy, on three nodes, whose logs show no crash; the destroyed one's log went with it.
+
+| bad second of run 34 | p99 | what happened |
+| --- | --- | --- |
+| 34 | 51 ms to delivery, 46 to acknowledgement | No fault and no sale. Log 1 was handed back to node 1, 7 s after its restart from a power loss. 12 sends made within 33 ms were late, all on that log and all before node 1 said that it led; the slowest took 77 ms |
+
+- The hand-back is the likely cause, but why it took so long is not known. Node 1 logged no slow sync, and had 1% of its CPU stolen over the run; the clients had 2%.
+  The clients, node 2 and node 3 retransmitted nothing just then; there are no such figures for nodes 1 and 4. Run 12's second 30 was also a hand-back after a power loss.
+- **No sale missed**, and every other judged second kept p99 under 50 ms. But none missed in run 30 either, so one run does not prove the fix. Nor were run 32's three bad seconds all tried alike,
+  since the faults drift by a second or so against the sales:
+  - Second 28 was judged, and took 22 ms.
+  - Second 96 took 76 ms over all quiet keys, and at most 29 ms without those that the delayed leader excused.
+  - Second 147 was not judged, since two nodes lost power 0.4 s into it. Its first 0.3 s took 24 ms.
+- Findings 1 and 3 were not seen. The lossy leader was seen replaced within 3.2 s, the delayed one within 1.5 s, and the one with a slow disk within 1.1 s. The destroyed machine's replicas were replaced in 33 s.
+- With several nodes failing at once, which promise 5 does not cover, writes waited up to 8.2 s.
+- Run 35's times are not judged, since its host was crowded. About 100 of its seconds were bad after warm-up, 874 ms at worst. They were not traced.
 
 ### Where the audit itself was wrong
 

@@ -176,3 +176,5 @@ or in `ThrottleTest` and `ReliefTest`: when those two failed, the system was men
 `MovedTest` is this reader's. Its cases fail, in turn, if `Moved` completes no saved send, if a resend goes unrefused, and without the fix in [bugs.md](bugs.md).
 The second case's draft allowed 500 ms from the send, and took 502: it counted the 300 ms or more for which it holds the reply itself. It now allows 275 ms from the end of that fault, so more in all.
 A second reader agrees: the draft timed the fault and not the system, and the bound is still far below the 2 s of silence that the test is there to catch.
+
+In 8d91de9 `CliffHeatTest` and `HeldUpHeatTest` lost `Heat.alarm`'s argument `settled`. A reader who wrote none of it finds both as strict: their inputs and assertions are the same, the first asks at step 100, where the argument was never read, and the second passed `true`, which is now the only behaviour.
