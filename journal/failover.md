@@ -134,6 +134,9 @@ after the changes above, had a worst second of 36 ms.
 All 39 faults struck. The long waits did not come back, which fits starvation; but the code had changed too, so it is not proof.
 The last run says little about delivery: its group is paused so often that 85% of deliveries are excused.
 
+Each ran once more at 49188f4, on such a VM. All were safe, failed no send, and no write waited over 0.9 s. `faults-at-drains` passed (48 ms). `faults-at-splits` had one bad second
+of 200 (60 ms), 8 s in, as the first killed node was starting again. `faults-at-merges` had two of 270 (51 and 68 ms), in the cold nodes' first sale, before any fault.
+
 ## The 51.6 s
 
 [Confirmed](chaos.md): a restart while a second replica was down. We hunted for any other long wait with 200 single faults and 200 overlapping pairs, of 11 kinds, during
