@@ -94,6 +94,8 @@ The third fits the bad run: its stall of 270 ms came 3 s into the drain, and wou
 | halve at the second, and grow four times slower near the size that hurt | 27 | 0 | One burst as a drain begins, when its code is cold, would hold it back for 2 s. Reasoned, not measured. |
 
 **On real processes** the seed that had taken 7.5 s then took 3.9, again as a fresh VM's first run, and other keys' worst second of the drain was 46 ms, not 311. That is one run.
+**From a cold disk it misses.** With six brokers on one 8-core VM and one disk, 580,000 messages of 1 KB were evicted from the page cache. They drained in 10 s, in which the disk
+read 936 MB, and other keys' p99 was 39 to 142 ms in each second, against 20 before. The drain's limit was 2.5 s. We did not find whether the disk or the cores were full.
 Our own machine could show nothing: its host took 9 to 21 cores in every run. `slow-drain` collapsed before its drain, with the old code and the new (both safe; sends failed in the second).
 A smaller backlog, evicted from the page cache, took 11.6 s before and 10.3 s now, with live traffic far over 50 ms in both.
 

@@ -47,4 +47,13 @@ The same command, on 10efafc, before the round's last fixes. Builds and tests ra
 **Safe.** 345 faults; 10,907,981 messages sent, none failed, no violation, and no node crashed. The double fault is now named as an outage of 43 s.
 
 **It failed, as not brief.** After all seven nodes were killed, a write waited 5.6 s beyond the outage, against 5. They were starting cold, on a starved machine, with 85,000 sends waiting.
-And they took that backlog for overload, and made 62 more lanes in four seconds. [That is fixed](relief.md), but the hour has not been run again, so we do not know that it would now pass.
+And they took that backlog for overload, and made 62 more lanes in four seconds. [That is fixed](relief.md).
+
+## The fourth hour
+The same command, on 49188f4, alone on an 8-core VM. One change to noticing a sale, one to redirects, and the removal of a rule for hand-overs came after it.
+
+**Safe.** 352 faults; 10,908,176 messages sent, none failed, no violation, and no node crashed. Lanes peaked at 73. The double fault was an outage of 42 s, as before.
+
+**It failed again, and in the same place**: 5.5 s beyond the outage, against 5, after all eight nodes were killed as a sale began. So the needless seals were not the whole cause.
+The nodes took 4 s to serve, and then 5 more to clear 60,000 waiting sends on cold code. Each was also rehearsing, for 2.6 to 4.5 s, on the same eight cores.
+A node that already has real work could put its rehearsal off. That is not tried. Promise 5 does not cover the loss of every node, but the run's own bound does, and it stands.
