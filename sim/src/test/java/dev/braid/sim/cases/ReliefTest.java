@@ -2,7 +2,6 @@ package dev.braid.sim.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LaneInfo;
@@ -74,7 +73,9 @@ class ReliefTest {
 
   @Test
   void lanesThatWereShedStayAwayWhileTheirLoadLastsAndThenGoHome() {
-    start(new Shop(16, 16 * 20, TopicSettings.DEFAULT, LogSettings.DEFAULT, quietAfter(3)), 100);
+    start(
+        new Shop(16, 16 * 20, TopicSettings.DEFAULT, LogSettings.DEFAULT, Shop.mergingAfter(3)),
+        100);
     Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(4_000);
     shop.run(6);
     long relieved = shop.world.now();
@@ -91,7 +92,8 @@ class ReliefTest {
 
   @Test
   void lanesThatFallQuietTogetherAreNotAllLetHome() {
-    start(new Shop(3, 3 * 20, TopicSettings.DEFAULT, LogSettings.DEFAULT, quietAfter(3)), 100);
+    start(
+        new Shop(3, 3 * 20, TopicSettings.DEFAULT, LogSettings.DEFAULT, Shop.mergingAfter(3)), 100);
     int home = shop.startingLaneOf("hot").log();
     from(shop.merchants(aKeyForEachLaneOfOneLog())).at(3_000);
     shop.run(9);
@@ -202,18 +204,5 @@ class ReliefTest {
         .mapToInt(it -> it.broker().view().logs().stream().mapToInt(LogInfo::term).sum())
         .max()
         .orElseThrow();
-  }
-
-  private static Tuning quietAfter(int seconds) {
-    Tuning usual = Tuning.DEFAULT;
-    return new Tuning(
-        usual.logsPerNode(),
-        usual.commitPaceNanos(),
-        usual.laneMessagesPerSecond(),
-        usual.laneBytesPerSecond(),
-        1_000L * seconds,
-        usual.producerWindowMillis(),
-        usual.replaceAfterMillis(),
-        usual.diskReserveBytes());
   }
 }

@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
@@ -33,7 +32,8 @@ class RepeatedSalesTest {
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3, 4})
   void smallSalesOnSlowWorkersSpareEveryOtherKey(long seed) {
-    Shop shop = new Shop(seed, 4, 8, TopicSettings.DEFAULT, LogSettings.DEFAULT, quickToMerge());
+    Shop shop =
+        new Shop(seed, 4, 8, TopicSettings.DEFAULT, LogSettings.DEFAULT, Shop.mergingAfter(3));
     Crew ledger = shop.ledger(10, 1_080_000);
     Traffic quiet =
         shop.traffic(openOrders(shop, () -> "quiet-" + shop.world.dice().nextInt(500))).at(1_000);
@@ -54,7 +54,7 @@ class RepeatedSalesTest {
   /** Its first thousands of sends are all refused by the last sale's lanes, and sent again. */
   @Test
   void aSecondSaleIsNoticedThoughEveryProducersMapIsFromTheFirst() {
-    Shop shop = new Shop(1, 3, 3, TopicSettings.DEFAULT, LogSettings.DEFAULT, quickToMerge());
+    Shop shop = new Shop(1, 3, 3, TopicSettings.DEFAULT, LogSettings.DEFAULT, Shop.mergingAfter(3));
     Crew ledger = shop.ledger(16, MILLISECOND);
     List<SimProducer> crowd =
         Stream.generate(() -> shop.cluster.producer(Shop.TOPIC)).limit(200).toList();
@@ -99,18 +99,5 @@ class RepeatedSalesTest {
       }
       return keys[order];
     };
-  }
-
-  private static Tuning quickToMerge() {
-    Tuning usual = Tuning.DEFAULT;
-    return new Tuning(
-        usual.logsPerNode(),
-        usual.commitPaceNanos(),
-        usual.laneMessagesPerSecond(),
-        usual.laneBytesPerSecond(),
-        3_000,
-        usual.producerWindowMillis(),
-        usual.replaceAfterMillis(),
-        usual.diskReserveBytes());
   }
 }

@@ -72,6 +72,20 @@ final class Shop {
     return new Shop(nodes, lanes, TopicSettings.DEFAULT.withSplitting(false));
   }
 
+  /** The usual tuning, but for how long lanes must be quiet. */
+  static Tuning mergingAfter(int seconds) {
+    Tuning usual = Tuning.DEFAULT;
+    return new Tuning(
+        usual.logsPerNode(),
+        usual.commitPaceNanos(),
+        usual.laneMessagesPerSecond(),
+        usual.laneBytesPerSecond(),
+        1_000L * seconds,
+        usual.producerWindowMillis(),
+        usual.replaceAfterMillis(),
+        usual.diskReserveBytes());
+  }
+
   Crew crew(String name, GroupSettings settings) {
     return new Crew(cluster, cluster.group(TOPIC, name, settings));
   }
