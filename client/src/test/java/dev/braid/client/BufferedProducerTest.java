@@ -2,14 +2,10 @@ package dev.braid.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
-import dev.braid.client.core.MapFetcher;
-import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.port.Loop;
-import java.util.HashSet;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -18,16 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class BufferedProducerTest {
   private final FakeHost fake = new FakeHost();
-  private final Contact contact = new Contact(Address.parseAll("nowhere:1"), "");
-  private final Producer producer =
-      new BufferedProducer(
-          fake.host,
-          new MapFetcher(fake.host, contact),
-          contact,
-          "t",
-          1,
-          ProducerOptions.DEFAULT,
-          new HashSet<>());
+  private final Producer producer = FakeProducers.on(fake, ProducerOptions.DEFAULT);
 
   /** If it were told later, a send made in between could be stored with it still unanswered. */
   @Test

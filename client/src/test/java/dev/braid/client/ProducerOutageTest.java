@@ -2,11 +2,8 @@ package dev.braid.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
-import dev.braid.client.core.MapFetcher;
 import dev.braid.protocol.Limits;
-import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
@@ -17,7 +14,6 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Result;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -33,16 +29,8 @@ class ProducerOutageTest {
   private static final String WORKING_KEY = keyIn(Range.ALL.part(1, 2));
 
   private final FakeHost fake = new FakeHost();
-  private final Contact contact = new Contact(Address.parseAll("node:1"), "");
   private final Producer producer =
-      new BufferedProducer(
-          fake.host,
-          new MapFetcher(fake.host, contact),
-          contact,
-          "t",
-          1,
-          ProducerOptions.DEFAULT.withBufferBytes(1 << 30),
-          new HashSet<>());
+      FakeProducers.on(fake, ProducerOptions.DEFAULT.withBufferBytes(1 << 30));
 
   @BeforeEach
   void connect() {
@@ -53,7 +41,7 @@ class ProducerOutageTest {
                 new Routes.ToLane(SILENT_LANE, 0, Range.ALL.part(0, 2)),
                 new Routes.ToLane(WORKING_LANE, 0, Range.ALL.part(1, 2))),
             List.of(new Routes.ToLog(1, 1, 1, List.of(1))),
-            List.of(new Routes.ToNode(1, contact.seeds().get(0))));
+            List.of(new Routes.ToNode(1, FakeProducers.SEED)));
     answer(new Reply.Answer(1, new Result.TopicMap(1, List.of(), routes)));
     answer(new Reply.Welcome(Limits.PROTOCOL_VERSION, 1, 0));
   }

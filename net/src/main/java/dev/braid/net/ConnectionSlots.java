@@ -89,7 +89,7 @@ public final class ConnectionSlots {
     return seated.getOrDefault(addressOf(socket), Map.of()).size();
   }
 
-  /** Only while a place is taken: an idle node sleeps. */
+  /** Only while a slot is taken: an idle node sleeps. */
   private void sweepSoon() {
     if (!sweepDue && count > 0 && !sweeper.isShutdown()) {
       sweepDue = true;

@@ -45,7 +45,7 @@ public final class Proposals implements Lanes.Outcomes {
   private final NodeContext node;
   private final Replica replica;
 
-  /** Each is a {@link Pending} or an {@link PendingCommand}. */
+  /** Each is a {@link Pending} or a {@link PendingCommand}. */
   private final ArrayDeque<Object> queued = new ArrayDeque<>();
 
   /**

@@ -24,7 +24,9 @@ public final class DirectoryCopy {
   private static final long BEAT_NANOS = 250 * Clock.MILLISECOND;
   private static final long LOST_NANOS = 600 * Clock.MILLISECOND;
   private static final long SAVE_NANOS = Clock.SECOND;
-  private static final int SAVE_TURNS = 5;
+  private static final long SETTLE_NANOS = 500 * Clock.MILLISECOND;
+  private static final long TURN_NANOS = 100 * Clock.MILLISECOND;
+  private static final int TURNS = 5;
   private static final int FOUNDERS = 3;
   private static final String FILE = "directory";
 
@@ -111,9 +113,7 @@ public final class DirectoryCopy {
           folder, FILE, SmallFile.encode(Saved.CODEC, new Saved(node.id(), directory.image())));
       folder.sync(() -> saveAt = node.nanos() + SAVE_NANOS);
     } else if (directory.version() == savedVersion && savedVersion > 0) {
-      saveAt =
-          Math.max(
-              saveAt, now + (SAVE_TURNS + node.id() % SAVE_TURNS) * SAVE_NANOS / (2 * SAVE_TURNS));
+      saveAt = Math.max(saveAt, now + SETTLE_NANOS + node.id() % TURNS * TURN_NANOS);
     }
   }
 

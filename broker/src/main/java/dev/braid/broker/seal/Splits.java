@@ -69,35 +69,37 @@ final class Splits {
     }
     Heat heat = Heat.of(meter, feeds.readersOf(lane, true).costNanos(), term.tuning());
     boolean shared = !lane.info().range().isWithinOneKey();
-    boolean young = term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
     meter.floodAt(shared ? heat.floodMessages() : Long.MAX_VALUE);
     if (meter.latestMessages() == 0 && meter.savedInFact(2) == 0) {
       return Optional.empty();
     }
     return heat.alarm(shared, feeds.unreadNanos(lane, 0))
-        .flatMap(
-            alarm -> {
-              double rate = alarm.heat() / heat.perMessage();
-              // More lanes than there are workers to read them help only the brokers.
-              long useful =
-                  Math.max(
-                      feeds.readersOf(lane, true).spareWorkers() + 1L,
-                      Math.round(rate / term.tuning().laneMessagesPerSecond() / CHILD_HEAT));
-              int ways =
-                  fitToLogs(
-                      Math.clamp(
-                          Math.min((long) Math.ceil(alarm.heat() / CHILD_HEAT), useful),
-                          2,
-                          young && !shared ? SETTLING_WAYS : MAX_WAYS));
-              return plan(
-                  lane,
-                  Cuts.levelled(
-                      Cuts.of(lane.info().range(), meter.sample(alarm.steps()), ways, List.of())),
-                  rate,
-                  1.0 / ways,
-                  alarm.urgent(),
-                  alarm.reason());
-            });
+        .flatMap(alarm -> planFor(lane, heat, alarm));
+  }
+
+  private Optional<Plan> planFor(Lane lane, Heat heat, Heat.Alarm alarm) {
+    boolean young = term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
+    boolean settling = young && lane.info().range().isWithinOneKey();
+    double rate = alarm.heat() / heat.perMessage();
+    // More lanes than there are workers to read them help only the brokers.
+    long useful =
+        Math.max(
+            feeds.readersOf(lane, true).spareWorkers() + 1L,
+            Math.round(rate / term.tuning().laneMessagesPerSecond() / CHILD_HEAT));
+    int ways =
+        fitToLogs(
+            Math.clamp(
+                Math.min((long) Math.ceil(alarm.heat() / CHILD_HEAT), useful),
+                2,
+                settling ? SETTLING_WAYS : MAX_WAYS));
+    return plan(
+        lane,
+        Cuts.levelled(
+            Cuts.of(lane.info().range(), heat.meter().sample(alarm.steps()), ways, List.of())),
+        rate,
+        1.0 / ways,
+        alarm.urgent(),
+        alarm.reason());
   }
 
   /** For {@link LoadShedder}, which has chosen how many. */
