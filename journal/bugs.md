@@ -100,3 +100,4 @@
 | A lane's chance lulls ran up a debt that hid the first 100 ms of a sale, and a quick split cut by messages from before it ([noticing.md](noticing.md#whose-messages-are-they)). | The audit; then its load, in the simulator. | `RepeatedSalesTest` |
 | A producer whose stamps were older than its lane's memory could not use a `Moved`, and waited for a refusal that the `Moved` had replaced. After 2 s a send that was never written failed as "unknown". | Reading the code. | `MovedTest.aProducerWhoseClock…` |
 | A key's second sale went unnoticed until every producer had been turned away from the first one's lanes; and so did a sale in a lane under 750 ms old ([noticing.md](noticing.md#whose-messages-are-they)). | The audit's history. | `RepeatedSalesTest.aSecondSale…`, `aSaleIsNoticedInALane…` |
+| Where every broker was slow, as on a starved host, logs with uneven loads split lanes towards one another ([relief.md](relief.md#when-every-broker-is-slow)). | `PageTest` on a starved host; then the nodes' logs. | `ReliefTest.nothingMovesWhenEveryBrokerIsAsSlow` |

@@ -38,6 +38,14 @@ All but two of the tests were seen to fail without their fix: that nothing moves
 - **A relay that vouches for any node whose last trip was slow** vouched for a lossy link. It goes by how full its window is.
 - Followers that grow more patient with each election were not built: with the windows bounded, they were not needed.
 
+## When every broker is slow
+`PageTest` failed on a starved host: lanes split before any sale. We blamed the quicker noticing of sales, and were wrong. The nodes' logs, from 12 fresh clusters on two cores each, gave
+one reason for every such split: "its broker is not keeping up". All logs were late, for want of a processor. But their loads were uneven, so each of the busier ones found a log with
+under half of its own, and split lanes towards it. `ReliefTest.nothingMovesWhenEveryBrokerIsAsSlow` shows the same with slow disks.
+
+A log that was late already declined moves, but a split cannot be declined. Now its heartbeat says that it is resting, and it is offered nothing.
+We did not make relief's splits declinable: a decline is silence, and the split would wait 2 s for it, with its lane barred from any other seal.
+
 ## What is left
 - A sudden load of 2.4 times a broker's capacity, over many lanes, can still break promise 5.
 - Direct sends have no relay's window before them: a producer can always have one in flight for each lane.

@@ -21,8 +21,8 @@ public sealed interface PeerMessage {
     int log();
   }
 
-  /** How many messages a second a log is taking. */
-  record Load(int log, double messagesPerSecond) {}
+  /** How many messages a second a log is taking, and whether it has lately been late with them. */
+  record Load(int log, double messagesPerSecond, boolean resting) {}
 
   /**
    * A log has committed the directory's topics and groups as of this version.

@@ -178,7 +178,7 @@ final class Leader {
   }
 
   PeerMessage.Load load() {
-    return new PeerMessage.Load(term.log(), planner.messagesPerSecond());
+    return planner.load();
   }
 
   PeerMessage.Adopted adopted() {

@@ -14,8 +14,9 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * Decides what a strained log sheds: its heaviest lanes, the large ones in pieces. Only a log with
- * under half of its load takes any, so where all are equally busy nothing moves.
+ * Decides what a strained log sheds: its heaviest lanes, the large ones in pieces. Only a log that
+ * is keeping up, with under half of its load, takes any. So where all are equally busy, or equally
+ * slow, nothing moves.
  */
 final class LoadShedder {
   /** The backlog is in the producers, so the load may be several times what the log sees. */
@@ -88,6 +89,7 @@ final class LoadShedder {
     Map<Integer, Double> takers = new TreeMap<>();
     logs.stream()
         .filter(log -> log.log() != term.log() && log.messagesPerSecond() < load / 2)
+        .filter(log -> !log.resting())
         .sorted(Comparator.comparing(log -> isLedByAFollower(log.log())))
         .limit(WAYS)
         .forEach(log -> takers.put(log.log(), log.messagesPerSecond()));

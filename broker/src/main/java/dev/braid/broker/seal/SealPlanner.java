@@ -72,7 +72,11 @@ public final class SealPlanner {
     return open;
   }
 
-  public double messagesPerSecond() {
+  public PeerMessage.Load load() {
+    return new PeerMessage.Load(term.log(), messagesPerSecond(), meters.strain().isResting());
+  }
+
+  private double messagesPerSecond() {
     return open().stream().mapToDouble(meters::messagesPerSecond).sum();
   }
 

@@ -27,8 +27,13 @@ class SheddingTest {
 
   @Test
   void onlyALogWithUnderHalfTheLoadIsOfferedLanes() {
-    assertThat(takersOf(4_000, new PeerMessage.Load(2, 1_900))).containsOnlyKeys(2);
-    assertThat(takersOf(4_000, new PeerMessage.Load(2, 2_100))).isEmpty();
+    assertThat(takersOf(4_000, new PeerMessage.Load(2, 1_900, false))).containsOnlyKeys(2);
+    assertThat(takersOf(4_000, new PeerMessage.Load(2, 2_100, false))).isEmpty();
+  }
+
+  @Test
+  void aLogThatIsLateItselfIsOfferedNone() {
+    assertThat(takersOf(4_000, new PeerMessage.Load(2, 100, true))).isEmpty();
   }
 
   private Map<Integer, Double> takersOf(double ownLoad, PeerMessage.Load other) {

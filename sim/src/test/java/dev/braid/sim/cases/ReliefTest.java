@@ -7,6 +7,7 @@ import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimProducer;
@@ -125,6 +126,20 @@ class ReliefTest {
     shop.close();
 
     assertThat(all.acknowledgements().longest()).as("they were full").isGreaterThan(500);
+    assertThat(shop.seals()).isEmpty();
+  }
+
+  /** As on a starved host. The loads are uneven, so a log has under half of another's. */
+  @Test
+  void nothingMovesWhenEveryBrokerIsAsSlow() {
+    start(new Shop(3, 3 * 2), 10);
+    Traffic heavy = shop.merchants(aKeyForEachLaneOfOneLog()).ofOrdersAtOnce(100_000).at(3_000);
+    shop.everyone().at(600);
+    shop.run(2);
+    shop.cluster.nodes().forEach(it -> it.machine().disk().syncTime(120 * Clock.MILLISECOND));
+    shop.run(6);
+    shop.close();
+    assertThat(heavy.acknowledgements().lastSecond().p99()).as("they were slow").isGreaterThan(120);
     assertThat(shop.seals()).isEmpty();
   }
 
