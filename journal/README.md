@@ -17,7 +17,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The house](house.md): which classes were parted or renamed, and which were left
 
 **Speed and size**
-- [The baseline](baseline.md)
+- [The baseline](baseline.md), and [the measured runs](runs.md), bad ones included
 - [The cost of a message](cost-of-a-message.md): where a flash sale's time goes
 - [A sale must need no new memory](fresh-memory.md)
 - [When to believe that a lane is hot](noticing.md)
