@@ -3,7 +3,6 @@ package dev.braid.log.replica;
 import dev.braid.log.Members;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.raft.Raft;
-import dev.braid.log.store.Tail;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
@@ -22,19 +21,15 @@ final class FollowerProgress {
 
   private final ReplicaContext context;
   private final Raft raft;
-  private final Tail tail;
   private final Map<ReplicaId, Long> keepingUpSince = new TreeMap<>();
   private final Map<ReplicaId, Long> keptUpAt = new TreeMap<>();
-  private long lastIndexAtTick;
 
-  FollowerProgress(ReplicaContext context, Raft raft, Tail tail) {
+  FollowerProgress(ReplicaContext context, Raft raft) {
     this.context = context;
     this.raft = raft;
-    this.tail = tail;
-    this.lastIndexAtTick = tail.last().index();
   }
 
-  void tick(Members members) {
+  void tick(Members members, long lastIndexAtTick) {
     long now = context.nanos();
     keepingUpSince.keySet().retainAll(members.all());
     keptUpAt.keySet().retainAll(members.all());
@@ -49,7 +44,6 @@ final class FollowerProgress {
         keepingUpSince.remove(peer);
       }
     }
-    lastIndexAtTick = tail.last().index();
   }
 
   List<ReplicaId> keepingUp() {

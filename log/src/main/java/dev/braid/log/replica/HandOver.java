@@ -50,7 +50,6 @@ final class HandOver {
   private final Raft raft;
   private final Tail tail;
   private final FollowerProgress followers;
-  private long lastIndexAtTick;
   private int openBytesAtTick;
   private long busyAt;
   private long usedUntil = Long.MIN_VALUE;
@@ -66,7 +65,6 @@ final class HandOver {
     this.raft = raft;
     this.tail = tail;
     this.followers = followers;
-    this.lastIndexAtTick = tail.last().index();
     this.openBytesAtTick = tail.openBytes();
   }
 
@@ -75,10 +73,9 @@ final class HandOver {
   }
 
   /** At each tick. */
-  void observeLoad() {
+  void observeLoad(long lastIndexAtTick) {
     long now = context.nanos();
     usedUntil = tail.last().index() > lastIndexAtTick ? now + IDLE_NANOS : usedUntil;
-    lastIndexAtTick = tail.last().index();
     busyAt = tail.openBytes() - openBytesAtTick > BUSY_BYTES_PER_TICK ? now : busyAt;
     openBytesAtTick = tail.openBytes();
   }

@@ -13,12 +13,16 @@ import java.util.List;
  * lead to a better replica or changes the log's members, and never both at once.
  */
 final class Leadership {
+  private final Tail tail;
   private final FollowerProgress followers;
   private final HandOver handOver;
   private final Membership membership;
+  private long lastIndexAtTick;
 
   Leadership(ReplicaContext context, Raft raft, Tail tail) {
-    this.followers = new FollowerProgress(context, raft, tail);
+    this.tail = tail;
+    this.lastIndexAtTick = tail.last().index();
+    this.followers = new FollowerProgress(context, raft);
     this.handOver = new HandOver(context, raft, tail, followers);
     this.membership = new Membership(context, raft, followers);
   }
@@ -42,8 +46,9 @@ final class Leadership {
   }
 
   void tick(Members members, List<ReplicaId> wanted, Standing own, boolean slowDisk) {
-    followers.tick(members);
-    handOver.observeLoad();
+    followers.tick(members, lastIndexAtTick);
+    handOver.observeLoad(lastIndexAtTick);
+    lastIndexAtTick = tail.last().index();
     membership.cancelPromotion();
     if (handOver.isUnderWay()) {
       handOver.abandonIfLate();
