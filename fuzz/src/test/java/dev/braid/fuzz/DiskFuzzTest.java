@@ -41,14 +41,14 @@ class DiskFuzzTest {
   @ArgumentsSource(Corpus.class)
   @FuzzTest(maxDuration = Decoders.DURATION)
   void segment(byte[] rest) {
-    byte[] good =
-        frame(new ByteWriter().int64(1).int32(5).int32(1).int64(0).int8(1).int8(0).finish());
+    ByteWriter header = new ByteWriter().int64(1).int32(5).int32(1).int64(0).int8(1).int8(0);
+    byte[] good = frame(header.int64(0).int64(0).int64(0).finish());
     for (byte[] after : List.of(rest, frame(rest))) {
       byte[] first =
           new ByteWriter().raw(good, 0, good.length).raw(after, 0, after.length).finish();
       Map<String, byte[]> files =
           Map.of(Checkpoint.FILE, GENESIS, Segment.logFile(1), first, Segment.logFile(2), after);
-      assertThat(new Recovery(LOG, new FixedFiles(files)).term()).isGreaterThanOrEqualTo(5);
+      assertThat(new Recovery(LOG, 1, new FixedFiles(files)).term()).isGreaterThanOrEqualTo(5);
     }
   }
 

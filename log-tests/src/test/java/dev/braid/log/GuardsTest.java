@@ -194,7 +194,10 @@ class GuardsTest {
               && vote.granted()
               && !vote.preVote()) {
             votes.add(
-                letter.from().read(files -> new Recovery(Cluster.LOG, files)).term()
+                letter
+                        .from()
+                        .read(files -> new Recovery(Cluster.LOG, letter.from().id.node(), files))
+                        .term()
                     >= vote.term());
           }
           return false;

@@ -27,8 +27,8 @@ import java.util.function.Function;
 
 /** A machine with one replica, whose state is the list of the numbers that it has applied. */
 final class Node implements StateMachine {
-  static final int BODY_BYTES = 62;
-  static final int FRAME_BYTES = Entry.HEADER_BYTES + BODY_BYTES;
+  static final int FRAME_BYTES = 100;
+  static final int BODY_BYTES = FRAME_BYTES - Entry.HEADER_BYTES;
   private static final String FOLDER = "log";
 
   final ReplicaId id;

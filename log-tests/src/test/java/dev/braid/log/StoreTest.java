@@ -32,7 +32,7 @@ class StoreTest {
   }
 
   private static Recovery recover(Node node) {
-    return node.read(files -> new Recovery(LOG, files));
+    return node.read(files -> new Recovery(LOG, node.id.node(), files));
   }
 
   private static void flip(Node node, String file, int at) {
@@ -67,7 +67,7 @@ class StoreTest {
     node.machine.kill();
     flip(node, FIRST, contents(node, FIRST).length - 1);
 
-    Recovery recovery = node.read(files -> new Recovery(LOG, inReadsOfOneFrame(files)));
+    Recovery recovery = node.read(files -> new Recovery(LOG, 1, inReadsOfOneFrame(files)));
     assertThat(recovery.isTorn()).isTrue();
     assertThat(recovery.isDamaged()).isFalse();
   }

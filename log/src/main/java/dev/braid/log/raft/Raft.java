@@ -7,6 +7,7 @@ import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Standing;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.Commit;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.Tail;
@@ -80,7 +81,7 @@ public final class Raft {
     this.owner = owner;
     this.followers = new Followers(context, tail, archive, this::onUnreadable);
     this.timekeeper = new Timekeeper(context, this::afterTasks, this::transfer);
-    this.storage = new RaftStorage(tail, this::commitIndex);
+    this.storage = new RaftStorage(tail, this::commitIndex, this::commit);
     this.outgoing = new Outgoing(context, this, owner, tail, storage, followers);
     long restored = tail.last().index() - archive.latest().point().index();
     check(
@@ -160,6 +161,16 @@ public final class Raft {
   public long matchIndex(ReplicaId id) {
     FollowerState progress = state.leaderState().getFollowerStateOrNull(new Endpoint(id));
     return progress == null ? 0 : progress.matchIndex();
+  }
+
+  /** Only while it leads. What is uncommitted is left out: a voter may yet cut that off. */
+  private Commit commit() {
+    List<Commit.Synced> voters = new ArrayList<>();
+    for (ReplicaId voter : Endpoint.idsOf(state.effectiveGroupMembers().getVotingMembers())) {
+      long synced = voter.equals(context.self()) ? tail.durableIndex() : matchIndex(voter);
+      voters.add(new Commit.Synced(voter.node(), Math.min(synced, commitIndex())));
+    }
+    return new Commit(commitIndex(), voters);
   }
 
   public Follower follower(ReplicaId id) {

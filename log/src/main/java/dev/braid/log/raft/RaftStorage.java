@@ -5,6 +5,7 @@ import static dev.braid.protocol.Invariant.check;
 import dev.braid.log.Members;
 import dev.braid.log.Point;
 import dev.braid.log.store.Checkpoint;
+import dev.braid.log.store.Commit;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.Tail;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * MicroRaft's store and state machine, over our {@link Tail}.
@@ -41,6 +43,7 @@ final class RaftStorage implements RaftStore, StateMachine {
 
   private final Tail tail;
   private final LongSupplier commitIndex;
+  private final Supplier<Commit> commit;
 
   /** The body of the entry being proposed. */
   byte[] proposing;
@@ -51,9 +54,10 @@ final class RaftStorage implements RaftStore, StateMachine {
   /** MicroRaft logs and swallows what its callbacks throw. It is kept here, to be thrown after. */
   Throwable failure;
 
-  RaftStorage(Tail tail, LongSupplier commitIndex) {
+  RaftStorage(Tail tail, LongSupplier commitIndex, Supplier<Commit> commit) {
     this.tail = tail;
     this.commitIndex = commitIndex;
+    this.commit = commit;
   }
 
   /** The replica counts as having voted in its term: it may have, and an old disk would not say. */
@@ -163,11 +167,10 @@ final class RaftStorage implements RaftStore, StateMachine {
     if (!arriving.isEmpty()) {
       tail.append(arriving.get((int) (point.index() - arriving.getFirst().index())));
     } else if (handle.getOperation() instanceof UpdateRaftGroupMembersOp change) {
-      tail.create(point, commitIndex.getAsLong(), Entry.Kind.MEMBERS, bodyOf(change));
+      tail.create(point, commit.get(), Entry.Kind.MEMBERS, bodyOf(change));
     } else {
       Entry.Kind kind = (Entry.Kind) handle.getOperation();
-      tail.create(
-          point, commitIndex.getAsLong(), kind, kind == Entry.Kind.DATA ? proposing : NO_BODY);
+      tail.create(point, commit.get(), kind, kind == Entry.Kind.DATA ? proposing : NO_BODY);
     }
   }
 

@@ -163,8 +163,8 @@ public final class Replica {
 
   private void recover() {
     recovering = true;
-    int log = context.log();
-    folder.bulk.read(files -> new Recovery(log, files), this::onRead);
+    folder.bulk.read(
+        files -> new Recovery(context.log(), context.self().node(), files), this::onRead);
   }
 
   private void onRead(Recovery recovery) {

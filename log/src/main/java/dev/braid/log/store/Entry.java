@@ -14,11 +14,13 @@ import java.util.Optional;
  * A small handle on one entry of the log, whose bytes may be in memory or only on disk.
  *
  * <pre>
- * checksum:4  length:4  log:4  index:8  term:4  uncommitted:4  timeMillis:8  kind:1  closes:1  body
+ * checksum:4  length:4  log:4  index:8  term:4  uncommitted:4  timeMillis:8  kind:1  closes:1
+ * (node:4  unsynced:4) x 3  body
  * </pre>
  */
 public final class Entry {
-  public static final int HEADER_BYTES = 38;
+  private static final int SLOTS_AT = 38;
+  public static final int HEADER_BYTES = SLOTS_AT + Commit.SLOTS_BYTES;
   static final int MAX_BYTES = 16 << 20;
 
   public enum Kind {
@@ -55,6 +57,7 @@ public final class Entry {
     timeMillis = in.int64();
     int kindNumber = in.int8();
     closes = in.int8() != 0;
+    in.skip(Commit.SLOTS_BYTES);
     if (length != frame.length
         || owner != log
         || commitIndex >= index
@@ -75,7 +78,7 @@ public final class Entry {
   static Entry create(
       int log,
       Point point,
-      long commitIndex,
+      Commit commit,
       long timeMillis,
       Kind kind,
       boolean closes,
@@ -86,10 +89,11 @@ public final class Entry {
         .int32(log)
         .int64(point.index())
         .int32(point.term());
-    out.int32((int) (point.index() - commitIndex))
+    out.int32((int) (point.index() - commit.index()))
         .int64(timeMillis)
         .int8(KINDS.indexOf(kind))
         .int8(closes ? 1 : 0);
+    commit.writeSlots(out, point.index());
     return new Entry(log, Checksum.stamp(out.raw(body, 0, body.length).finish()));
   }
 
@@ -117,6 +121,11 @@ public final class Entry {
   /** What its leader had committed when it wrote this. */
   public long commitIndex() {
     return commitIndex;
+  }
+
+  /** How far its leader knew that a node had synced. Only while it has its frame. */
+  long syncedOn(int node) {
+    return Commit.readSynced(new ByteReader(frame, SLOTS_AT, Commit.SLOTS_BYTES), index(), node);
   }
 
   /** On its leader's clock. */

@@ -17,9 +17,10 @@ import java.util.stream.IntStream;
 /**
  * What a replica finds on its disk: a checkpoint, and the unbroken run of entries after it.
  *
- * <p>Whatever follows the first bad frame is cut off. If a later frame shows that the bad one was
- * committed, this is damage and not a torn tail. To the replica that is the same as an old disk: it
- * is not believed until its peers have spoken, and nobody may vouch for it.
+ * <p>Whatever follows the first bad frame is cut off. A power cut may keep a later write and lose
+ * an earlier one, so that is damage, and not a torn tail, only if a later frame says that this node
+ * had synced the bad one. To the replica that is the same as an old disk: it is not believed until
+ * its peers have spoken, and nobody may vouch for it.
  */
 public final class Recovery {
   /** The ending of a file that a refill has fetched and checked, and its checkpoint will adopt. */
@@ -32,6 +33,7 @@ public final class Recovery {
   static final Codec<Integer> TERM = Codec.of(Integer.class);
 
   private final int log;
+  private final int node;
   private final List<String> names;
   private final Optional<Checkpoint> checkpoint;
   private final List<Entry> entries = new ArrayList<>();
@@ -41,11 +43,12 @@ public final class Recovery {
   private int at;
   private boolean torn;
   private boolean damaged;
-  private boolean lostCommitted;
+  private boolean lostSynced;
 
   /** Reads the folder, off the loop. */
-  public Recovery(int log, Files files) {
+  public Recovery(int log, int node, Files files) {
     this.log = log;
+    this.node = node;
     this.names = files.list();
     this.checkpoint = readSmall(files, Checkpoint.FILE, Checkpoint::decode);
     this.term = readSmall(files, TERM_FILE, bytes -> SmallFile.decode(TERM, bytes)).orElse(0);
@@ -105,8 +108,8 @@ public final class Recovery {
         return true;
       }
     }
-    lostCommitted =
-        provesCommitted(files, file, at) || provesCommitted(files, Segment.logFile(segment + 1), 0);
+    lostSynced =
+        provesSynced(files, file, at) || provesSynced(files, Segment.logFile(segment + 1), 0);
     return false;
   }
 
@@ -127,10 +130,9 @@ public final class Recovery {
   }
 
   /**
-   * Searches the rest of a file for a whole frame that was written after the missing one was
-   * committed.
+   * Searches the rest of a file for a whole frame that says this node had synced the missing one.
    */
-  private boolean provesCommitted(Files files, String file, int from) {
+  private boolean provesSynced(Files files, String file, int from) {
     long size = files.size(file);
     if (size <= from) {
       return false;
@@ -145,7 +147,7 @@ public final class Recovery {
           && ahead > 1
           && ahead < size
           && frameAt(files, file, size, (long) from + start)
-              .filter(entry -> entry.commitIndex() > last().index())
+              .filter(entry -> entry.syncedOn(node) > last().index())
               .isPresent()) {
         return true;
       }
@@ -196,7 +198,7 @@ public final class Recovery {
   }
 
   public boolean isDamaged() {
-    return damaged || lostCommitted;
+    return damaged || lostSynced;
   }
 
   /** Whether an earlier life found the disk empty or damaged, and had yet to catch up. */
@@ -204,9 +206,9 @@ public final class Recovery {
     return names.contains(LOSS_FILE);
   }
 
-  /** Whether committed entries lie beyond the damage, and the log has no other replica. */
+  /** Whether synced entries lie beyond the damage, and the log has no other replica. */
   public boolean isOnlyCopyDamaged() {
-    return lostCommitted
+    return lostSynced
         && checkpoint.orElseThrow().members().all().size() == 1
         && entries.stream().noneMatch(entry -> entry.kind() == Entry.Kind.MEMBERS);
   }

@@ -10,7 +10,8 @@ import java.util.Optional;
 
 /** A file that holds one value under a checksum, and is replaced whole. */
 public final class SmallFile {
-  private static final int FORMAT = 1;
+  /** Of the whole folder: no segment is read without its checkpoint. */
+  private static final int FORMAT = 2;
 
   private SmallFile() {}
 

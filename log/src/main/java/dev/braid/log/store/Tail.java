@@ -99,7 +99,7 @@ public final class Tail {
   }
 
   /** Writes a new entry, as leader. */
-  public void create(Point point, long commitIndex, Entry.Kind kind, byte[] body) {
+  public void create(Point point, Commit commit, Entry.Kind kind, byte[] body) {
     LogSettings settings = context.settings();
     // MicroRaft forgets entries at multiples of its interval, so a checkpoint must fall on each.
     boolean closes =
@@ -108,7 +108,7 @@ public final class Tail {
             || point.index() % settings.tailEntries() == 0;
     append(
         Entry.create(
-            context.log(), point, commitIndex, context.loop().wallMillis(), kind, closes, body));
+            context.log(), point, commit, context.loop().wallMillis(), kind, closes, body));
   }
 
   public void append(Entry entry) {
