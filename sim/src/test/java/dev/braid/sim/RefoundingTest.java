@@ -27,19 +27,7 @@ class RefoundingTest {
   @Test
   void aNewFounderWithAnOldDirectoryDoesNotCopyTheFirstAttempt() {
     Machine lost = loseTheOnlyFounderThatHasTheLog();
-    List<Machine> founders = new ArrayList<>();
-    cluster
-        .aim()
-        .atLogLine(
-            "log " + LOG + ": this node's replica has been",
-            machine -> {
-              founders.add(machine);
-              world.after(
-                  0, machine::kill); // It has its new folder, and has yet to save the directory.
-            });
-    cluster.await("it is founded afresh", () -> !founders.isEmpty() && !founders.getFirst().isUp());
-
-    SimNode restarted = cluster.nodeOn(founders.getFirst());
+    SimNode restarted = killANewFounder();
     world.network().heal();
     world
         .network()
@@ -53,6 +41,35 @@ class RefoundingTest {
 
     world.network().heal();
     cluster.awaitWhole();
+  }
+
+  /** Seed 601. What is left of the first attempt inquires of the founders of the second. */
+  @Test
+  void aReplicaLeftFromTheFirstAttemptIsNotAskedToTestify() {
+    Machine lost = loseTheOnlyFounderThatHasTheLog();
+    SimNode awaited = killANewFounder();
+    lost.kill();
+    world.network().heal();
+    cluster.nodeOn(lost).start();
+    world.runFor(2 * SECOND);
+
+    awaited.start();
+    cluster.awaitWhole();
+  }
+
+  /** It has its new folder, and has yet to save the directory. */
+  private SimNode killANewFounder() {
+    List<Machine> founders = new ArrayList<>();
+    cluster
+        .aim()
+        .atLogLine(
+            "log " + LOG + ": this node's replica has been",
+            machine -> {
+              founders.add(machine);
+              world.after(0, machine::kill);
+            });
+    cluster.await("it is founded afresh", () -> !founders.isEmpty() && !founders.getFirst().isUp());
+    return cluster.nodeOn(founders.getFirst());
   }
 
   private Machine loseTheOnlyFounderThatHasTheLog() {
