@@ -80,6 +80,17 @@ promises put them in. Unlike convoys it needs no relay. It saved less than the t
 because a longer gap makes TCP send more acknowledgements of its own. A caller that awaits each answer would linger for nothing, so
 sixteen fruitless waits turn it off for five seconds. A caller with a small sliding window on a split key is still slowed.
 
+**A send could linger twice.** We put the hot key's p99 of 41 to 50 ms down to the linger and the commit pace. But a sale of only 10,000 a second, on idle brokers, had a p99 of 40 ms too,
+and 20 + 5 is not 40. A producer holds a send back while its lane is overdue, which is after 12 ms; and a lane whose last send was still lingering looked overdue. So the next send waited for that
+one's answer, and then began a linger of its own. The linger no longer counts as silence (`LingeringTest`: a p99 of 33 ms became 25).
+
+| that sale, on six real nodes | the hot key's p99 to acknowledgement, ms | stolen by the host, CPU s |
+| --- | --- | --- |
+| before | 40; 109, 56, 95 | 65; 116, 154, 201 |
+| after | 31; 53, 54 | 64; 138, 81 |
+
+Only the first of each row is a calm run, and those two were not made in turn. The count of packets did not change. It has not been run at the size of `flash-sale`.
+
 **The losers.** io_uring saved 0 to 0.8 cores of those threads, and left the machine less idle; it is also forbidden in most containers.
 Longer turns saved 1.4 cores, but a thread
 cannot tell a sale from an ordinary day, on which we expect them to push delivery past 10 ms. On a quiet host, ZGC gave 43 ms against G1's 28 to 31.

@@ -14,7 +14,7 @@ import java.util.List;
  * that key while its sends are too far apart to meet.
  */
 final class Linger {
-  private static final long NANOS = 20 * Clock.MILLISECOND;
+  static final long NANOS = 20 * Clock.MILLISECOND;
   private static final int FULL_FRAMES = 8;
   private static final int FULL_BYTES = 16 << 10;
 

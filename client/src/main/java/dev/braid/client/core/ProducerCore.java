@@ -111,7 +111,7 @@ public final class ProducerCore implements Link.Listener {
       unrouted.add(send);
     } else {
       Outbox outbox = enqueue(send);
-      if (!isOverdue(outbox) || !send.sharesKeyWith(outbox.first())) {
+      if (!isOverdue(outbox, send) || !send.sharesKeyWith(outbox.first())) {
         pump(outbox);
       }
     }
@@ -122,9 +122,16 @@ public final class ProducerCore implements Link.Listener {
    * for the next answer, and goes in one packet. But another key does not wait: a sealed lane
    * answers its lane-mates first.
    */
-  private boolean isOverdue(Outbox outbox) {
+  private boolean isOverdue(Outbox outbox, Send send) {
+    long silence = loop.nanos() - outbox.progressAt;
+    // Time spent lingering is not the lane's. A send that waited for it would then linger again.
     return outbox.link != null
-        && loop.nanos() - outbox.progressAt > Math.max(OVERDUE_NANOS, 2 * trips.typicalNanos());
+        && silence > Math.max(OVERDUE_NANOS, 2 * trips.typicalNanos())
+        && (silence > OVERDUE_NANOS + Linger.NANOS || !mayLinger(send));
+  }
+
+  private boolean mayLinger(Send send) {
+    return !send.resent && !router.relays() && map.isSplit(send.position);
   }
 
   /** Fails whatever is unanswered, and every later send. */
@@ -186,7 +193,7 @@ public final class ProducerCore implements Link.Listener {
               outbox.round,
               send.resent,
               send.record);
-      if (!send.resent && !router.relays() && map.isSplit(send.position)) {
+      if (mayLinger(send)) {
         outbox.link.sendSoon(append);
       } else {
         NodeRouter.send(outbox.link, outbox.node, append);
