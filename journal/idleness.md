@@ -27,6 +27,13 @@ Over 100 simulated losses of an idle leader, a write made at that moment waited 
 
 **The controller** placed every log and counted every lane five times a second, and sent each node the 64 quietest logs four times. Now it does the first only
 when the directory has changed or a node is lost, and the second when they have changed, or every 2 s (`Hints`). It must still answer each node's heartbeat.
+In the simulator, before and after:
+
+| brokers | 30 | 100 | 300 |
+| --- | --- | --- | --- |
+| forming, ms | 1,115; 680 | 1,212; 723 | 1,212; 743 |
+| idle: the controller's CPU, ms a second | 15; 11 | 37; 21 | 122; 85 |
+| idle: the controller sends, KB a second | 33; 7 | 222; 33 | 666; 96 |
 
 ## The start
 It has two parts. **Waiting for timers** was most of a second even in the simulator, where computing is free: a founder's question was lost on a peer that was not yet

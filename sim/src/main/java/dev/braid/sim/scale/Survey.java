@@ -37,6 +37,9 @@ public final class Survey {
   private static final int ZONES = 3;
   private static final int SENDS_PER_PRODUCER = 75;
 
+  /** What an idle controller sends repeats this often. */
+  private static final long IDLE_CYCLE = 2 * SECOND;
+
   private final World world = new World(1);
   private final Map<String, Double> figures = new LinkedHashMap<>();
   private final List<SimProducer> producers = new ArrayList<>();
@@ -142,13 +145,14 @@ public final class Survey {
 
   private void split() {
     LaneInfo lane = cluster.admin().openLanes(TOPIC).getFirst();
+    world.runFor(2 * IDLE_CYCLE); // The controller is still passing on news of the last sends.
     begin();
-    world.runFor(SECOND);
+    world.runFor(IDLE_CYCLE);
     long usual = controller.sentBytes;
     begin();
     cluster.admin().call(new Operation.SplitLane(lane.id(), 8), Result.Done.class);
     note("a split in 8, ms", (world.now() - began) / 1e6);
-    world.runFor(began + SECOND - world.now());
+    world.runFor(began + IDLE_CYCLE - world.now());
     note("a split: the controller sends, KB", (controller.sentBytes - usual) / 1e3);
   }
 
