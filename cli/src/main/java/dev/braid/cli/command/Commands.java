@@ -47,6 +47,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TopCommand.class
     })
 public final class Commands {
+  private static final String AFTER_A_TIMEOUT =
+      """
+      Start a cluster with 'braid cluster up', or name one with --seeds.
+      If it is running, 'braid cluster health' says what is wrong with it.\
+      """;
+
   @Spec CommandSpec spec;
 
   @Option(
@@ -154,8 +160,8 @@ public final class Commands {
         };
     boolean json = command.getParseResult().hasMatchedOption("--json");
     System.err.println(json ? Json.line(Map.of("error", message)) : "braid: " + message);
-    if (!json && String.valueOf(message).startsWith("timed out: no answer")) {
-      System.err.println("Start a cluster with 'braid cluster up', or name one with --seeds.");
+    if (!json && String.valueOf(message).startsWith("timed out")) {
+      System.err.println(AFTER_A_TIMEOUT);
     }
     return 1;
   }

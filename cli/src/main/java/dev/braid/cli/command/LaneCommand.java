@@ -29,7 +29,7 @@ final class LaneCommand {
         "Split lane " + lane + ".");
   }
 
-  @Command(description = "Seals adjacent open lanes, and gives their ranges to one new lane.")
+  @Command(description = "Joins adjacent open lanes, split from one starting lane, into one.")
   void merge(
       @Parameters(paramLabel = "LANE", arity = "2..*") List<Long> lanes,
       @Mixin ClusterOptions cluster) {
