@@ -51,6 +51,22 @@ The price: workers that really slow down are believed two seconds late, and a se
 **Considered, not built.** Metering by the producers' stamps would hide a broker's stalls, but not a client's. Comparing a lane
 with the others in its log would hide both, but says nothing where one lane has all the traffic.
 
+## A ramp in a slow lane
+`faults-at-merges` missed promise 6 in its first sale, and we blamed cold code. But the simulator, where computing is free, made lane-mates wait up to 44 ms in the same sale.
+Its workers take 4,000 a second, so a span of 50 ms holds under 200 messages, and a one-second ramp rises by less than chance from each span to the next. The lane split only at 110%.
+A ramp is now looked for over spans of 150 ms too.
+
+The price is in steps, which can pass for ramps. The last column is of 48 runs, each with six harmless steps to 45% of a worker. The rest are the lane-mates' longest wait, in ms, in six seeds.
+
+| the last span must itself rise by | a ramp of 0.5 s | 1 s | 2 s | runs that split needlessly |
+| --- | --- | --- | --- | --- |
+| 2 standard deviations, over 50 ms only (before) | 6 to 42 | 16 to 44 | 12 to 22 | 4 |
+| 2, over 150 ms too | 6 to 17 | 5 to 8 | 5 to 7 | 11 of 24 |
+| **2.5** (kept) | 6 to 17 | 5 to 8 | 6 to 22 | 7 |
+| 3 | 6 to 17 (and 25 in a ramp of 0.25 s) | 5 to 8 | 6 to 22, mostly late | 2 |
+
+An early split is planned for where the ramp is going, so it is wider: 13 lanes, where the late one made 7.
+
 ## A cliff cost about 200 ms
 (It [no longer does](sudden-events.md).)
 From 400 to 250,000 a second at once, with 2,000 producers. The seal commits about 35 ms in. What follows is the cost:

@@ -48,6 +48,10 @@ record Heat(Meter meter, double perMessage, double perByte) {
   private static final int CLIFF_MESSAGES = 1_000;
 
   private static final int SLOPE_STEPS = 5;
+
+  /** A slow lane has too few messages in the shorter span to show a ramp. */
+  private static final List<Integer> RAMP_STEPS = List.of(SLOPE_STEPS, 3 * SLOPE_STEPS);
+
   private static final double SLOPE_FROM = 0.3;
   private static final double SOON_SECONDS = 0.3;
   private static final double SOON_LIMIT = 0.7;
@@ -90,7 +94,7 @@ record Heat(Meter meter, double perMessage, double perByte) {
   Optional<Alarm> alarm(boolean shared, long unreadNanos) {
     double growth = shared ? growth() : 0;
     boolean sudden = growth > SUDDEN_FACTOR;
-    double slope = sudden && isRising() ? slope(SLOPE_STEPS) : 0;
+    double slope = sudden ? ramp() : 0;
     return (sudden ? cliff() : Optional.<Alarm>empty())
         .or(() -> sustained(shared, sudden, slope))
         .or(() -> growth > BEHIND_FACTOR ? behind(slope, unreadNanos) : Optional.empty())
@@ -176,18 +180,28 @@ record Heat(Meter meter, double perMessage, double perByte) {
     return Math.min(heat + slope * PLAN_SECONDS, heat * PLAN_GROWTH);
   }
 
+  /** Its slope over the shortest spans in which it is surely rising, or 0. */
+  private double ramp() {
+    return RAMP_STEPS.stream()
+        .filter(this::isRising)
+        .mapToDouble(this::slope)
+        .findFirst()
+        .orElse(0);
+  }
+
   /**
    * Whether it has twice risen by more than chance, and still rises. A step that falls across two
    * spans looks like two rises, but is flat within the last.
    */
-  private boolean isRising() {
-    long before = meter.messages(SLOPE_STEPS, SLOPE_STEPS);
-    return exceeds(meter.messages(0, SLOPE_STEPS), before, 3)
-        && exceeds(before, meter.messages(2 * SLOPE_STEPS, SLOPE_STEPS), 3)
-        && exceeds(meter.messages(0, 2), meter.messages(SLOPE_STEPS - 2, 2), 2);
+  private boolean isRising(int steps) {
+    long before = meter.messages(steps, steps);
+    int end = 2 * steps / 5;
+    return exceeds(meter.messages(0, steps), before, 3)
+        && exceeds(before, meter.messages(2 * steps, steps), 3)
+        && exceeds(meter.messages(0, end), meter.messages(steps - end, end), 2.5);
   }
 
-  private static boolean exceeds(long count, long other, int deviations) {
+  private static boolean exceeds(long count, long other, double deviations) {
     return count - other > deviations * Math.sqrt((double) count + other);
   }
 

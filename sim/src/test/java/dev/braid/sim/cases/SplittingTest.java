@@ -316,6 +316,21 @@ class SplittingTest {
     assertThat(shop.producers).allMatch(producer -> producer.core().mapFetches() == 0);
   }
 
+  /** Its slope is lost in chance over 50 ms, and it used to split only once its worker was full. */
+  @Test
+  void aRampInASlowLaneSplitsBeforeItsLaneMatesWait() {
+    Shop shop = new Shop(3, 3);
+    Crew ledger = shop.ledger(16, MILLISECOND / 4);
+    Traffic mates = shop.matesOf(HOT).at(200);
+    Traffic sale = shop.merchant(HOT).ofOrdersAtOnce(100_000).at(20);
+    shop.run(4);
+    sale.rampTo(10_000, 1);
+    shop.close();
+
+    assertThat(shop.seals().getFirst().reason()).endsWith("rising");
+    assertThat(mates.deliveriesTo(ledger).longest()).isLessThan(15);
+  }
+
   @Test
   void splittingCanBeTurnedOffAndOn() {
     Shop shop = Shop.byHand(3, 3);
