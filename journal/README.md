@@ -9,6 +9,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 **The design**
 - [Segments as snapshots](segments-as-snapshots.md): one way to catch up, refill and repair
 - [Restarted replicas](restarted-replicas.md): one rule for every disk that comes back
+- [A hole in the log](holes.md): power cut or damage, and why no command revives a log from one copy
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage

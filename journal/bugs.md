@@ -30,7 +30,7 @@
 | Once failed elections backed off, a replica kept quiet after every new term, even one whose candidate it had refused. A candidate that could not win then silenced the only one that could, for ever. | The whole system, about 4 of 1,800 seeds, minutes after the change. | `RegressionsTest.aCandidateThatCannotWinDoesNotSilenceOneThatCan` |
 | A group created at the end could miss messages sent after its creation was answered, since each log marks "the end" only as it hears of the group. The controller now answers once the nodes have heard. | Acting out KAFKA-20030. | `LossTest.aGroupThatStartsAtTheEndReadsLaterChildrenFromTheirStart` |
 | A retired lane claimed to have forgotten everything, so a fresh send that had first met a dead connection failed as "unknown". It now gives the log's real horizon, and is retired only once it remembers no producer. | Acting out KCL 511. | `DuplicateTest.aWorkerThatSleptThroughAParentsRetirementDoesNotReadItAgain` |
-| MicroRaft's retry of a hand-over outlived it, and logged an error. That logger had been silenced; now the retry is dropped. Our first fix missed a leader that is deposed and re-elected in between. | A fault test on real processes; then the seeds. | `SeedsTest`, in which any error that MicroRaft logs now fails the run |
+| MicroRaft's retry of a hand-over outlived it, and logged an error. That logger had been silenced; now the retry is dropped. Our first fix missed a leader that is deposed and re-elected in between. | A fault test on real processes; then the seeds. | Any error that MicroRaft logs now fails a simulated run, as `RegressionsTest.aNodeThatIsLostInTheMiddleOfADrainIsReplaced` does without the guard. Only `SeedsTest` can meet the re-election |
 | A producer that sent before its first welcome never set its clock by the cluster's. If that clock was minutes slow, its first send to a log, caught by a failover, failed as "unknown". | `BriefTest` went red when an unrelated change shifted its timing. | `BriefTest.aKill` |
 | A producer that a lane had forgotten could get a second copy in, if a straggler with a lower number but a later stamp came first and made it known again. An old stamp is now refused from anyone. | A property test. | `SequencesTest.aStragglerWithALaterStampDoesNotOpenTheWayForASecondCopy` |
 | Chance, a burst or a step was taken for a ramp, and a ramp is planned for at eight times its load. Under a square wave, children at a quarter of their capacity split and merged without end. | Scripted loads in the simulator: 70 seals in six cycles. | `MergingTest.aLoadThatComesAndGoesQuicklyKeepsItsLanes`, `SplittingTest.shortBursts…` |
@@ -101,3 +101,5 @@
 | A producer whose stamps were older than its lane's memory could not use a `Moved`, and waited for a refusal that the `Moved` had replaced. After 2 s a send that was never written failed as "unknown". | Reading the code. | `MovedTest.aProducerWhoseClock…` |
 | A key's second sale went unnoticed until every producer had been turned away from the first one's lanes; and so did a sale in a lane under 750 ms old ([noticing.md](noticing.md#whose-messages-are-they)). | The audit's history. | `RepeatedSalesTest.aSecondSale…`, `aSaleIsNoticedInALane…` |
 | Where every broker was slow, as on a starved host, logs with uneven loads split lanes towards one another ([relief.md](relief.md#when-every-broker-is-slow)). | `PageTest` on a starved host; then the nodes' logs. | `ReliefTest.nothingMovesWhenEveryBrokerIsAsSlow` |
+| A founder of a log that had been founded afresh asked back any peer that inquired. A replica left from the first attempt testified, and the log never formed ([idleness.md](idleness.md)). | Seed 601. | `RefoundingTest.aReplicaLeftFromTheFirstAttempt…` |
+| A slow disk that lost power was taken for a damaged one. With another replica gone, nobody could vouch for it, and the log stopped for ever ([holes.md](holes.md)). | Seed 75009 of 100,000. | `PowerCutTest.aSlowDiskThatLosesPower…` |

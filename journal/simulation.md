@@ -67,11 +67,11 @@ Then 30,000 fresh seeds ran, between 200,001 and 232,000: 8,000 at 81ec832, 10,0
 When the third round's code was frozen, at 2debcbf, the auditor ran seeds 1 to 100,000 once: 317 simulated hours, on 160 cores, in 101 s. **None failed.**
 After two more fixes, another auditor ran them once at b8a6e3e: 316 simulated hours, in 137 s. **None failed.**
 
-On the code of 8d91de9 they ran once more, and **seed 75009 failed. It is not mended.** Nothing was unsafe, but a log never recovered. One of its three nodes was destroyed, and
-0.7 s later the other two lost power, one of them while its syncs took 415 ms. That one then judged its disk damaged, though no damage had been done. A later entry had
-reached the disk and an earlier one had not: `Recovery` takes that for a lost commit, since an entry says what the *log* had committed, and not what this disk had synced.
-Nobody may vouch for a damaged disk, so it waits for ever for the node that is gone. The third replica has every message, but no command makes it the only voter.
-The remedy is either a note of each replica's own syncs, or such a command.
+On the code of 8d91de9 they ran once more, and **seed 75009 failed.** Nothing was unsafe, but a log never recovered. One of its three nodes was destroyed, and
+0.7 s later the other two lost power, one of them while its syncs took 415 ms. That one took the hole in its log for damage, and nobody may vouch for a damaged disk.
+It is fixed, and scripted in `PowerCutTest`: see [holes.md](holes.md).
+
+Every failing seed that the journal names by number is now a scripted test, which [bugs.md](bugs.md) names.
 
 ## What it does not cover
 

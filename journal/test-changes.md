@@ -178,3 +178,6 @@ The second case's draft allowed 500 ms from the send, and took 502: it counted t
 A second reader agrees: the draft timed the fault and not the system, and the bound is still far below the 2 s of silence that the test is there to catch.
 
 In 8d91de9 `CliffHeatTest` and `HeldUpHeatTest` lost `Heat.alarm`'s argument `settled`. A reader who wrote none of it finds both as strict: their inputs and assertions are the same, the first asks at step 100, where the argument was never read, and the second passed `true`, which is now the only behaviour.
+
+When an entry's header grew by 24 bytes ([holes.md](holes.md)), the log's tests kept their frames at 100 bytes, so their bodies shrank from 62 to 38. Segments close at the same entries as before,
+which `retentionDropsWholeSegments…` spells out, and the bound in `microRaftsEntriesHoldNoBytes` fell with the body. The fuzzer's inputs were converted to the new format, and `RefoundingTest`'s first case shares its steps with a new one. Only their author has checked these so far.
