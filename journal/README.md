@@ -35,4 +35,5 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The simulation](simulation.md), and its [scripted loads](scripted-loads.md)
 - [The benchmark's runner and checker](benchmark-runner.md)
 - [An hour of chaos](chaos.md)
+- [A fresh machine](fresh-machine.md): every command in the docs, as a newcomer would run it
 - [The independent audit](audit.md), and [changes to fault tests](test-changes.md)
