@@ -103,3 +103,4 @@
 | Where every broker was slow, as on a starved host, logs with uneven loads split lanes towards one another ([relief.md](relief.md#when-every-broker-is-slow)). | `PageTest` on a starved host; then the nodes' logs. | `ReliefTest.nothingMovesWhenEveryBrokerIsAsSlow` |
 | A founder of a log that had been founded afresh asked back any peer that inquired. A replica left from the first attempt testified, and the log never formed ([idleness.md](idleness.md)). | Seed 601. | `RefoundingTest.aReplicaLeftFromTheFirstAttempt…` |
 | A slow disk that lost power was taken for a damaged one. With another replica gone, nobody could vouch for it, and the log stopped for ever ([holes.md](holes.md)). | Seed 75009 of 100,000. | `PowerCutTest.aSlowDiskThatLosesPower…` |
+| `sim scale` gave a split a negative cost. It compared two seconds, and what an idle controller sends repeats every two. | [Running the docs' commands](fresh-machine.md). | Nothing |
