@@ -2,10 +2,14 @@ package dev.braid.server.local;
 
 import static dev.braid.server.ServerSettings.HTTP_PORT_OFFSET;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,18 +19,19 @@ import java.util.stream.IntStream;
  * Finds ports for nodes on this machine, and keeps them from other clusters while a node is down.
  *
  * <p>A TCP port is reserved by binding the UDP port of the same number. That does not hinder the
- * node, every other process can see it, and it ends with this process, however that ends.
+ * node, every other process can see it, and it ends with this process, however that ends. On Linux
+ * a TCP socket that never listens is bound to it too, or an outgoing connection could be given it.
  */
 public final class Ports {
   static final String HOST = "127.0.0.1";
 
   private static final int FIRST = 10_000;
 
-  /** Below the ports that the kernel gives to outgoing connections. */
+  /** Below the ports that kernels usually give to outgoing connections. */
   private static final int END = 32_000 - HTTP_PORT_OFFSET;
 
   private static final int TRIES = 1_000;
-  private static final List<DatagramSocket> RESERVED = new ArrayList<>();
+  private static final List<Closeable> RESERVED = new ArrayList<>();
 
   private Ports() {}
 
@@ -53,10 +58,10 @@ public final class Ports {
   }
 
   private static boolean tryToReserve(int first, int nodes) {
-    List<DatagramSocket> held = new ArrayList<>();
+    List<Closeable> held = new ArrayList<>();
     for (int port = first; port < first + nodes; port++) {
       if (!hold(port, held) || !hold(port + HTTP_PORT_OFFSET, held)) {
-        held.forEach(DatagramSocket::close);
+        held.forEach(Ports::release);
         return false;
       }
     }
@@ -65,12 +70,26 @@ public final class Ports {
   }
 
   /** Reserves before it looks, since looking would get in the way of the port's owner. */
-  private static boolean hold(int port, List<DatagramSocket> held) {
+  private static boolean hold(int port, List<Closeable> held) {
     try {
       held.add(new DatagramSocket(port, InetAddress.ofLiteral(HOST)));
+      if (System.getProperty("os.name").equals("Linux")) {
+        Socket placeholder = new Socket();
+        held.add(placeholder);
+        placeholder.setReuseAddress(true);
+        placeholder.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
+      }
       return isFree(port);
     } catch (IOException taken) {
       return false;
+    }
+  }
+
+  private static void release(Closeable socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
