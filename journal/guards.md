@@ -16,6 +16,7 @@ add switches to the product. Do this again at any upgrade of MicroRaft.
 | hold proposals; wait for rest; wait for the target to match (each alone) | `aHandOverUnderLoadTakesAFewRoundTrips` |
 | acknowledgements wait for the sync | `aFollowerAcknowledgesOnlyWhatItHasSynced` |
 | votes wait for the sync | `aVoteLeavesOnlyOnceItsTermIsSynced` |
+| an heir counts votes once its own is synced | `anHeirLeadsOnlyOnceItsTermIsSynced` |
 | a leader counts its own copy once synced | `aLeaderCountsItsOwnCopyOnlyOnceSynced` |
 | a lone voter serves once synced | `aTornTailIsCutOffAndAllThatWasAcknowledgedIsKept` |
 | a slow disk makes a leader unfit; its request to take over skips the sync (each alone) | `aLeadersSlowDiskDelaysNothingAndItHandsOver` |

@@ -208,6 +208,48 @@ class GuardsTest {
   }
 
   @Test
+  void anHeirSyncsItsTermWhileItsVotersDo() {
+    Cluster cluster = new Cluster(ROOMY);
+    cluster.nodes.forEach(node -> node.disk.syncTime(20 * MILLISECOND));
+    List<Long> takeOver = new ArrayList<>();
+    List<Long> requests = new ArrayList<>();
+    cluster.lose =
+        letter -> {
+          switch (letter.message()) {
+            case LogMessage.TakeOver _ -> takeOver.add(cluster.world.now());
+            case LogMessage.RequestVote _ -> requests.add(cluster.world.now());
+            default -> {}
+          }
+          return false;
+        };
+    handOverToSecond(cluster);
+    assertThat(requests.getFirst() - takeOver.getFirst()).isLessThan(5 * MILLISECOND);
+  }
+
+  @Test
+  void anHeirLeadsOnlyOnceItsTermIsSynced() {
+    Cluster cluster = new Cluster(ROOMY);
+    cluster.node(2).disk.syncTime(20 * MILLISECOND);
+    List<Boolean> appends = new ArrayList<>();
+    cluster.lose =
+        letter -> {
+          if (letter.message() instanceof LogMessage.Append append) {
+            appends.add(
+                letter.from().read(files -> new Recovery(Cluster.LOG, files)).term()
+                    >= append.term());
+          }
+          return false;
+        };
+    handOverToSecond(cluster);
+    assertThat(appends).containsOnly(true);
+  }
+
+  private static void handOverToSecond(Cluster cluster) {
+    cluster.want(List.of(cluster.node(2), cluster.node(1), cluster.node(3)));
+    cluster.await("the hand-over", () -> cluster.node(2).isServing());
+  }
+
+  @Test
   void aLeadersSlowDiskDelaysNothingAndItHandsOver() {
     Cluster cluster = new Cluster(ROOMY);
     cluster.node(1).disk.syncTime(2 * SECOND);

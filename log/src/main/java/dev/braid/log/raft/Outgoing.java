@@ -87,16 +87,25 @@ final class Outgoing implements Transport {
           context.send(to, Translation.outgoing(message, candidateLast));
       default -> {
         LogMessage.OfRaft translated = Translation.outgoing(message, candidateLast);
-        if (!(translated instanceof LogMessage.RequestVote request) || mayStand(request)) {
+        if (translated instanceof LogMessage.RequestVote request) {
+          stand(to, request);
+        } else {
           sendOnceDurable(to, translated);
         }
       }
     }
   }
 
-  private boolean mayStand(LogMessage.RequestVote request) {
-    return owner.mayElect(context.self(), request.last())
-        && !(request.preVote() && raft.awaitsItsCandidate());
+  /** A leader's chosen heir is known to have a sound disk, so it syncs while its voters do. */
+  private void stand(ReplicaId voter, LogMessage.RequestVote request) {
+    if (!owner.mayElect(context.self(), request.last())
+        || (request.preVote() && raft.awaitsItsCandidate())) {
+      return;
+    } else if (request.preVote() || request.sticky()) {
+      sendOnceDurable(voter, request);
+    } else {
+      context.send(voter, request);
+    }
   }
 
   private void sendOnceDurable(ReplicaId to, LogMessage message) {

@@ -34,9 +34,9 @@ import java.util.concurrent.TimeoutException;
  * MicroRaft's that the code below it closes.
  *
  * <p>Writes return before they are synced, so that entries can share syncs. Two rules make that
- * safe. Every {@link Outgoing} reply and vote request waits until all that was written before it is
- * synced. And a leader's own copy counts towards a commit only once it is synced. So any two disks
- * commit, and a leader's slow disk delays nothing.
+ * safe. Every {@link Outgoing} reply, and every vote that arrives, waits until all that was written
+ * before it is synced. And a leader's own copy counts towards a commit only once it is synced. So
+ * any two disks commit, and a leader's slow disk delays nothing.
  */
 public final class Raft {
   /** What Raft asks of, and tells, its replica. */
@@ -245,12 +245,20 @@ public final class Raft {
           context.marks().hit("log.vote_withheld");
       case LogMessage.Vote vote when vote.preVote() && vote.term() > state.term() + 1 ->
           catchUpWith(vote.term());
-      // Guard: a replica whose disk was rolled back may stand twice in a term, on two logs.
-      case LogMessage.Vote vote when vote.granted() && !vote.last().equals(tail.last()) ->
-          context.marks().hit("log.stale_ballot");
+      case LogMessage.Vote vote -> tail.whenDurable(() -> onVote(from, vote));
       case LogMessage.TakeOver _ when !owner.standing().fit() ->
           context.marks().hit("log.lead_declined");
       default -> hand(from, message, List.of());
+    }
+  }
+
+  /** Only once this replica's own vote is synced, since the two are counted together. */
+  private void onVote(ReplicaId from, LogMessage.Vote vote) {
+    // Guard: a replica whose disk was rolled back may stand twice in a term, on two logs.
+    if (vote.granted() && !vote.last().equals(tail.last())) {
+      context.marks().hit("log.stale_ballot");
+    } else {
+      hand(from, vote, List.of());
     }
   }
 
