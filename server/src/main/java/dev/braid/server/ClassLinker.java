@@ -10,6 +10,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,13 +22,18 @@ import org.slf4j.LoggerFactory;
  */
 final class ClassLinker {
   private static final Logger LOG = LoggerFactory.getLogger(ClassLinker.class);
+  private static final List<Class<?>> PACKAGES =
+      List.of(Invariant.class, Preload.class, LogSettings.class, Tuning.class, FileDisk.class);
 
   private ClassLinker() {}
 
-  static void linkAll() throws ReflectiveOperationException {
-    var classes =
-        Preload.packagesOf(
-            Invariant.class, Preload.class, LogSettings.class, Tuning.class, FileDisk.class);
+  static void linkAll(Runnable betweenSteps) throws ReflectiveOperationException {
+    List<Class<?>> classes = new ArrayList<>();
+    for (Class<?> member : PACKAGES) {
+      betweenSteps.run();
+      classes.addAll(Preload.packagesOf(member));
+    }
+    betweenSteps.run();
     classes.stream().filter(Class::isRecord).forEach(ClassLinker::prepareConstructors);
     try {
       resolve(classes);

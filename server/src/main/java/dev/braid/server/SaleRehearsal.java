@@ -10,6 +10,7 @@ import dev.braid.client.core.Send;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
@@ -26,31 +27,22 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
-import dev.braid.server.memory.Kernel;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Plays a small sale, and a late group's backlog, on a simulated cluster, once, in the background.
- * A node's first real split comes at its busiest moment, and loading and linking that code then
+ * Plays a small sale, a late group's backlog and a hand-over of the lead, on a simulated cluster. A
+ * node's first real split comes at its busiest moment, and loading and linking that code then
  * stalled its loop for 100 ms.
  */
 final class SaleRehearsal {
-  private static final Logger LOG = LoggerFactory.getLogger(SaleRehearsal.class);
-  private static final Duration DELAY = Duration.ofSeconds(1);
-
-  /** With fewer, it would take more from the node than it gives. */
-  private static final int LEAST_CORES = 4;
-
   /** Reflection writes code for a record once it has been used about half this often. */
   private static final int CROWD = 256;
 
@@ -68,11 +60,13 @@ final class SaleRehearsal {
   private final List<Broker> brokers = new ArrayList<>();
   private final Host clients = world.machine("clients").boot();
   private final Contact contact;
+  private final Runnable betweenSteps;
   private long sent;
   private long handled;
   private long hired;
 
-  SaleRehearsal() {
+  SaleRehearsal(Runnable betweenSteps) {
+    this.betweenSteps = betweenSteps;
     List<Machine> machines =
         IntStream.rangeClosed(1, NODES).mapToObj(id -> world.machine("node-" + id)).toList();
     contact = new Contact(machines.stream().map(Machine::address).toList(), "");
@@ -88,31 +82,10 @@ final class SaleRehearsal {
     }
   }
 
-  static void startSoon() {
-    if (Runtime.getRuntime().availableProcessors() >= LEAST_CORES) {
-      Thread.ofPlatform().name("braid-rehearsal").daemon().start(SaleRehearsal::warmUp);
-    }
-  }
-
-  private static void warmUp() {
-    try {
-      long began = System.nanoTime();
-      ClassLinker.linkAll();
-      long linkMillis = (System.nanoTime() - began) / Clock.MILLISECOND;
-      Thread.sleep(DELAY);
-      began = System.nanoTime();
-      Kernel.rehearse();
-      refuseCrowd();
-      unheard(() -> new SaleRehearsal().play());
-      long playMillis = (System.nanoTime() - began) / Clock.MILLISECOND;
-      LOG.info("warmed up: linking took {} ms, and rehearsing {} ms", linkMillis, playMillis);
-    } catch (InterruptedException
-        | ReflectiveOperationException
-        | RuntimeException
-        | AssertionError
-        | LinkageError e) {
-      LOG.warn("the rehearsal failed, so the first split will be slower", e);
-    }
+  static void playUnheard(Runnable betweenSteps) {
+    betweenSteps.run();
+    refuseCrowd();
+    unheard(() -> new SaleRehearsal(betweenSteps).play());
   }
 
   /** The small sale has one producer to tell of its split, and a real one has thousands. */
@@ -154,15 +127,15 @@ final class SaleRehearsal {
     }
   }
 
-  /** Returns the seals that the sale caused. */
-  List<Seal> play() {
+  /** Returns the cluster as the rehearsal leaves it. */
+  ClusterView play() {
     Call.start(
         clients,
         contact,
         new Operation.CreateTopic(TOPIC, 1, TopicSettings.DEFAULT),
         PATIENCE_NANOS,
         created -> {});
-    world.runUntil(() -> brokers.getFirst().view().topic(TOPIC).isPresent(), PATIENCE_NANOS);
+    runUntil(() -> brokers.getFirst().view().topic(TOPIC).isPresent());
     hire("prompt");
     ProducerCore producer = new ProducerCore(clients, contact, TOPIC, NODES);
     producer.start(PATIENCE_NANOS, problem -> {});
@@ -172,14 +145,34 @@ final class SaleRehearsal {
     for (int i = 0; i < 400; i++) {
       send(producer, "hot", Clock.MILLISECOND / 4);
     }
-    world.runUntil(
+    runUntil(
         () ->
             brokers.getFirst().view().seals().stream()
-                .anyMatch(seal -> seal.kind() == Seal.Kind.MERGE),
-        PATIENCE_NANOS);
+                .anyMatch(seal -> seal.kind() == Seal.Kind.MERGE));
     hire("late");
-    world.runUntil(() -> handled == 2 * sent, PATIENCE_NANOS);
-    return brokers.getFirst().view().seals();
+    runUntil(() -> handled >= 2 * sent);
+    handOver(producer);
+    return brokers.getFirst().view();
+  }
+
+  /** The first node is given every log, under load, as one that has restarted is given its own. */
+  private void handOver(ProducerCore producer) {
+    for (Broker broker : brokers.subList(1, NODES)) {
+      broker.stop(() -> {});
+      for (int i = 0; i < 40; i++) {
+        send(producer, "quiet-" + i, 10 * Clock.MILLISECOND);
+      }
+    }
+    var _ = brokers.getFirst().report();
+  }
+
+  private void runUntil(BooleanSupplier condition) {
+    world.runUntil(
+        () -> {
+          betweenSteps.run();
+          return condition.getAsBoolean();
+        },
+        PATIENCE_NANOS);
   }
 
   private void hire(String group) {
@@ -199,6 +192,7 @@ final class SaleRehearsal {
           protected void failed(boolean mayBeWritten, String reason) {}
         });
     world.runFor(pauseNanos);
+    betweenSteps.run();
   }
 
   /** A slow worker. Its handler's time passes on its own clock. */

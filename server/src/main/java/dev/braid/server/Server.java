@@ -39,7 +39,6 @@ public final class Server implements AutoCloseable {
   private final NodeThreads threads;
   private final FileDisk disk;
   private final Loop loop;
-  private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private Broker broker;
   private volatile HttpPort http;
 
@@ -68,11 +67,6 @@ public final class Server implements AutoCloseable {
       threads.close();
       throw e;
     }
-  }
-
-  /** Completes once the node has found its cluster, and serves. */
-  public CompletableFuture<Void> ready() {
-    return ready;
   }
 
   /** Hands what it leads to other nodes, if they take it in time, and then stops. */
@@ -104,10 +98,12 @@ public final class Server implements AutoCloseable {
     broker = new Broker(host, decorators.disk(disk, loop), settings.broker());
     security.rules().ifPresent(this::enforce);
     security.watch(rules -> loop.execute(() -> enforce(rules)));
+    boolean founding = settings.broker().formatNodes() > 0;
+    broker.setWarmingUp(!founding);
     broker.start();
     http = new HttpPort(settings, security, broker, loop);
     http.openSoon();
-    awaitReady();
+    awaitReady(founding);
     awaitWork();
     return decorators.listener(broker, loop);
   }
@@ -116,12 +112,12 @@ public final class Server implements AutoCloseable {
     broker.enforce(rules, security.connections());
   }
 
-  private void awaitReady() {
+  private void awaitReady(boolean founding) {
     if (broker.isReady()) {
       LOG.info("node {} {}", self.id(), READY);
-      ready.complete(null);
+      NodeWarmUp.start(founding, () -> loop.execute(() -> broker.setWarmingUp(false)));
     } else {
-      loop.schedule(READY_POLL_NANOS, this::awaitReady);
+      loop.schedule(READY_POLL_NANOS, () -> awaitReady(founding));
     }
   }
 

@@ -19,7 +19,6 @@ public final class ServerMain {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Server.halt(failure));
     try {
       Server server = Server.start(ServerSettings.read(flags, System.getenv()), decorators);
-      var _ = server.ready().thenRun(SaleRehearsal::startSoon);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "braid-stop"));
     } catch (IllegalArgumentException | IOException | UncheckedIOException e) {
       boolean isOnlyAPath = e instanceof FileSystemException;

@@ -15,7 +15,7 @@ class ClassLinkerTest {
 
   static final class Linker {
     public static void main(String[] unused) throws ReflectiveOperationException {
-      ClassLinker.linkAll();
+      ClassLinker.linkAll(() -> {});
       System.out.println("linked");
     }
   }

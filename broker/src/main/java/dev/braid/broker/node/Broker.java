@@ -56,6 +56,7 @@ public final class Broker implements Connection.Listener {
   private boolean started;
   private long foundAt;
   private long warmAt;
+  private boolean warmingUp;
   private boolean stopping;
 
   public Broker(Host host, Disk disk, BrokerSettings settings) {
@@ -91,6 +92,11 @@ public final class Broker implements Connection.Listener {
           tick();
           tidy();
         });
+  }
+
+  /** While its process is, it is given no log to lead unless a leader has nobody better. */
+  public void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
   }
 
   /** Hands over the logs that it leads, and calls back when it may be switched off. */
@@ -139,7 +145,7 @@ public final class Broker implements Connection.Listener {
         networkProbe.tick(
             replicas.all().mapToLong(Replica::appliedIndex).sum(),
             replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
-    boolean cold = node.nanos() < warmAt && reach == Standing.Reach.CLEAR;
+    boolean cold = (warmingUp || node.nanos() < warmAt) && reach == Standing.Reach.CLEAR;
     Standing standing = new Standing(willing, cold ? Standing.Reach.DOUBTFUL : reach);
     replicas.all().forEach(replica -> replica.setStanding(standing));
     directoryCopy.tick();

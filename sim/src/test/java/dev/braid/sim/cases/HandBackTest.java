@@ -65,6 +65,22 @@ class HandBackTest {
     assertThat(later.deliveriesTo(ledger).longest()).isLessThan(QUIET_MILLIS);
   }
 
+  @Test
+  void aNodeGetsNoLogBackUntilItHasWarmedUp() {
+    shop.everyone().at(200);
+    victim.machine().kill();
+    shop.run(2);
+    victim.start();
+    victim.broker().setWarmingUp(true);
+    shop.run(15);
+    assertThat(victim.leads(log)).isFalse();
+
+    victim.broker().setWarmingUp(false);
+    shop.run(1);
+    shop.close();
+    assertThat(victim.leads(log)).isTrue();
+  }
+
   /** A node that has never led is slow to begin, and its voters must not start again meanwhile. */
   @Test
   void aWinnerThatIsSlowToCountItsVotesIsElectedOnce() {
