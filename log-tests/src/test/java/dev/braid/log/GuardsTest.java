@@ -193,12 +193,7 @@ class GuardsTest {
           if (letter.message() instanceof LogMessage.Vote vote
               && vote.granted()
               && !vote.preVote()) {
-            votes.add(
-                letter
-                        .from()
-                        .read(files -> new Recovery(Cluster.LOG, letter.from().id.node(), files))
-                        .term()
-                    >= vote.term());
+            votes.add(termOnDisk(letter.from()) >= vote.term());
           }
           return false;
         };
@@ -234,14 +229,16 @@ class GuardsTest {
     cluster.lose =
         letter -> {
           if (letter.message() instanceof LogMessage.Append append) {
-            appends.add(
-                letter.from().read(files -> new Recovery(Cluster.LOG, files)).term()
-                    >= append.term());
+            appends.add(termOnDisk(letter.from()) >= append.term());
           }
           return false;
         };
     handOverToSecond(cluster);
     assertThat(appends).containsOnly(true);
+  }
+
+  private static int termOnDisk(Node node) {
+    return node.read(files -> new Recovery(Cluster.LOG, node.id.node(), files)).term();
   }
 
   private static void handOverToSecond(Cluster cluster) {
