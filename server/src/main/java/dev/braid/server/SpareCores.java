@@ -14,8 +14,8 @@ import java.util.function.BooleanSupplier;
  */
 final class SpareCores {
   private static final Path LOAD = Path.of("/proc/loadavg");
-  private static final long TURN_NANOS = 10 * Clock.MILLISECOND;
-  private static final long PAUSE_NANOS = 200 * Clock.MILLISECOND;
+  private static final long TURN_NANOS = 50 * Clock.MILLISECOND;
+  private static final long PAUSE_NANOS = 100 * Clock.MILLISECOND;
 
   private final BooleanSupplier isCrowded;
   private final long patienceNanos;
