@@ -44,7 +44,9 @@ one reason for every such split: "its broker is not keeping up". All logs were l
 under half of its own, and split lanes towards it. `ReliefTest.nothingMovesWhenEveryBrokerIsAsSlow` shows the same with slow disks.
 
 A log that was late already declined moves, but a split cannot be declined. Now its heartbeat says that it is resting, and it is offered nothing.
-We did not make relief's splits declinable: a decline is silence, and the split would wait 2 s for it, with its lane barred from any other seal.
+That was not enough. With a whole cluster on one core, 9 runs of 12 still split, as traffic began: the hints come by way of the controller, which was as slow, and they said that every log was idle.
+So a log's answer to a reservation says it too, and a split for relief is called off if only resting logs answer. Then none of 12 split, though 7 tried.
+A resting log does not simply decline, as it does a move: a decline is silence, and the split would wait 2 s for it, with its lane barred from any other seal.
 
 ## What is left
 - A sudden load of 2.4 times a broker's capacity, over many lanes, can still break promise 5.

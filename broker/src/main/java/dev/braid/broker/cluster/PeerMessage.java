@@ -97,8 +97,7 @@ public sealed interface PeerMessage {
    * cancelled.
    */
   @Tag(21)
-  record Reserved(int log, Command.Claim claim, long reservation, double messagesPerSecond)
-      implements ToLeader {}
+  record Reserved(int log, Command.Claim claim, long reservation, Load load) implements ToLeader {}
 
   @Tag(22)
   record Open(int log, int fromLog, Command.Open command) implements ToLeader {}

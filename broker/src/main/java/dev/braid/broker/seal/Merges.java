@@ -197,7 +197,7 @@ final class Merges {
         List.of(piece),
         new LaneInfo.Origin(origin.root(), home, origin.depth(), origin.quietMillis()),
         List.of(log),
-        true,
+        Plan.Urgency.IF_ROOM,
         reason);
   }
 
@@ -221,7 +221,7 @@ final class Merges {
         List.of(new Plan.Piece(rangeOf(row), 0, true)),
         origin,
         List.of(),
-        true,
+        Plan.Urgency.URGENT,
         reason);
   }
 }

@@ -6,19 +6,24 @@ import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
 import java.util.List;
 
-/**
- * A seal that has been decided on, before its children have logs or IDs.
- *
- * @param urgent whether it should rather go ahead with half its candidates than wait for the rest
- */
+/** A seal that has been decided on, before its children have logs or IDs. */
 record Plan(
     Seal.Kind kind,
     List<Lane> parents,
     List<Plan.Piece> pieces,
     LaneInfo.Origin origin,
     List<Integer> candidates,
-    boolean urgent,
+    Urgency urgency,
     String reason) {
+
+  enum Urgency {
+    /** It would rather go ahead with half its candidates than wait for the rest. */
+    URGENT,
+    EARLY,
+    /** It is called off unless a log that is keeping up answers. */
+    IF_ROOM
+  }
+
   /**
    * A child to be.
    *

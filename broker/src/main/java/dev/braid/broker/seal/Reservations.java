@@ -5,7 +5,7 @@ import dev.braid.broker.lane.Command;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.port.Clock;
-import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /**
  * The other side of a {@link Sealer}: it reserves IDs in this log for another's children, and then
@@ -17,13 +17,13 @@ public final class Reservations {
 
   private final Term term;
   private final MoveAdmission moveAdmission;
-  private final DoubleSupplier logMessagesPerSecond;
+  private final Supplier<PeerMessage.Load> load;
   private long remindAt;
 
-  Reservations(Term term, MoveAdmission moveAdmission, DoubleSupplier logMessagesPerSecond) {
+  Reservations(Term term, MoveAdmission moveAdmission, Supplier<PeerMessage.Load> load) {
     this.term = term;
     this.moveAdmission = moveAdmission;
-    this.logMessagesPerSecond = logMessagesPerSecond;
+    this.load = load;
   }
 
   public void onReserve(PeerMessage.Reserve reserve) {
@@ -54,9 +54,7 @@ public final class Reservations {
   private void tellClaimant(Command.Claim claim, long reservation) {
     term.node()
         .peers()
-        .sendToLeader(
-            new PeerMessage.Reserved(
-                claim.log(), claim, reservation, logMessagesPerSecond.getAsDouble()));
+        .sendToLeader(new PeerMessage.Reserved(claim.log(), claim, reservation, load.get()));
   }
 
   void tick(long now) {

@@ -47,7 +47,7 @@ public final class SealPlanner {
     this.shedder = new LoadShedder(term, meters, splits, merges, quietestLogs);
     this.moveAdmission = new MoveAdmission(term, meters.strain(), this::messagesPerSecond);
     this.sealer = new Sealer(term, feeds, meters, this::messagesPerSecond, onSealed);
-    this.reservations = new Reservations(term, moveAdmission, this::messagesPerSecond);
+    this.reservations = new Reservations(term, moveAdmission, this::load);
     this.manualSeals = new ManualSeals(term, splits, merges, sealer);
   }
 

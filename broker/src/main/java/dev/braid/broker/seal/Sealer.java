@@ -118,7 +118,8 @@ public final class Sealer {
         plan.range(),
         plan.reason());
     // A split that is early can wait: a sale that lands on half the brokers stays there.
-    int half = plan.urgent() ? (plan.candidates().size() + 1) / 2 : attempt.enough;
+    int half =
+        plan.urgency() == Plan.Urgency.URGENT ? (plan.candidates().size() + 1) / 2 : attempt.enough;
     int oneEach = plan.candidates().size() > plan.leaving() ? plan.leaving() : half;
     term.schedule(PROMPT_NANOS, () -> settleFor(attempt, oneEach));
     term.schedule(DIALLED_NANOS, () -> settleFor(attempt, half));
@@ -143,7 +144,15 @@ public final class Sealer {
       term.mark("seal.reservation_late");
     }
     Map<Integer, Double> loads = new TreeMap<>();
-    attempt.answers.forEach((log, answer) -> loads.put(log, answer.messagesPerSecond()));
+    boolean optional = plan.urgency() == Plan.Urgency.IF_ROOM;
+    attempt.answers.values().stream()
+        .map(PeerMessage.Reserved::load)
+        .filter(load -> !(optional && load.resting()))
+        .forEach(load -> loads.put(load.log(), load.messagesPerSecond()));
+    if (optional && loads.isEmpty()) {
+      finish(attempt, 0);
+      return;
+    }
     if (plan.kind() != Seal.Kind.MOVE) {
       double sealed = plan.parents().stream().mapToDouble(meters::messagesPerSecond).sum();
       loads.put(
@@ -155,11 +164,7 @@ public final class Sealer {
                   .mapToDouble(Plan.Piece::messagesPerSecond)
                   .sum());
     }
-    if (loads.isEmpty()) {
-      finish(attempt, 0);
-    } else {
-      term.proposals().hurry(place(attempt, loads), child -> finish(attempt, child));
-    }
+    term.proposals().hurry(place(attempt, loads), child -> finish(attempt, child));
   }
 
   /** Each child that leaves goes to the log that has least so far. */

@@ -98,7 +98,7 @@ final class Splits {
             Cuts.of(lane.info().range(), heat.meter().sample(alarm.steps()), ways, List.of())),
         rate,
         1.0 / ways,
-        alarm.urgent(),
+        alarm.urgent() ? Plan.Urgency.URGENT : Plan.Urgency.EARLY,
         alarm.reason());
   }
 
@@ -109,7 +109,7 @@ final class Splits {
         Cuts.levelled(Cuts.of(lane.info().range(), meters.of(lane).sample(), ways, List.of())),
         meters.messagesPerSecond(lane),
         1.0 / ways,
-        false,
+        Plan.Urgency.IF_ROOM,
         reason);
   }
 
@@ -134,7 +134,7 @@ final class Splits {
         pieces.size() == ways ? pieces : Cuts.evenly(lane.info().range(), ways),
         meters.messagesPerSecond(lane),
         -1,
-        true,
+        Plan.Urgency.URGENT,
         reason);
   }
 
@@ -147,7 +147,7 @@ final class Splits {
       List<Cuts.Piece> pieces,
       double rate,
       double stayingShare,
-      boolean urgent,
+      Plan.Urgency urgency,
       String reason) {
     if (pieces.size() < 2) {
       return Optional.empty();
@@ -179,7 +179,7 @@ final class Splits {
             children,
             inherited,
             candidates(pieces.size() - staying.size()),
-            urgent,
+            urgency,
             reason));
   }
 

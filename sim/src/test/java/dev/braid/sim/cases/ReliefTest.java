@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
 import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -141,6 +145,25 @@ class ReliefTest {
     shop.close();
     assertThat(heavy.acknowledgements().lastSecond().p99()).as("they were slow").isGreaterThan(120);
     assertThat(shop.seals()).isEmpty();
+  }
+
+  /** With the controller down, no hint says so. */
+  @Test
+  void aSplitForReliefIsCalledOffIfEveryLogThatAnswersIsLate() {
+    start(new Shop(7, 7), 10);
+    ClusterView view = shop.admin.view();
+    List<ReplicaId> controllers = view.log(Ids.CONTROLLER_LOG).orElseThrow().voters();
+    List<SimNode> down =
+        controllers.stream().limit(2).map(it -> shop.cluster.nodes().get(it.node() - 1)).toList();
+    down.forEach(node -> node.machine().kill());
+    shop.run(8);
+    shop.cluster.nodes().forEach(it -> it.machine().disk().syncTime(120 * Clock.MILLISECOND));
+    shop.everyone().ofOrdersAtOnce(100_000).at(700);
+    shop.merchant("hot").ofOrdersAtOnce(100_000).at(3_000);
+    shop.run(5);
+
+    assertThat(shop.marks("seal.relief")).as("it tried").isPositive();
+    assertThat(shop.marks("seal.split")).isZero();
   }
 
   @Test
