@@ -50,7 +50,10 @@ final class NodeCommand {
       @Mixin ClusterOptions cluster) {
     String signed = reason + " (by " + System.getProperty("user.name") + ")";
     cluster.change(
-        admin -> admin.vouch(addressOf(node, admin), signed), "Vouched for node " + node + ".");
+        admin -> admin.vouch(addressOf(node, admin), signed),
+        "Vouched for node "
+            + node
+            + ". A replica that was damaged or empty still waits: see `braid cluster health`.");
   }
 
   private static void drainWithin(Admin admin, int node, Duration limit) {

@@ -398,9 +398,8 @@ public final class Replica {
     }
     List<Integer> missing =
         inquiry.missing(views(), directive).stream().map(ReplicaId::node).toList();
-    return report(
-        NodeReport.Role.WAITING,
-        (open == null ? "has no log" : "restarted") + ", and waits to hear from nodes " + missing);
+    String plight = open == null ? "has no log" : damaged ? "was damaged" : "restarted";
+    return report(NodeReport.Role.WAITING, plight + ", and waits to hear from nodes " + missing);
   }
 
   private NodeReport.OfReplica report(NodeReport.Role role, String detail) {
