@@ -128,8 +128,8 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <!-- Frames carry bytes in arrays; nothing compares them with equals. -->
-                <arg>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</arg>
+                <!-- Nothing compares frames, which hold arrays. Connections and sends are compared by identity. -->
+                <arg>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF</arg>
                 <arg>-J-XX:TieredStopAtLevel=1</arg>
                 <arg>-J--add-exports=${javac.internals}.api=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=${javac.internals}.file=ALL-UNNAMED</arg>

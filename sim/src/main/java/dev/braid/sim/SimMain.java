@@ -41,7 +41,7 @@ public final class SimMain implements Callable<Integer> {
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
-  private boolean help;
+  boolean help;
 
   public static void main(String[] arguments) {
     // MicroRaft states its own invariants as assertions.

@@ -14,7 +14,6 @@ import java.util.Map;
 
 /** Sorts each message's waits into the cells of a {@link Tally}, for promises 5 and 6. */
 final class Stopwatch {
-  private final Timeline timeline;
   private final Tally tally;
   private final Excuses excuses;
   private final Map<Pardon, Brevity> brevities = new EnumMap<>(Pardon.class);
@@ -22,7 +21,6 @@ final class Stopwatch {
   private final KeyClass[] classes;
 
   Stopwatch(Timeline timeline, Tally tally) {
-    this.timeline = timeline;
     this.tally = tally;
     this.excuses = new Excuses(timeline);
     for (Pardon pardon : Pardon.values()) {

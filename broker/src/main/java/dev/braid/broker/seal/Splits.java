@@ -210,7 +210,7 @@ final class Splits {
     if (logs.isEmpty()) {
       term.directory().logsOfLanes().forEach(log -> logs.add(log.id()));
     }
-    logs.remove((Integer) term.log());
+    logs.removeIf(log -> log == term.log());
     Collections.shuffle(logs, term.node().host().random());
     return List.copyOf(logs.subList(0, Math.min(logs.size(), children + children / 4 + 1)));
   }

@@ -23,7 +23,8 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/* * One node's copy of one log. This class brings it to life, and again after any damage; while it
+/**
+ * One node's copy of one log. This class brings it to life, and again after any damage; while it
  * has a log, an {@link OpenLog} does the work.
  *
  * <pre>

@@ -62,7 +62,7 @@ public final class ByteWriter {
 
   /** How many bytes {@link #varint} writes for a value. */
   public static int varintBytes(long value) {
-    return (70 - Long.numberOfLeadingZeros((value << 1) ^ (value >> 63) | 1)) / 7;
+    return (70 - Long.numberOfLeadingZeros(((value << 1) ^ (value >> 63)) | 1)) / 7;
   }
 
   /** The length, then the bytes, which must not change until {@link #finish}. */

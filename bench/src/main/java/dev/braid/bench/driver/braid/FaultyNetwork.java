@@ -55,7 +55,7 @@ final class FaultyNetwork {
         links.remove(connection);
       }
 
-      /** Clients are not wrapped, which would add to what each message is measured to cost. */
+      // Clients are not wrapped, which would add to what each message is measured to cost.
       private Connection.Listener listenerOf(Connection connection) {
         Link link = links.get(connection);
         return link == null ? node : link;
