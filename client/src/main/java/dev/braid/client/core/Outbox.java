@@ -111,7 +111,7 @@ final class Outbox {
     if (send.doubts == 1) {
       trips.onTrip(now, trip);
     }
-    window.onSaved(now, send.sentAt, trips.queuedNanos(trip), flying.size());
+    window.onSaved(now, send.sentAt, trips.queuedNanos(trip), flying.size(), waiting.size());
   }
 
   /** One attempt at this send is known not to have been written. */

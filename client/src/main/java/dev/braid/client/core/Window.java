@@ -12,7 +12,11 @@ final class Window {
   /** Well short of an election's timeout, since a window that is doubling overshoots. */
   private static final long CROWDED_NANOS = 100 * Clock.MILLISECOND;
 
+  /** One in this many of a backlog follows its probe. More would swamp a leader that is cold. */
+  private static final int LEAP_SHARE = 64;
+
   private int sends = WIDEST;
+  private boolean mayLeap = true;
   private long narrowedAt;
 
   /** The delay that last narrowed it; 0 once an answer has been prompt. */
@@ -34,15 +38,22 @@ final class Window {
   /**
    * It doubles in each round trip that is prompt, and halves in each whose delay has grown. A delay
    * that stays as it is may be a slow node's, which sending less would not help.
+   *
+   * <p>After an outage, round trips are slow and backlogs long, so from its first probe it leaps
+   * instead. It never does after crowding, which a leap would renew.
    */
-  void onSaved(long now, long sentAt, long queuedNanos, int flying) {
-    if (queuedNanos < CROWDED_NANOS) {
+  void onSaved(long now, long sentAt, long queuedNanos, int flying, int waiting) {
+    if (sends == 1 && mayLeap) {
+      mayLeap = false;
+      sends = Math.max(2, Math.min(waiting / LEAP_SHARE, WIDEST / 2));
+    } else if (queuedNanos < CROWDED_NANOS) {
       sends = Math.min(sends + 1, WIDEST);
       narrowedForNanos = 0;
     } else if (sentAt >= narrowedAt && queuedNanos > narrowedForNanos + CROWDED_NANOS / 2) {
       narrowedForNanos = queuedNanos;
       sends = Math.max(1, Math.min(sends, flying) / 2);
       narrowedAt = now;
+      mayLeap = false;
     }
   }
 }
