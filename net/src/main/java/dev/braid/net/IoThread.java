@@ -43,7 +43,7 @@ final class IoThread {
   private long eventBytes;
 
   // Owned by the loop.
-  private final Consumer<DirectWriter> resume = _ -> resume();
+  private final Consumer<DirectWriter> resume = unused -> resume();
   private List<Consumer<DirectWriter>> posted = new ArrayList<>();
 
   IoThread(String name, NettyLoop loop, LoopInbox inbox, SlowClients slowClients) {
