@@ -180,4 +180,22 @@ A second reader agrees: the draft timed the fault and not the system, and the bo
 In 8d91de9 `CliffHeatTest` and `HeldUpHeatTest` lost `Heat.alarm`'s argument `settled`. A reader who wrote none of it finds both as strict: their inputs and assertions are the same, the first asks at step 100, where the argument was never read, and the second passed `true`, which is now the only behaviour.
 
 When an entry's header grew by 24 bytes ([holes.md](holes.md)), the log's tests kept their frames at 100 bytes, so their bodies shrank from 62 to 38. Segments close at the same entries as before,
-which `retentionDropsWholeSegments…` spells out, and the bound in `microRaftsEntriesHoldNoBytes` fell with the body. The fuzzer's inputs were converted to the new format, and `RefoundingTest`'s first case shares its steps with a new one. Only their author has checked these so far.
+which `retentionDropsWholeSegments…` spells out, and the bound in `microRaftsEntriesHoldNoBytes` fell with the body. The fuzzer's inputs were converted to the new format, and `RefoundingTest`'s first case shares its steps with a new one. [Checked below](#a-fourth-reading).
+
+## A fourth reading
+
+Of all that changed after d16d1d7, by someone who wrote none of it. No limit, timing or seed was eased. Nothing changed in `workloads`, in what the checkers judge, in the chaos runner or in the system tests.
+
+| Change | Verdict |
+| --- | --- |
+| The log's test bodies, from 62 bytes to 38 | As strict, though it was done because a test failed. With the old bodies 101 of the 102 tests pass. `retentionDropsWholeSegments…` then finds segments 4 to 6 where it names 3 to 5: two closed and one open, as is right. The heap's bound fell from 18,600 bytes to 11,400 |
+| `DiskFuzzTest`, and the corpora of entries, segments and checkpoints | As strict. As many inputs decode to each kind as before, and as many meet each refusal. Recovery finds damage in 13 cases, against 3 |
+| The corpus of peers' messages, left as it was when `Load` gained a field | **Weaker. Mended.** No input still decoded to a `Heartbeat`, a `Reserved`, or an `Update` with loads. The eight that did are now there in both forms |
+| `RefoundingTest`'s cases share `killANewFounder` | The same steps, in the same order |
+| `SheddingTest`, `GuardsTest`, `StoreTest` and `ClassLinkerTest` pass a new argument | The same inputs and assertions |
+| `FakeProducers`, for two copies | The same options. One seed has another name, which nothing reads |
+| `SaleRehearsalTest` | Stricter: every kind of seal, as before, and now the hand-over |
+| The survey measures a split over 2 s, after 4 s of rest | No test bounds that figure |
+
+`anHeirWhoseDiskStalls…` is this reader's. It holds a price that is paid since an heir asks for votes before its term is synced: if its disk stalls just then, the leader has already stepped down.
+The longest wait in 60 seeds was 824 ms, against 151 before. Cutting the heir's power at that moment, 120 times, with vouching and without, lost nothing; that script was not kept, since it also passes without the guard.

@@ -237,6 +237,29 @@ class GuardsTest {
     assertThat(appends).containsOnly(true);
   }
 
+  /** The leader has stepped down for it, and its votes wait for a sync that does not come. */
+  @Test
+  void anHeirWhoseDiskStallsIsPassedOverWithinASecondAndAHalf() {
+    for (int seed = 1; seed <= 30; seed++) {
+      Cluster cluster = new Cluster(seed, 3, ROOMY);
+      Node heir = cluster.node(2);
+      cluster.lose =
+          letter -> {
+            if (letter.message() instanceof LogMessage.TakeOver) {
+              heir.disk.syncTime(600 * SECOND);
+            }
+            return false;
+          };
+      int term = heir.replica.term();
+      cluster.offer(Integer.MAX_VALUE);
+      cluster.want(List.of(heir, cluster.node(1), cluster.node(3)));
+      cluster.await("it stands", () -> heir.replica.term() > term);
+      cluster.write(20);
+      assertThat(heir.isServing()).isFalse();
+      assertThat(cluster.longestStallNanos).isLessThan(1_500 * MILLISECOND);
+    }
+  }
+
   private static int termOnDisk(Node node) {
     return node.read(files -> new Recovery(Cluster.LOG, node.id.node(), files)).term();
   }
