@@ -56,6 +56,6 @@ The same command, on 49188f4, alone on an 8-core VM. One change to noticing a sa
 
 **It failed again, and in the same place**: 5.5 s beyond the outage, against 5, after all eight nodes were killed as a sale began. So the needless seals were not the whole cause.
 The nodes took 4 s to serve, and then 5 more to clear 60,000 waiting sends on cold code. Each was also rehearsing, for 2.6 to 4.5 s, on the same eight cores.
-A node that already has real work could put its rehearsal off. That is not tried. Promise 5 does not cover the loss of every node, but the run's own bound does, and it stands.
+A node that already has real work could put its rehearsal off. [It now does](cold-nodes.md). Promise 5 does not cover the loss of every node, but the run's own bound does, and it stands.
 
-Six times a restarted node found its console's port taken, and served without a console. We did not find what had taken it.
+Six times a restarted node found its console's port taken, and served without a console. We did not find what had taken it; [the likeliest way is closed](cold-nodes.md#the-consoles-port).
