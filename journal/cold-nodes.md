@@ -22,19 +22,20 @@ The nodes answer 3.7 to 6 s after their launch, which ends the outage, and elect
 
 | longest wait beyond the outage, s | runs (* the host stole over 5 CPU seconds) | |
 | --- | --- | --- |
-| before | 8.5, 6.6, 1.3 | |
+| before | 8.5, 6.6; and 1.3 in a calm spell | |
 | no warm-up at all | 5.8* | |
 | warm-up on spare cores | 4.0, 4.8 | |
 | either of those, and C2 at a low priority | 3.7, 5.2 | no gain that we could see |
 | spare cores, and a leap of an eighth | 4.8*, 6.4; with low priorities, 5.1, 4.9 | |
-| **spare cores, and a leap of a 64th** | 3.6, 4.4*, 4.3 | kept |
+| **spare cores, and a leap of a 64th** | 3.6, 4.4*, 4.3; and 0.7 in that spell | kept |
 
-All were safe. These are few runs, and they vary by a second. The later ones also have [the fix for shedding](relief.md#when-every-broker-is-slow).
+All were safe. These are few runs, and the host matters more than our changes: in the calm spell a JVM started on half the CPU time, though none was stolen in some slow runs either.
+Only two pairs were run in turn: 6.6 and 4.3, and 1.3 and 0.7. The later ones also have [the fix for shedding](relief.md#when-every-broker-is-slow).
 
 **Wrong guesses.** That the rehearsal was all of it. And that a wider window must be quicker: with an eighth, the cold leader took up to 2 s to tell some producers
 of its split, apparently because `Redirects` counts turns of a loop that was now slow; and the children had split again by then.
 
-**What is left.** The margin is under a second in this case, which is about the worst that chaos can draw. The compilers still take over a third of the machine, and only
+**What is left.** On a busy host the margin is about a second in this case, which is about the worst that chaos can draw. The compilers still take over a third of the machine, and only
 [the JDK's ahead-of-time cache](idleness.md#the-start) would change that. Children that clear a backlog often split again as "held up", and their sends are then made twice.
 In a container, `SpareCores` counts the whole host's threads, so a node on a busy host waits its full 20 s.
 
