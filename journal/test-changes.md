@@ -195,7 +195,7 @@ Of all that changed after d16d1d7, by someone who wrote none of it. No limit, ti
 | `SheddingTest`, `GuardsTest`, `StoreTest` and `ClassLinkerTest` pass a new argument | The same inputs and assertions |
 | `FakeProducers`, for two copies | The same options. One seed has another name, which nothing reads |
 | `SaleRehearsalTest` | Stricter: every kind of seal, as before, and now the hand-over |
-| The survey measures a split over 2 s, after 4 s of rest | No test bounds that figure |
+| The survey measures a split over 2 s, after 4 s of rest | No test bounds that figure. `ScaleTest` loses its zone 6 s later for it, and passes either way |
 
 `anHeirWhoseDiskStalls…` is this reader's. It holds a price that is paid since an heir asks for votes before its term is synced: if its disk stalls just then, the leader has already stepped down.
 The longest wait in 60 seeds was 824 ms, against 151 before. Cutting the heir's power at that moment, 120 times, with vouching and without, lost nothing; that script was not kept, since it also passes without the guard.
