@@ -5,7 +5,7 @@ code and tests, and the bench's checker, were not read. (The client's public pac
 There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the second check](#the-second-check).
 A third did the same after the next round of work: [the last check](#the-last-check). A fourth repeated it [after the crash's fix](#after-the-crashs-fix),
 a fifth [after the third round](#after-the-third-round), a sixth [after its last two fixes](#after-the-last-two-fixes), a seventh [after the fourth round](#after-the-fourth-round),
-and an eighth [after the fix for second sales](#after-the-fix-for-second-sales).
+an eighth [after the fix for second sales](#after-the-fix-for-second-sales), and a ninth [after the fifth round](#after-the-fifth-round).
 
 `audit/run` repeats it on one machine. [Its README](../audit/README.md) has the plan of faults for several.
 
@@ -120,6 +120,21 @@ Listed at 13c8f65, and the last two rows at 8d91de9. The seven promises, the dri
 | 6 | A sudden flood is believed at once in a lane that is 150 ms old (it was about a second) | Only by its effect: `QUIET`, when a sale meets a new lane. The load does not aim at that |
 | protocol | A send that a merge or a move promptly turns away is fresh again, and so counts as heat | Only by its effect: `QUIET`, as a key's next sale begins, and with only eight producers. No rule objects to a needless split |
 
+### What the fifth round added
+
+Listed at 04ae3f0. The seven promises, the driver and the checker are still unchanged.
+
+| where | claim | result |
+| --- | --- | --- |
+| architecture | A node that has just started gets no log back for 7 s, nor until it has rehearsed | Held, by the nodes' logs, in all 21 hand-backs after a restart that they show in runs 36 and 38 and [three workloads](failover.md#faults-at-splits-merges-and-drains). It may still win an election meanwhile |
+| 1 | A power cut alone never counts as damage | Not contradicted: in run 36's seven power losses every replica came back unaided. But these disks tear no block, and nothing shows that one left a hole |
+| 1 | A hole is damage if a later entry says that it was synced; other damage is safe while both other replicas answer | In part: `ACKNOWLEDGED_IS_STORED`, under a wipe and rollbacks. The three workloads each corrupted a disk, and were safe by the bench's checker |
+| 1 | Vouching for a disk with a hole loses one acknowledged entry at most | Not checked: the driver never vouches |
+| 1, README, operations | Nobody may vouch for a damaged or empty disk; if another replica is gone for good, the log stays stopped | Not checked |
+| 5 | In the audit, a single fault has cost a write 2.0 s at most | Still true on separate machines: 1.1 s in run 36 |
+| architecture | A late log sheds lanes only to logs that are keeping up | Not checked: the load is too light to aim at it |
+| scale | With 300 nodes, every write is saved 1.1 s after a zone is lost | Not checked: it is a figure from the simulator |
+
 ## How it is judged
 
 Eight producers (two give up after 700 ms, and one relays) send 1,000 messages a second for 500 quiet merchants, and 2,500 more for a hot
@@ -172,6 +187,10 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 33 | 13c8f65, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,516 of 59,736 lost |
 | 34 | 8d91de9 | as 4 | 485,000 | Safe; worst write in a single fault 1.0 s. **Failed** `QUIET` in 1 of 213 s |
 | 35 | 8d91de9 | as 2, with 28% of its CPU stolen | 277,500 | safe |
+| 36 | 04ae3f0 | as 4, with 22% of node 1's CPU stolen | 485,000 | Safe; worst write in a single fault 1.1 s. **Failed** `QUIET` in 21 of 213 s |
+| 37 | 04ae3f0, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,879 of 59,886 lost |
+| 38 | 04ae3f0 | as 29 | 185,000 | **Passed**, `QUIET` too: 27 ms at worst in 99 s. No send failed |
+| 39 | 04ae3f0 | as 2, at the lowest priority and a load of about 25 | 277,500 | safe |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -358,6 +377,33 @@ The cluster ended healthy, on three nodes, whose logs show no crash; the destroy
 - Findings 1 and 3 were not seen. The lossy leader was seen replaced within 3.2 s, the delayed one within 1.5 s, and the one with a slow disk within 1.1 s. The destroyed machine's replicas were replaced in 33 s.
 - With several nodes failing at once, which promise 5 does not cover, writes waited up to 8.2 s.
 - Run 35's times are not judged, since its host was crowded. About 100 of its seconds were bad after warm-up, 874 ms at worst. They were not traced.
+
+### After the fifth round
+
+A ninth outsider made runs 36 to 39, once each. Load, faults, limits and seed were unchanged.
+**Promises 1 to 5 and 7 held. Promise 6 did not**: 21 bad seconds, and 76 ms at worst, against 1 and 51 ms in run 34.
+
+All 480,269 acknowledged messages were stored once and delivered in order, through 19 splits, 86 moves and 72 merges. None of the 3,746 that were "not written" was stored.
+The cluster ended healthy, on three nodes, whose logs show no crash.
+
+| bad seconds of run 36 | worst p99 | what happened |
+| --- | --- | --- |
+| 28 | 57 ms, to delivery | A sale began while node 1 had no power. The last sale's open orders put 49 messages in one lane in 28 ms, and its split was committed 57 ms in; 11 lane-mates' messages were late |
+| 37, 93 | 57 and 51 ms | Log 1 was handed back to node 1, after its power loss and after its lost packets. 12 and 11 sends made within 0.1 s were late, all on that log |
+| 39, 40, 42, 45, 49, 53, 57, 115, 211 | 76 ms | Every late message was on a log that node 1 led |
+| 72, 73, 116, 117, 235 to 239 | 71 ms | Node 4 was deaf or destroyed, or node 3's disk was slow. Every late message was on a log that node 1 led, or of which it was the only follower left to answer |
+
+- **Twenty of the 21 waited on node 1, whose machine had 22% of its CPU stolen.** Nodes 2 and 3 had 1%, and the clients 3%; there is no figure for node 4. Log 4, the only one with no replica on node 1, had no late
+  message in them. So the machine is the likely cause. That is not proved: the stolen time was read only for the whole run, and no older code ran beside this.
+- A leader that is only somewhat slow keeps its logs, and is handed them back. Node 1's took 15 ms to acknowledge at the median, and the others' 9 or 10.
+- **Second 28 owes nothing to node 1.** It is the old weak spot, a sale's first moments, as in runs 24, 27 and 32.
+- The lossy leader gave way in 3.2 s, the delayed one in 0.6 s, and the one with a slow disk in 0.7 s. The destroyed machine's replicas were replaced in 33 s.
+- With several nodes failing at once, which promise 5 does not cover, writes waited up to 8.6 s.
+- **The rolling restart passed** (run 38). Before it, node 1's machine was exchanged, as well as the destroyed one; the nodes then had 1 to 5% stolen. Each had warmed up 6.1 to 7.0 s after it started,
+  and got its logs back at 7.1 s. At the end each led what it had led at first.
+- On a busy machine the warm-up waits up to 20 s for a spare core, and so does the hand-back: it came up to 30 s after a start in `faults-at-splits`.
+- Run 39's times are not judged, since its machine was overloaded, and every second was bad. When node 3 was killed, node 4 won both its logs 6 s after its own restart, and they fell over 10 s behind.
+  Some of those writes then waited through the killing of all nodes, for 22 s in all.
 
 ### Where the audit itself was wrong
 

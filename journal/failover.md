@@ -122,20 +122,34 @@ waited 12 s. In the two bad spells every log was slow at once, with no broker at
 
 The auditor then ran each once at baa391f, unchanged, alone on an 8-core VM that stayed over 60% idle on average.
 
-| workload | messages | safe | longest write | quiet keys' worst second |
-| --- | ---: | --- | ---: | ---: |
-| `faults-at-splits` | 1,268,718 | yes | 812 ms | 30.8 ms |
-| `faults-at-merges` | 1,426,597 | yes | 783 ms | **54.5 ms: a miss**, cause not traced |
-| `faults-at-drains` | 1,794,317 | yes | 808 ms | 40.7 ms |
+| workload | commit | messages | safe | longest write | quiet keys' worst second |
+| --- | --- | ---: | --- | ---: | ---: |
+| `faults-at-splits` | baa391f | 1,268,718 | yes | 812 ms | 30.8 ms |
+| `faults-at-merges` | baa391f | 1,426,597 | yes | 783 ms | **54.5 ms: a miss**, cause not traced |
+| `faults-at-drains` | baa391f | 1,794,317 | yes | 808 ms | 40.7 ms |
+| `faults-at-splits` | 04ae3f0 | 1,268,738 | yes | 793 ms | **147 ms: a miss** |
+| `faults-at-merges` | 04ae3f0 | 1,426,589 | yes | 819 ms | **96 ms: a miss** |
+| `faults-at-drains` | 04ae3f0 | 1,794,317 | yes | 764 ms | **62 ms: a miss** |
 
-The miss came 7 s after a wiped node's restart, in a sale, which is about when it would have been given its log back. That half of the workload, cut out and run once on 32 cores
+The miss at baa391f came 7 s after a wiped node's restart, in a sale, which is about when it would have been given its log back. That half of the workload, cut out and run once on 32 cores
 after the changes above, had a worst second of 36 ms.
 
 All 39 faults struck. The long waits did not come back, which fits starvation; but the code had changed too, so it is not proof.
-The last run says little about delivery: its group is paused so often that 85% of deliveries are excused.
+`faults-at-drains` says little about delivery: its group is paused so often that 85% of deliveries are excused.
 
 Each ran once more at 49188f4, on such a VM. All were safe, failed no send, and no write waited over 0.9 s. `faults-at-drains` passed (48 ms). `faults-at-splits` had one bad second
 of 200 (60 ms), 8 s in, as the first killed node was starting again. `faults-at-merges` had two of 270 (51 and 68 ms), in the cold nodes' first sale, before any fault.
+
+At 04ae3f0 each ran once again, on such a VM. All were safe and failed no send, but **all three missed promise 6, and were worse than in either run on such a VM before**.
+The first two had a crowded host. No older code ran beside them, so a regression is not ruled out.
+
+| workload | CPU stolen | bad seconds | when |
+| --- | ---: | ---: | --- |
+| `faults-at-splits` | 10% | 26 of 200 | 5 while a disk was full. 21 while a restarted or added node was starting or warming up, or just after its hand-back. Three warm-ups overlapped, each waiting 15 to 20 s for a spare core |
+| `faults-at-merges` | 8% | 18 of 270 | 16 before any fault, with no node warming up. One during a warm-up, and one at a hand-back, just after another node was killed |
+| `faults-at-drains` | 0.5% | 2 of 265 | 62 ms before any fault, when all six nodes' syncs stalled together for 45 to 67 ms on their one disk. 53 ms as a leader was killed |
+
+Only the stalled disk is a cause that the logs show; the rest is what else happened at the time.
 
 ## The 51.6 s
 
