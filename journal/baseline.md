@@ -1,5 +1,5 @@
 # The baseline
-The tag `baseline`, `d426f7d0758d6df559ed8c4f545568a8926d22b8`, is Braid before tuning. We ran `flash-sale` on it and on `147ff17`
+`baseline` is the commit `d426f7d0758d6df559ed8c4f545568a8926d22b8`: Braid before tuning. We ran `flash-sale` on it and on `147ff17`
 in turn, on [one quiet machine](../docs/performance.md#the-machine) whose memory had been touched first. All six runs finished, and were safe.
 
 | seeds 1, 2, 3 | `baseline` | `147ff17` |
@@ -36,4 +36,4 @@ We ran it again in turn with `c8e6d85`, on a VM whose memory had not been touche
 
 In seed 2 two of the baseline's nodes stopped by themselves. The host was crowded in all three of its runs, so **2.6 s, above, is the fairer figure** for it.
 
-To repeat: `git checkout baseline && ./braid bench run workloads/flash-sale.yaml --seed 2`.
+To repeat: `git checkout d426f7d && ./braid bench run workloads/flash-sale.yaml --seed 2`.

@@ -141,7 +141,7 @@ Each ran once more at 49188f4, on such a VM. All were safe, failed no send, and 
 of 200 (60 ms), 8 s in, as the first killed node was starting again. `faults-at-merges` had two of 270 (51 and 68 ms), in the cold nodes' first sale, before any fault.
 
 At 04ae3f0 each ran once again, on such a VM. All were safe and failed no send, but **all three missed promise 6, and were worse than in either run on such a VM before**.
-The first two had a crowded host. No older code ran beside them, so a regression is not ruled out.
+The first two had a crowded host, and no older code ran beside them.
 
 | workload | CPU stolen | bad seconds | when |
 | --- | ---: | ---: | --- |
@@ -150,6 +150,17 @@ The first two had a crowded host. No older code ran beside them, so a regression
 | `faults-at-drains` | 0.5% | 2 of 265 | 62 ms before any fault, when all six nodes' syncs stalled together for 45 to 67 ms on their one disk. 53 ms as a leader was killed |
 
 Only the stalled disk is a cause that the logs show; the rest is what else happened at the time.
+
+**Was it a regression?** We ran `faults-at-splits` on the code from before [the changes for cold nodes](cold-nodes.md) (e9e8620) and on 04ae3f0, in turn, on each of three such VMs. All six runs were safe.
+
+| VM | old: the number, ms | stolen, s | new | stolen, s | brokers' CPU, s a million: old, new |
+| --- | ---: | ---: | ---: | ---: | --- |
+| 1 | 37.9 | 5 | 41.5 | 41 | 382, 488 |
+| 2 (new first) | **56.6** | 48 | **50.7** | 11 | 541, 544 |
+| 3 | **61.2** | 3 | **54.8** | 3 | 450, 472 |
+
+So we see none in latency: on eight cores, either passes one run in three. But `hot_recovered_s` was 0, 5 and 0 for the old and 5 each time for the new, which we did not trace;
+and at this light load an entry's longer header shows, as 1.49 disk bytes for each of payload against 1.45.
 
 ## The 51.6 s
 

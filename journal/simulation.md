@@ -71,6 +71,8 @@ On the code of 8d91de9 they ran once more, and **seed 75009 failed.** Nothing wa
 0.7 s later the other two lost power, one of them while its syncs took 415 ms. That one took the hole in its log for damage, and nobody may vouch for a damaged disk.
 It is fixed, and scripted in `PowerCutTest`: see [holes.md](holes.md). At e6abafa, seeds 1 to 3,000 and 10,000 of the log alone ran once, and none failed.
 
+On the last code, 04ae3f0, seeds 1 to 100,000 ran once: 309 simulated hours, in 1,070 s. **None failed.**
+
 Every failing seed that the journal names by number is now a scripted test, which [bugs.md](bugs.md) names.
 
 ## What it does not cover
