@@ -59,3 +59,14 @@ The nodes took 4 s to serve, and then 5 more to clear 60,000 waiting sends on co
 A node that already has real work could put its rehearsal off. [It now does](cold-nodes.md). Promise 5 does not cover the loss of every node, but the run's own bound does, and it stands.
 
 Six times a restarted node found its console's port taken, and served without a console. We did not find what had taken it; [the likeliest way is closed](cold-nodes.md#the-consoles-port).
+
+## The fifth hour
+The same command, on 04ae3f0, the last code. A first try, on an 8-core VM, was lost unread with the machine that watched it. The second was held to 8 cores of a calm machine;
+the whole of CI ran on the other 24 for its first six minutes.
+
+**It passed: safe and brief.** 380 faults, 17 of them the killing of every node; 10,907,799 messages sent, none failed, no violation, and no node crashed. Lanes peaked at 77.
+No write waited more than **1.95 s** beyond an outage, against 5.5 s before, and no console's port was taken in 314 starts.
+Some of that gain may be the host's: [a calm one matters more](cold-nodes.md#after-an-outage) than our changes did.
+
+**It was not timely**, as no chaos run has been, since faults overlap. One write waited 5.9 s: a follower was wiped, and 1.2 s later its leader was cut off one way.
+The empty replica had to hear from both others, so the log stood until the cut healed. The 45 s double fault of the earlier hours stopped no log this time.

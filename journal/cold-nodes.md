@@ -58,7 +58,7 @@ We logged each step on real processes: four nodes on eight cores, at 2,000 messa
 
 The two later hand-backs came 15 and 25 s after the restart, not 7, so some of the gain may be that alone: `SpareCores` was then too timid, and now takes longer turns.
 We had meant to wait until the compiler was idle. At this load it never was. A gap between a node's hand-backs was not built: two that were 50 ms apart did not overlap.
-None of this has run on separate machines yet, nor at the peak of a sale.
+On separate machines a rolling restart then [kept within 27 ms](audit.md#after-the-fifth-round), though two hand-backs to a starved machine missed.
 
 ## The console's port
 
