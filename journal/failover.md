@@ -162,6 +162,9 @@ Only the stalled disk is a cause that the logs show; the rest is what else happe
 So we see none in latency: on eight cores, either passes one run in three. But `hot_recovered_s` was 0, 5 and 0 for the old and 5 each time for the new, which we did not trace;
 and at this light load an entry's longer header shows, as 1.49 disk bytes for each of payload against 1.45.
 
+On 32 calm cores the three missed too, with 90, 109 and 82 ms, but only as [that machine's disk stalled](runs.md#a-disk-that-stalls-every-two-minutes). Every other second was within 15 ms.
+There `failover-at-peak` passed with seeds 1 to 5, at 16 to 31 ms, with no write waiting over 1.3 s. An earlier run of seed 1 had met the stall, and gave 121.
+
 ## The 51.6 s
 
 [Confirmed](chaos.md): a restart while a second replica was down. We hunted for any other long wait with 200 single faults and 200 overlapping pairs, of 11 kinds, during

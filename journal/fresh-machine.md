@@ -14,7 +14,7 @@ Someone new to the project took a clean clone, an empty Maven repository, Java 1
 
 At 12f2583 we filled in three of those gaps. `.ci/run`, which includes `mvn verify`, passed in a clean clone with an empty Maven repository, in 5.6 minutes on 24 cores.
 With one node gone and a second restarted, `cluster health` said what to do, `node vouch` started the logs again, and all 400 messages came back in order.
-And [every one-machine workload](runs.md#the-last-code) ran in full. Running under systemd, and `spread` with faults over ssh, remain untried.
+The demo, on a calm machine, was safe and timely (10 ms). And [every one-machine workload](runs.md#the-last-code) ran in full. Running under systemd, and `spread` with faults over ssh, remain untried.
 
 **Mended**
 - With two nodes of three down, a command advised starting a cluster. It now points to `cluster health` too.

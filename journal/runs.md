@@ -8,12 +8,13 @@ A run is named by its VM and its turn there: H2 was the second on H. Each VM was
 | H | `a5342f9` | `flash-sale`, `cliff`, `steady` and `stale-producers` in turn, for each seed; Kafka twice | H1 (45 s), H12 (117 s), H13 (39 s) |
 | I | `2debcbf` | `slow-drain`, `failover-at-peak` and `split-storm` in turn; time ran out before `split-storm`'s fifth seed | none |
 | J | `6d87adb` | `slow-drain`, `cliff`, `flash-sale` and `failover-at-peak` | J2 (41 s), J3 (117 s) |
+| L | `04ae3f0`, `baseline` | every one-machine workload, and Kafka once: [below](#the-last-code). It was not fresh for each run | six of 38 (38 to 85 s), four of them long runs |
 | A to G, K | older | the baseline (E1, E3, E5), older Braid, and Kafka's other runs | E1, E3 to E5, K1 to K3; not recorded for A to D |
 
-None of these commits is the last. Between H and J came changes to noticing a sale, reading backlogs, shedding lanes, hand-overs and idle timers; after J, one more to noticing.
+Only L's commit is the last. Between H and J came changes to noticing a sale, reading backlogs, shedding lanes, hand-overs and idle timers; after J, one more to noticing.
 
 ## The runs that went badly
-None was repeated or left out.
+Of H and I. None was repeated or left out.
 
 - **The hot key of a sale runs close to its bound.** Its p99 is 41 to 50 ms in most seconds, since its sends linger and commits are 4 ms apart. `hot_recovered_s` counts
   to the last second over 50, so one second at 51 spoils it (H14, H17). A crowded host gave many, up to 69 (H1, H13).
@@ -38,6 +39,33 @@ Two met a crowded host. Old code did not run beside them, so a regression is not
 
 The other workloads, and `baseline`, could be tried only on a machine that was losing over half of its CPU to its host. There even `steady` fell 5 s behind, and 48 s on `baseline`.
 Every run that reached its check was safe. Starved like that, Braid also splits dozens of lanes to no purpose.
+
+## The last code
+[The table](../docs/performance.md#every-workload-against-the-baseline) is of one machine, between 06:09 and 08:28 on one day. Each pair ran in turn, but for
+`slow-drain` and `stale-producers`, whose baselines ran nearly two hours later. The baseline ran with its own runner, on today's files.
+On the fault workloads it is as brief as the last code, and its ordinary second is quicker: about 4 ms against 6, which is probably the price of commits 4 ms apart.
+
+The same code had run once before, on a machine whose host took 79 to 557 s a run. These were safe; the rest of that series was lost with the machine.
+
+| the number, ms | 04ae3f0 | `baseline` |
+| --- | ---: | ---: |
+| `flash-sale` | 127; and 424 with builds beside it | 32,506 |
+| `cliff` | 99 | 7,963 |
+| `failover-at-peak` | 477 | |
+
+### A disk that stalls every two minutes
+**The problem.** On a calm host, run after run had one second of about 110 ms, for every class of key, at no event of its workload.
+
+**Wrong guess.** The first came 23 s after a node's restart, just when its warm-up might have ended, so we took it for a hand-back.
+
+**How we knew.** We kept the logs, and sampled the disk's counters every 100 ms. In each such second, the syncs of all the nodes took 40 to 90 ms together.
+Across separate runs those moments fell at 06:25:33.5, 06:27:33.5, 06:29:33.6, 06:31:33.6: every 120.03 s by the wall clock, whenever the cluster had started.
+A small program that only syncs a file of its own met the same beat, in 17 of its 18 slow moments. So it is the VM's, and we do not know what causes it.
+
+All 11 misses fall on that beat. In nine the logs or the counters show it; the first two kept no logs. In `cliff`'s 104 it came in the cliff's own second, so that one may be both.
+
+**What we did.** Nothing: when two of three disks stall, no write can be synced on two. We did not time the runs to avoid it, and they count as misses.
+It may be behind some older single seconds that we never traced, such as [six nodes' syncs stalling together](failover.md#faults-at-splits-merges-and-drains); that is a guess.
 
 ## An idle node
 Three nodes with one topic and no clients, on a VM that was running other work, and whose host often took a quarter of its time or more. There the old code, which had taken
@@ -65,8 +93,8 @@ These are single runs of older code, on other VMs of the same kind.
 A ceiling is found with 8 s of `steady` and 400 producers, to within 20%. Braid's next step, 120,000, was timely but split 4 times where the file expects 2.
 `kafka-salted` failed 42,426 on a crowded host, and 60,000 by 64 ms alone. With fsync, all of Kafka's 120 replicas share one disk.
 
-A sale with [TLS](security.md#what-tls-costs-a-message) cost a fifth more CPU and gave 82 ms (F8), and one with ZGC gave 43 (G5). `generator`, at 400,000 a second, is past what this
-machine carries in time: 96 ms (G2). See also [the cost of a message](cost-of-a-message.md), and for many machines, [scale](../docs/scale.md).
+A sale with [TLS](security.md#what-tls-costs-a-message) cost a fifth more CPU and gave 82 ms (F8), and one with ZGC gave 43 (G5). `generator`, at 400,000 a second,
+then gave 96 ms (G2). See also [the cost of a message](cost-of-a-message.md), and for many machines, [scale](../docs/scale.md).
 
 In older runs, on a crowded host, `kafka-salted` gave 244, 239 and 180 ms in the sale (K1 to K3). Its median delivery p50 and p99 were 53 and 166 ms,
 its CPU 45 s per million, and its generator's lag 6.7, 4.5 and 3.0 ms.
