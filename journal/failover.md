@@ -163,7 +163,7 @@ So we see none in latency: on eight cores, either passes one run in three. But `
 and at this light load an entry's longer header shows, as 1.49 disk bytes for each of payload against 1.45.
 
 On 32 calm cores the three missed too, with 90, 109 and 82 ms, but only as [that machine's disk stalled](runs.md#a-disk-that-stalls-every-two-minutes). Every other second was within 15 ms.
-There `failover-at-peak` passed with seeds 1 to 5, at 16 to 31 ms, with no write waiting over 1.3 s. An earlier run of seed 1 had met the stall, and gave 121.
+There `failover-at-peak` passed with seeds 2 to 5, at 16 to 31 ms. **Seed 1 failed**, with 121 ms at the time of the stall. A second run of it, made to get logs, gave 22; that does not undo the failure. No write waited over 1.3 s.
 
 ## The 51.6 s
 

@@ -58,7 +58,7 @@ The same code had run once before, on a machine whose host took 79 to 557 s a ru
 
 **Wrong guess.** The first came 23 s after a node's restart, just when its warm-up might have ended, so we took it for a hand-back.
 
-**How we knew.** We kept the logs, and sampled the disk's counters every 100 ms. In each such second, the syncs of all the nodes took 40 to 90 ms together.
+**How we knew.** We kept the logs, and sampled the disk's counters every 100 ms. In each such second the disk paused, and in all but one the nodes logged syncs of 40 to 90 ms together.
 Across separate runs those moments fell at 06:25:33.5, 06:27:33.5, 06:29:33.6, 06:31:33.6: every 120.03 s by the wall clock, whenever the cluster had started.
 A small program that only syncs a file of its own met the same beat, in 17 of its 18 slow moments. So it is the VM's, and we do not know what causes it.
 
