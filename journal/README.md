@@ -12,6 +12,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A hole in the log](holes.md): power cut or damage, and why no command revives a log from one copy
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
+- [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage
 - [A node's threads](node-threads.md), and [clocks](clocks.md) that are wrong, or that move
 - [Security](security.md), and [the console](console.md)

@@ -105,3 +105,4 @@
 | A slow disk that lost power was taken for a damaged one. With another replica gone, nobody could vouch for it, and the log stopped for ever ([holes.md](holes.md)). | Seed 75009 of 100,000. | `PowerCutTest.aSlowDiskThatLosesPower…` |
 | `sim scale` gave a split a negative cost. It compared two seconds, and what an idle controller sends repeats every two. | [Running the docs' commands](fresh-machine.md). | Nothing |
 | After an outage, a few producers with long backlogs took seconds to widen their windows, while every node rehearsed and took its logs back ([cold-nodes.md](cold-nodes.md)). | The hour of chaos; then that one fault, cut out. | `WindowTest`, `SpareCoresTest`, `HandBackTest.aNodeGetsNoLog…` |
+| Resending from the failure callback reversed an order, and a `send` that was blocked on a full buffer was stored after a gap ([failed-sends.md](failed-sends.md)). | Following the guarantees' own advice. | `FailedSendsOrderTest`, `ThreadedProducerSeedsTest` |

@@ -199,3 +199,8 @@ Of all that changed after d16d1d7, by someone who wrote none of it. No limit, ti
 
 `anHeirWhoseDiskStalls…` is this reader's. It holds a price that is paid since an heir asks for votes before its term is synced: if its disk stalls just then, the leader has already stepped down.
 The longest wait in 60 seeds was 824 ms, against 151 before. Cutting the heir's power at that moment, 120 times, with vouching and without, lost nothing; that script was not kept, since it also passes without the guard.
+
+## A failed send pauses its sub-key
+
+`FailedSendsOrderTest` keeps both of its scenarios as they were found, and gains three. `PlantedBugsTest.aCarelessFailure` plants the same bug through the new signature of `Send.failed`.
+The benchmark's and the audit's producers call `resume` after they record a failure, so that they go on sending as before ([failed-sends.md](failed-sends.md)).

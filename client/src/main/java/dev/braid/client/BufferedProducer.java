@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import dev.braid.client.SendException.Outcome;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.MapFetcher;
 import dev.braid.client.core.ProducerCore;
@@ -9,7 +10,7 @@ import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
-import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,12 +19,20 @@ import java.util.function.BooleanSupplier;
 /**
  * Hands sends from any thread to a {@link ProducerCore} on its loop, within a bound on their
  * memory.
+ *
+ * <p>When a send fails, so do all the unanswered sends of its sub-key, and the sub-key is paused.
+ * That is decided under the lock, before any of the failures is reported; they are then reported in
+ * send order.
  */
 final class BufferedProducer implements Producer {
   /** What a send holds beyond its record. */
   private static final int SEND_OVERHEAD_BYTES = 128;
 
-  private static final String BEHIND_A_FAILURE = "an earlier send of the same sub-key failed";
+  /** However small the buffer, this many failed sends are remembered. */
+  private static final int MIN_REMEMBERED_FAILURES = 1 << 16;
+
+  private static final String PAUSED =
+      "an earlier message of this sub-key failed: send that one again first, or call resume()";
 
   private final Loop loop;
   private final ProducerCore core;
@@ -37,18 +46,22 @@ final class BufferedProducer implements Producer {
 
   // Guarded by this.
   private final UnansweredSends<Pending> unanswered = new UnansweredSends<>();
-
-  /** The last send to have failed, or to be about to. Null if none has. */
-  private Pending failing;
-
+  private final PausedSubKeys paused;
   private long counter;
   private long bufferedBytes;
+
+  /** The room of the failed sends that are being reported. It is kept for their retries. */
+  private long reservedBytes;
+
   private boolean closed;
 
   private final class Pending extends UnansweredSends.Linked<Pending> implements Runnable {
     final CompletableFuture<MessageId> future = new CompletableFuture<>();
     final MessageId messageId;
     final int bytes;
+
+    /** Used only on the loop. */
+    boolean hasFailed;
 
     Pending(MessageId messageId, byte[] record) {
       super(record, loop.nanos() + retryNanos);
@@ -59,7 +72,7 @@ final class BufferedProducer implements Producer {
     /** Hands it to the core, on the loop and in order. */
     @Override
     public void run() {
-      if (stopWaiting(this)) {
+      if (!hasFailed) {
         core.send(this);
       }
     }
@@ -71,20 +84,17 @@ final class BufferedProducer implements Producer {
     }
 
     @Override
-    protected void failed(boolean mayBeWritten, String reason) {
-      Collection<Pending> behind = waitingBehind(this);
-      refuse(mayBeWritten, reason);
-      // At once: a later send must not overtake one whose failure is yet to be told.
-      behind.forEach(later -> later.refuse(false, BEHIND_A_FAILURE));
+    protected void failed(String reason) {
+      if (!hasFailed) {
+        List<Pending> failures = failSubKey(SubKey.of(message()));
+        failures.forEach(failure -> failure.report(reason));
+        releaseFailed(failures);
+      }
     }
 
-    private void refuse(boolean mayBeWritten, String reason) {
-      future.completeExceptionally(
-          new SendException(
-              messageId,
-              mayBeWritten ? SendException.Outcome.UNKNOWN : SendException.Outcome.NOT_WRITTEN,
-              reason));
-      release(this);
+    private void report(String reason) {
+      Outcome outcome = mayBeWritten() ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN;
+      future.completeExceptionally(new SendException(messageId, outcome, reason));
     }
   }
 
@@ -102,6 +112,8 @@ final class BufferedProducer implements Producer {
     this.retryNanos = Waits.nanos(options.deadline());
     this.maxBlockNanos = Waits.nanos(options.maxBlock());
     this.bufferBytes = options.bufferBytes();
+    this.paused =
+        new PausedSubKeys(Math.max(MIN_REMEMBERED_FAILURES, bufferBytes / SEND_OVERHEAD_BYTES));
     this.closers = closers;
     closers.add(closer);
     loop.execute(
@@ -127,18 +139,18 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized CompletableFuture<MessageId> send(Message message) {
-    boolean room = await(() -> closed || bufferedBytes < bufferBytes, maxBlockNanos);
+    await(() -> closed || isBehindAFailure(message) || hasRoomFor(message), maxBlockNanos);
     MessageId messageId = new MessageId(id, counter++);
-    if (closed || !room) {
-      throw new SendException(
-          messageId,
-          SendException.Outcome.NOT_WRITTEN,
-          closed ? "the producer is closed" : "the producer's buffer is full");
-    }
     Pending pending = new Pending(messageId, Records.encode(messageId, message));
-    if (failing != null && !failing.future.isDone() && failing.position() == pending.position()) {
-      // Too late to be failed along with it, and too early for the caller to have known.
-      throw new SendException(messageId, SendException.Outcome.NOT_WRITTEN, BEHIND_A_FAILURE);
+    if (closed) {
+      throw new SendException(messageId, Outcome.NOT_WRITTEN, "the producer is closed");
+    } else if (isBehindAFailure(message)) {
+      throw refuse(messageId, message, PAUSED);
+    } else if (!hasRoomFor(message)) {
+      throw refuse(messageId, message, "the producer's buffer is full");
+    } else if (paused.awaits(message)) {
+      paused.onResent(message);
+      reservedBytes = Math.max(0, reservedBytes - pending.bytes);
     }
     unanswered.add(pending);
     bufferedBytes += pending.bytes;
@@ -146,14 +158,41 @@ final class BufferedProducer implements Producer {
     return pending.future;
   }
 
-  private synchronized boolean stopWaiting(Pending pending) {
-    return unanswered.stopWaiting(pending);
+  private boolean isBehindAFailure(Message message) {
+    return paused.isPaused(message) && !paused.awaits(message);
   }
 
-  /** The core fails the sends that it has. These are the ones still on their way to it. */
-  private synchronized Collection<Pending> waitingBehind(Pending failed) {
-    failing = failed;
-    return unanswered.waitingBehind(failed);
+  private boolean hasRoomFor(Message message) {
+    return bufferedBytes + reservedBytes < bufferBytes
+        || (reservedBytes > 0 && paused.awaits(message));
+  }
+
+  private SendException refuse(MessageId messageId, Message message, String reason) {
+    paused.onRefused(message);
+    return new SendException(messageId, Outcome.NOT_WRITTEN, reason);
+  }
+
+  @Override
+  public synchronized void resume(String key, String subKey) {
+    paused.resume(new SubKey(key, subKey));
+  }
+
+  /** Returns its unanswered sends: those that the core holds, and those on their way to it. */
+  private synchronized List<Pending> failSubKey(SubKey subKey) {
+    List<Pending> failures = unanswered.of(subKey);
+    paused.onFailed(subKey, failures.stream().map(Pending::message).toList());
+    for (Pending failure : failures) {
+      failure.hasFailed = true;
+      bufferedBytes -= failure.bytes;
+      reservedBytes += failure.bytes;
+    }
+    return failures;
+  }
+
+  private synchronized void releaseFailed(List<Pending> failures) {
+    failures.forEach(unanswered::remove);
+    reservedBytes = 0;
+    notifyAll();
   }
 
   private synchronized void release(Pending pending) {

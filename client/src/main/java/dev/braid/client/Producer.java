@@ -8,7 +8,21 @@ import java.util.concurrent.CompletableFuture;
  * Sends messages to one topic, without waiting for each to be saved. Safe to use from any thread.
  *
  * <p>Messages with the same key and sub-key are stored in the order of the calls to {@link #send},
- * once each. If one fails, so do those queued behind it.
+ * once each and with no gaps.
+ *
+ * <p>If a send fails, so do the later ones of its sub-key, and that sub-key is <b>paused</b>: it
+ * admits nothing but its failed messages, in their original order, until all have been sent again
+ * or {@link #resume} gives them up. Failures are reported in that order, so this is safe:
+ *
+ * <pre>{@code
+ * CompletableFuture<MessageId> sendUntilSaved(Message message) {
+ *   return producer.send(message).exceptionallyCompose(failure -> sendUntilSaved(message));
+ * }
+ * }</pre>
+ *
+ * <p>A message counts as sent again if its key, sub-key, headers and value are the same. It gets a
+ * new ID, so after an {@linkplain SendException.Outcome#UNKNOWN unknown} outcome it may be stored
+ * twice.
  */
 public interface Producer extends AutoCloseable {
   /**
@@ -31,15 +45,19 @@ public interface Producer extends AutoCloseable {
   /**
    * Completes once the message is synced on a majority of its lane's replicas, or fails with a
    * {@link SendException}. Callbacks run on a shared thread, and must not block. A send made in one
-   * does not wait for room in the buffer.
+   * does not wait for room in the buffer, but a failed message keeps its room during its callback.
+   * Cancelling the future does not withdraw the message.
    *
    * <p>While its key is split, a message may wait up to 20 ms to share a packet with others.
    *
    * @throws SendException if the buffer stayed full for {@link ProducerOptions#maxBlock}, the
-   *     producer is closed, or an earlier send of the same sub-key is just then failing
+   *     sub-key is paused, or the producer is closed. That is a failed send like any other.
    * @throws IllegalArgumentException if the message is over a limit
    */
   CompletableFuture<MessageId> send(Message message);
+
+  /** Gives up the failed messages of a sub-key, and admits later ones after the gap. */
+  void resume(String key, String subKey);
 
   /** Waits until every earlier send has completed or failed. */
   void flush();

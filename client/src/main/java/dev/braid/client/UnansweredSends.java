@@ -2,14 +2,12 @@ package dev.braid.client;
 
 import dev.braid.client.core.Send;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * A producer's unanswered sends, oldest first. The last of them may be <em>waiting</em>: sent by
- * the application, and not yet taken by the loop. Guarded by the producer's lock.
+ * A producer's unanswered sends, oldest first. Guarded by the producer's lock.
  *
  * <p>Sends are linked through themselves, since with thousands of producers every other object
  * touched is a cache miss.
@@ -20,6 +18,9 @@ final class UnansweredSends<S extends UnansweredSends.Linked<S>> {
     S previous;
     S next;
 
+    /** Null unless it is in the index. */
+    SubKey indexedAs;
+
     Linked(byte[] record, long deadlineNanos) {
       super(record, deadlineNanos);
     }
@@ -27,12 +28,11 @@ final class UnansweredSends<S extends UnansweredSends.Linked<S>> {
 
   private S oldest;
   private S newest;
-  private S firstWaiting;
 
-  /** The waiting sends up to {@link #lastIndexed}, by position. Built only when a send fails. */
-  private final Map<Long, ArrayDeque<S>> index = new HashMap<>();
+  /** The sends up to {@link #lastIndexed}. It is extended only when a send fails. */
+  private final Map<SubKey, ArrayDeque<S>> index = new HashMap<>();
 
-  /** Null if no waiting send has been indexed. */
+  /** Null if no send is indexed. */
   private S lastIndexed;
 
   /** Null if there is none. */
@@ -48,43 +48,28 @@ final class UnansweredSends<S extends UnansweredSends.Linked<S>> {
       newest.next = send;
     }
     newest = send;
-    firstWaiting = firstWaiting == null ? send : firstWaiting;
   }
 
-  /** The loop has come to this send. False if it failed while it waited. */
-  boolean stopWaiting(S send) {
-    if (send != firstWaiting) {
-      return false;
-    }
-    firstWaiting = send.next;
-    if (lastIndexed != null) {
-      ArrayDeque<S> alike = index.get(send.position());
-      alike.remove();
-      if (alike.isEmpty()) {
-        index.remove(send.position());
-      }
-      lastIndexed = send == lastIndexed ? null : lastIndexed;
-    }
-    return true;
-  }
-
-  /** The waiting sends with the position of one that has failed. The caller must remove them. */
-  Collection<S> waitingBehind(S failed) {
-    S send = lastIndexed == null ? firstWaiting : lastIndexed.next;
-    for (; send != null; send = send.next) {
-      index.computeIfAbsent(send.position(), unused -> new ArrayDeque<>(1)).add(send);
+  /** Oldest first. */
+  List<S> of(SubKey subKey) {
+    for (S send = lastIndexed == null ? oldest : lastIndexed.next; send != null; send = send.next) {
+      send.indexedAs = SubKey.of(send.message());
+      index.computeIfAbsent(send.indexedAs, unused -> new ArrayDeque<>(1)).add(send);
       lastIndexed = send;
     }
-    ArrayDeque<S> behind = index.remove(failed.position());
-    return behind == null ? List.of() : behind;
+    return List.copyOf(index.get(subKey));
   }
 
   /** Unlinks it at once, so that an older send that is stuck keeps no answered one in memory. */
   void remove(S send) {
-    if (send == lastIndexed) {
-      lastIndexed = send == firstWaiting ? null : send.previous;
+    if (send.indexedAs != null) {
+      ArrayDeque<S> alike = index.get(send.indexedAs);
+      alike.remove(send);
+      if (alike.isEmpty()) {
+        index.remove(send.indexedAs);
+      }
     }
-    firstWaiting = send == firstWaiting ? send.next : firstWaiting;
+    lastIndexed = send == lastIndexed ? send.previous : lastIndexed;
     if (send.previous == null) {
       oldest = send.next;
     } else {

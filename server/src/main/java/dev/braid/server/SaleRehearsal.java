@@ -189,7 +189,7 @@ final class SaleRehearsal {
           protected void saved() {}
 
           @Override
-          protected void failed(boolean mayBeWritten, String reason) {}
+          protected void failed(String reason) {}
         });
     world.runFor(pauseNanos);
     betweenSteps.run();

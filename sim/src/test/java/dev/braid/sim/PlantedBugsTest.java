@@ -3,7 +3,7 @@ package dev.braid.sim;
 import static java.lang.constant.ConstantDescs.CD_List;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
-import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,9 +83,11 @@ class PlantedBugsTest {
                 .invokevirtual(outbox, "drain", MethodTypeDesc.of(CD_List))
                 .invokeinterface(CD_List, "getFirst", MethodTypeDesc.of(CD_Object))
                 .checkcast(send)
+                .dup()
                 .iconst_0()
+                .putfield(send, "doubts", CD_int)
                 .aload(1)
-                .invokevirtual(send, "failed", MethodTypeDesc.of(CD_void, CD_boolean, CD_String))
+                .invokevirtual(send, "failed", MethodTypeDesc.of(CD_void, CD_String))
                 .return_();
     assertCaught(new Mutant().replace("client.core.Outbox", "fail", careless), invariant);
   }

@@ -134,6 +134,9 @@ final class Shop {
         future.whenComplete(
             (savedAs, error) -> {
               settle(sent, answerOf(id, savedAs, error));
+              if (error != null) {
+                producer.resume(order.key, order.subKey);
+              }
               order.inFlight.decrementAndGet();
             });
   }

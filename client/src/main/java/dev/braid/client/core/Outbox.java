@@ -159,7 +159,7 @@ final class Outbox {
    */
   void fail(String reason) {
     for (Send send : drain()) {
-      send.failed(send.doubts > 0, reason);
+      send.failed(reason);
     }
   }
 }

@@ -106,7 +106,7 @@ public final class ProducerCore implements Link.Listener {
 
   public void send(Send send) {
     if (stoppedBecause != null) {
-      send.failed(false, stoppedBecause);
+      send.failed(stoppedBecause);
     } else if (map == null) {
       unrouted.add(send);
     } else {
@@ -139,7 +139,7 @@ public final class ProducerCore implements Link.Listener {
     stoppedBecause = stoppedBecause == null ? reason : stoppedBecause;
     links.close();
     List.copyOf(outboxes.values()).forEach(outbox -> fail(outbox, reason));
-    unrouted.forEach(send -> send.failed(false, reason));
+    unrouted.forEach(send -> send.failed(reason));
     unrouted.clear();
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.client.core;
 
+import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Records;
 
@@ -24,8 +25,13 @@ public abstract class Send {
     this.deadlineNanos = deadlineNanos;
   }
 
-  public final long position() {
-    return position;
+  public final Message message() {
+    return Records.message(record, 0, record.length);
+  }
+
+  /** Whether an attempt at it is not known to have been refused. */
+  public final boolean mayBeWritten() {
+    return doubts > 0;
   }
 
   final boolean sharesKeyWith(Send other) {
@@ -34,5 +40,6 @@ public abstract class Send {
 
   protected abstract void saved();
 
-  protected abstract void failed(boolean mayBeWritten, String reason);
+  /** The later sends of its sub-key that the core holds are failed next, in order. */
+  protected abstract void failed(String reason);
 }

@@ -67,8 +67,8 @@ public final class SimProducer {
           }
 
           @Override
-          protected void failed(boolean mayBeWritten, String reason) {
-            answer(sent, mayBeWritten ? Answer.UNKNOWN : Answer.NOT_WRITTEN);
+          protected void failed(String reason) {
+            answer(sent, mayBeWritten() ? Answer.UNKNOWN : Answer.NOT_WRITTEN);
           }
         };
     // As in the threaded producer, a send fails with the one ahead even on its way to the loop.

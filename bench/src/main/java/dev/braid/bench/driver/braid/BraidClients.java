@@ -90,12 +90,18 @@ final class BraidClients implements Clients {
                       if (failure == null) {
                         receipt.settle(Send.Outcome.ACKED, fingerprint(id));
                       } else {
-                        receipt.settle(outcome(failure), 0);
+                        giveUp(key, subKey, failure, receipt);
                       }
                     });
       } catch (SendException e) {
-        receipt.settle(outcome(e), 0);
+        giveUp(key, subKey, e, receipt);
       }
+    }
+
+    /** The load is open-loop: it records a failure, and goes on with the order. */
+    private void giveUp(String key, String subKey, Throwable failure, Receipt receipt) {
+      receipt.settle(outcome(failure), 0);
+      producer.resume(key, subKey);
     }
 
     private static Send.Outcome outcome(Throwable failure) {

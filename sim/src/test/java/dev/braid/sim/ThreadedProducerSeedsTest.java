@@ -1,0 +1,44 @@
+package dev.braid.sim;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.client.ThreadedScenario;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs {@link ThreadedScenario}. Set the property {@code braid.threadedSeeds} to run more. */
+class ThreadedProducerSeedsTest {
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("braid.threadedSeeds", 30));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noWayOfRetryingReordersASubKeyOrLeavesAGap(long seed) throws InterruptedException {
+    new ThreadedScenario(seed).call();
+  }
+
+  @Test
+  void theSeedsCatchAProducerThatDoesNotPauseAFailedSubKey() throws ReflectiveOperationException {
+    Callable<Void> allSeeds =
+        new Mutant()
+            .replace("client.PausedSubKeys", "isPaused", code -> code.iconst_0().ireturn())
+            .create(AllSeeds.class);
+
+    assertThatThrownBy(allSeeds::call).hasMessageContaining("ORDERED");
+  }
+
+  /** Runs within a mutant. */
+  public static final class AllSeeds implements Callable<Void> {
+    @Override
+    public Void call() throws InterruptedException {
+      for (long seed : seeds().toArray()) {
+        new ThreadedScenario(seed).call();
+      }
+      return null;
+    }
+  }
+}
