@@ -204,3 +204,9 @@ The longest wait in 60 seeds was 824 ms, against 151 before. Cutting the heir's 
 
 `FailedSendsOrderTest` keeps both of its scenarios as they were found, and gains three. `PlantedBugsTest.aCarelessFailure` plants the same bug through the new signature of `Send.failed`.
 The benchmark's and the audit's producers call `resume` after they record a failure, so that they go on sending as before ([failed-sends.md](failed-sends.md)).
+## The runner's checker became stricter (second round)
+
+- `TimelinessTest.aPausedGroupIsExcusedUntilFiveSecondsAfterItsBacklogIsRead` is now `...UntilASecondAfterItHasCaughtUp`. The workload format changed the excuse: it was the whole
+  group's, until 5 s after its backlog was read, and is now each lane's, until 1 s after the group has caught up there. It can last longer than before only in a lane that is still behind, which `caught_up_s` reports.
+- `SafetyTest.aLateRedeliveryIsNeitherACopyNorOutOfOrder` passed a lone redelivery of an order's first message. That is now a violation, and the test replays the whole order.
+- `BenchTest`'s outside fault program, which only records its call, now fails the run, since nobody carried the fault out.

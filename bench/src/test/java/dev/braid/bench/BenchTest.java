@@ -55,9 +55,14 @@ class BenchTest {
   }
 
   private JsonNode soundReport(String name) throws IOException {
+    JsonNode report = safeReport(name);
+    assertThat(report.get("problems")).isEmpty();
+    return report;
+  }
+
+  private JsonNode safeReport(String name) throws IOException {
     JsonNode report = new ObjectMapper().readTree(folder.resolve(name).toFile());
     assertThat(report.get("explanations")).isEmpty();
-    assertThat(report.get("problems")).isEmpty();
     assertThat(report.get("acked").longValue())
         .isGreaterThan(8_000)
         .isEqualTo(report.get("sent").longValue())
@@ -82,6 +87,27 @@ class BenchTest {
   }
 
   @Test
+  void grayFailuresOverTlsAreCarriedOutAndLoseNothing() throws IOException {
+    String file =
+        Files.writeString(
+                folder.resolve("gray.yaml"),
+                SALE.replace("zones: 3", "zones: 3, tls: true")
+                    + """
+                    faults:
+                      - { at_s: 0, do: slow-cpu, target: random, for_s: 1 }
+                      - { at_s: 1, do: slow-call, target: 'worker:ledger', for_s: 1 }
+                      - { at_s: 2, do: cut-clients, target: 'leader:hot', for_s: 1 }
+                      - { at_s: 4, do: bridge, target: 'leader:hot', for_s: 1 }
+                      - { at_s: 6, do: wrong-clock, target: 'leader:hot', for_s: 1 }
+                    """)
+            .toString();
+    assertThat(run(file)).isLessThan(2);
+    JsonNode report = soundReport("run.json");
+    assertThat(report.get("faults")).as("the wrong clock's two restarts count apart").hasSize(6);
+    assertThat(report.at("/noise/fsync_ms/worst_second").doubleValue()).isPositive();
+  }
+
+  @Test
   void twoSharesLoadAClusterThatTheyDidNotStartAndMakeOneReport() throws IOException {
     String file = workload("");
     try (LocalCluster cluster = LocalCluster.found(folder.resolve("cluster"), 3, Launch.DEFAULT)) {
@@ -100,7 +126,7 @@ class BenchTest {
   }
 
   @Test
-  void aSplitInAClusterThatTheRunDidNotStartTriggersItsFaultProgram() throws IOException {
+  void aSplitTriggersAnOutsideFaultProgramWhichFailsTheRunIfItDoesNothing() throws IOException {
     String file = workload("faults: [{ on: 'split:hot', do: kill, target: 'leader:hot' }]");
     try (LocalCluster cluster = LocalCluster.found(folder.resolve("cluster"), 3, Launch.DEFAULT)) {
       Path program =
@@ -116,13 +142,20 @@ class BenchTest {
                           .collect(Collectors.joining(" ")),
                       path("calls")));
       assertThat(program.toFile().setExecutable(true)).isTrue();
-      run(
-          file,
-          "--cluster",
-          cluster.seeds().getFirst().toString(),
-          "--fault-program",
-          program.toString());
-      assertThat(soundReport("run.json").get("faults")).hasSize(1);
+      assertThat(
+              run(
+                  file,
+                  "--cluster",
+                  cluster.seeds().getFirst().toString(),
+                  "--fault-program",
+                  program.toString()))
+          .isEqualTo(1);
+      JsonNode report = safeReport("run.json");
+      assertThat(report.get("faults")).hasSize(1);
+      assertThat(report.get("problems"))
+          .singleElement()
+          .asString()
+          .contains("nobody was seen to carry out kill");
       String call = Files.readString(folder.resolve("calls"));
       assertThat(call).matches("begin kill \\d\n");
       assertThat(cluster.node(Integer.parseInt(call.replaceAll("\\D", ""))).log())
@@ -150,7 +183,7 @@ class BenchTest {
     List<ProcessHandle> children = run.descendants().toList();
     run.toHandle().destroy();
     run.onExit().join();
-    assertThat(children).hasSize(5).noneMatch(ProcessHandle::isAlive);
+    assertThat(children).hasSize(6).noneMatch(ProcessHandle::isAlive);
     assertThat(folder.resolve("data")).isEmptyDirectory();
   }
 }

@@ -9,6 +9,11 @@ import dev.braid.protocol.port.Network;
 public interface Decorators {
   Decorators NONE = new Decorators() {};
 
+  /** The broker's thread and clock. */
+  default Loop loop(Loop real) {
+    return real;
+  }
+
   default Disk disk(Disk real, Loop loop) {
     return real;
   }

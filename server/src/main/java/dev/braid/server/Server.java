@@ -94,7 +94,8 @@ public final class Server implements AutoCloseable {
         self.machine(),
         settings.data().toAbsolutePath());
     Host real = threads.host();
-    Host host = new Host(loop, decorators.network(real.network(), loop), real.random());
+    Host host =
+        new Host(decorators.loop(loop), decorators.network(real.network(), loop), real.random());
     broker = new Broker(host, decorators.disk(disk, loop), settings.broker());
     security.rules().ifPresent(this::enforce);
     security.watch(rules -> loop.execute(() -> enforce(rules)));

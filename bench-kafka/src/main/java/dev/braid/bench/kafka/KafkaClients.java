@@ -1,6 +1,7 @@
 package dev.braid.bench.kafka;
 
 import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Positions;
 import dev.braid.bench.history.Send;
@@ -8,7 +9,7 @@ import dev.braid.bench.history.Time;
 import dev.braid.bench.load.Payloads;
 import dev.braid.bench.workload.Workload;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,13 +31,13 @@ final class KafkaClients implements Clients {
   /** Below this rate for each producer, lingering gathers nothing and only adds to the wait. */
   private static final int LINGER_FROM_RATE = 250;
 
-  private final String seeds;
+  private final Endpoint endpoint;
   private final boolean salts;
   private final int partitions;
   private final int lingerMillis;
 
-  KafkaClients(Workload workload, String seeds, boolean salts) {
-    this.seeds = seeds;
+  KafkaClients(Workload workload, Endpoint endpoint, boolean salts) {
+    this.endpoint = endpoint;
     this.salts = salts;
     this.partitions = workload.cluster().lanes();
     this.lingerMillis =
@@ -44,19 +45,17 @@ final class KafkaClients implements Clients {
   }
 
   private Map<String, Object> settings(String party, Map<String, Object> own) {
-    Map<String, Object> all =
-        new HashMap<>(
-            Map.of(
-                "bootstrap.servers",
-                seeds,
-                "enable.metrics.push",
-                false,
-                "metric.reporters",
-                "",
-                "send.buffer.bytes",
-                -1,
-                "receive.buffer.bytes",
-                -1));
+    Map<String, Object> all = KafkaTls.forClient(endpoint);
+    all.putAll(
+        Map.of(
+            "enable.metrics.push",
+            false,
+            "metric.reporters",
+            "",
+            "send.buffer.bytes",
+            -1,
+            "receive.buffer.bytes",
+            -1));
     all.putAll(own);
     all.putAll(Overrides.of(party));
     return all;
@@ -68,7 +67,7 @@ final class KafkaClients implements Clients {
   }
 
   @Override
-  public Reader reader(String group, String name, boolean freezable, Sink sink) {
+  public Reader reader(Workload.Group group, String name, boolean freezable, Sink sink) {
     KafkaReader reader = new KafkaReader(group, name, sink);
     Thread.ofPlatform().name(name).daemon().start(reader::run);
     return reader;
@@ -159,11 +158,13 @@ final class KafkaClients implements Clients {
 
     private final KafkaConsumer<String, byte[]> consumer;
     private final Sink sink;
+    private final int batch;
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private volatile boolean paused;
     private volatile boolean aborted;
 
-    KafkaReader(String group, String name, Sink sink) {
+    KafkaReader(Workload.Group group, String name, Sink sink) {
+      this.batch = group.handler().batch();
       this.sink = sink;
       consumer =
           new KafkaConsumer<>(
@@ -171,7 +172,9 @@ final class KafkaClients implements Clients {
                   "consumer",
                   Map.of(
                       "group.id",
-                      group,
+                      group.name(),
+                      "max.poll.records",
+                      Math.max(500, batch),
                       "client.id",
                       name,
                       "session.timeout.ms",
@@ -201,14 +204,19 @@ final class KafkaClients implements Clients {
         } else if (!consumer.paused().isEmpty()) {
           consumer.resume(consumer.paused());
         }
+        List<Received> polled = new ArrayList<>();
         for (ConsumerRecord<String, byte[]> record : consumer.poll(POLL)) {
-          sink.handle(
-              record.key(),
-              Send.subKey(Payloads.order(record.value())),
-              record.value(),
-              record.partition(),
-              record.offset(),
-              Clients.fingerprint(record.partition(), record.offset()));
+          polled.add(
+              new Received(
+                  record.key(),
+                  Send.subKey(Payloads.order(record.value())),
+                  record.value(),
+                  record.partition(),
+                  record.offset(),
+                  Clients.fingerprint(record.partition(), record.offset())));
+        }
+        for (int from = 0; from < polled.size(); from += batch) {
+          sink.handle(polled.subList(from, Math.min(polled.size(), from + batch)));
         }
       }
       // Kafka's client cannot be made to crash. This leaves the group at once, which flatters it.

@@ -1,6 +1,7 @@
 package dev.braid.bench.kafka;
 
 import dev.braid.bench.driver.Control;
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.Snapshot;
 import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Lineage;
@@ -33,16 +34,10 @@ final class KafkaControl implements Control {
   private final boolean syncs;
   private List<String> groups = List.of();
 
-  KafkaControl(String seeds, boolean syncs) {
-    this.admin =
-        Admin.create(
-            Map.of(
-                "bootstrap.servers",
-                seeds,
-                "request.timeout.ms",
-                1_500,
-                "default.api.timeout.ms",
-                10_000));
+  KafkaControl(Endpoint endpoint, boolean syncs) {
+    Map<String, Object> settings = KafkaTls.forClient(endpoint);
+    settings.putAll(Map.of("request.timeout.ms", 1_500, "default.api.timeout.ms", 10_000));
+    this.admin = Admin.create(settings);
     this.syncs = syncs;
   }
 

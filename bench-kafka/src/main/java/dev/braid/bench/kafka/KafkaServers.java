@@ -1,9 +1,12 @@
 package dev.braid.bench.kafka;
 
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.JvmFlags;
 import dev.braid.bench.driver.Servers;
 import dev.braid.bench.workload.Workload;
+import dev.braid.protocol.model.Identities;
 import dev.braid.server.local.Ports;
+import dev.braid.server.security.Authority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -44,7 +47,11 @@ final class KafkaServers implements Servers {
   }
 
   @Override
-  public String seeds() {
+  public Endpoint endpoint() {
+    return new Endpoint(seeds(), Endpoint.authorityFor(layout, folder));
+  }
+
+  private String seeds() {
     return IntStream.rangeClosed(1, layout.brokers())
         .mapToObj(node -> address("broker", node))
         .collect(Collectors.joining(","));
@@ -60,13 +67,35 @@ final class KafkaServers implements Servers {
     try {
       Path settings =
           Files.writeString(
-              folder.resolve("node-" + node + ".properties"), settings(node) + overrides());
+              folder.resolve("node-" + node + ".properties"),
+              settings(node)
+                  + endpoint().issuer().map(it -> tls(it, node)).orElse("")
+                  + overrides());
       List<String> arguments = JvmFlags.of(JVM_FLAGS, "NODE_JAVA_OPTS");
       Collections.addAll(arguments, KafkaNode.class.getName(), settings.toString(), clusterId);
       return arguments;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** These follow the plain settings, and so replace them. */
+  private String tls(Authority issuer, int node) {
+    StringBuilder text =
+        new StringBuilder(
+            """
+            listener.security.protocol.map=BROKER:SSL,CONTROLLER:SSL
+            ssl.client.auth=required
+            authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+            """);
+    text.append("super.users=User:CN=").append(Authority.ADMIN);
+    IntStream.rangeClosed(1, layout.brokers())
+        .forEach(peer -> text.append(";User:CN=").append(Identities.ofNode(peer)));
+    KafkaTls.stores(issuer.node(node, List.of("127.0.0.1")))
+        .forEach(
+            (name, value) ->
+                text.append('\n').append(name).append('=').append(value.replace("\n", "\\n")));
+    return text.append('\n').toString();
   }
 
   private static String overrides() {
@@ -80,7 +109,8 @@ final class KafkaServers implements Servers {
     return """
     node.id=%d
     process.roles=%s
-    listeners=PLAINTEXT://%s
+    listeners=BROKER://%s
+    inter.broker.listener.name=BROKER
     controller.quorum.voters=%s
     broker.rack=zone-%d
     log.dirs=%s
@@ -89,7 +119,7 @@ final class KafkaServers implements Servers {
     offsets.topic.replication.factor=%d
     offsets.topic.num.partitions=3
     controller.listener.names=CONTROLLER
-    listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT
+    listener.security.protocol.map=BROKER:PLAINTEXT,CONTROLLER:PLAINTEXT
     auto.create.topics.enable=false
     socket.send.buffer.bytes=-1
     socket.receive.buffer.bytes=-1

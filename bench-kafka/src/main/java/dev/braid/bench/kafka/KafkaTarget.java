@@ -2,6 +2,7 @@ package dev.braid.bench.kafka;
 
 import dev.braid.bench.driver.Clients;
 import dev.braid.bench.driver.Control;
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.Servers;
 import dev.braid.bench.driver.Target;
 import dev.braid.bench.workload.Fault;
@@ -25,7 +26,14 @@ public abstract sealed class KafkaTarget implements Target {
 
   private static final int FEWER_PRODUCERS = 200;
   private static final Set<Action> NOT_INJECTED =
-      EnumSet.of(Action.ISOLATE, Action.ONE_WAY, Action.SLOW_DISK, Action.FULL_DISK);
+      EnumSet.of(
+          Action.ISOLATE,
+          Action.ONE_WAY,
+          Action.SLOW_DISK,
+          Action.FULL_DISK,
+          Action.BRIDGE,
+          Action.CUT_CLIENTS,
+          Action.WRONG_CLOCK);
 
   /** Keyed by merchant. */
   public static final class Keyed extends KafkaTarget {
@@ -70,6 +78,14 @@ public abstract sealed class KafkaTarget implements Target {
 
   @Override
   public Workload fit(Workload workload, List<String> notes) {
+    for (Workload.Group group : workload.groups()) {
+      if (group.handler().concurrency() > 1) {
+        throw new WorkloadException(
+            "Kafka's consumer makes one call at a time, so it cannot run group "
+                + group.name()
+                + " with concurrency");
+      }
+    }
     List<Fault> faults =
         workload.faults().stream().map(fault -> fit(fault, workload, notes)).toList();
     Workload.Producers producers = workload.producers();
@@ -132,12 +148,12 @@ public abstract sealed class KafkaTarget implements Target {
   }
 
   @Override
-  public Control control(String seeds) {
-    return new KafkaControl(seeds, syncs);
+  public Control control(Endpoint endpoint) {
+    return new KafkaControl(endpoint, syncs);
   }
 
   @Override
-  public Clients clients(Workload workload, String seeds, int threads) {
-    return new KafkaClients(workload, seeds, salts);
+  public Clients clients(Workload workload, Endpoint endpoint, int threads) {
+    return new KafkaClients(workload, endpoint, salts);
   }
 }

@@ -24,6 +24,7 @@ final class ShardCheck {
   private final Tally tally;
   private final Stopwatch stopwatch;
   private final Ordering ordering;
+  private final Calls calls;
   private final Wording words;
   private final Map<Long, Lane> lanes;
   private final int reread;
@@ -36,6 +37,7 @@ final class ShardCheck {
     this.tally = tally;
     this.stopwatch = stopwatch;
     this.ordering = new Ordering(timeline, tally);
+    this.calls = new Calls(timeline, tally);
     this.words = new Wording(timeline);
     this.lanes = timeline.lineage().byId();
     this.reread = timeline.rereadGroup();
@@ -76,10 +78,15 @@ final class ShardCheck {
         checkSighting(trace, sighting, position);
       }
     }
-    traces.forEach(trace -> checkFate(trace, position));
+    List<Sighting> slowCalls = calls.slowed(subKey.sightings());
+    traces.forEach(trace -> checkFate(trace, position, slowCalls));
     ordering.checkHoles(traces);
     for (int index = 0; index <= reread; index++) {
       int group = index;
+      List<Sighting> ofGroup =
+          subKey.sightings().stream().filter(seen -> seen.group() == group).toList();
+      calls.checkOverlaps(ofGroup);
+      calls.checkReplays(ofGroup);
       ordering.checkOrder(traces, group);
       ordering.checkSkips(traces, group, trace -> isOwed(trace.send, group));
     }
@@ -143,7 +150,7 @@ final class ShardCheck {
   }
 
   /** What was ever stored is still there at the end, and reached every group. */
-  private void checkFate(Trace trace, long position) {
+  private void checkFate(Trace trace, long position, List<Sighting> slowCalls) {
     Send send = trace.send;
     tally.add(Count.SENT, 1);
     if (send.outcome() != Send.Outcome.KILLED) {
@@ -161,7 +168,7 @@ final class ShardCheck {
         continue;
       }
       if (group != reread) {
-        stopwatch.delivery(send, position, group, first == null ? Time.NEVER : first.at());
+        stopwatch.delivery(send, position, group, first, slowCalls);
       }
       // The reread may find a send in doubt that was only stored after the groups had finished.
       boolean due =

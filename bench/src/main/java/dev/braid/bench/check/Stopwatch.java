@@ -4,6 +4,7 @@ import dev.braid.bench.check.Tally.Cell;
 import dev.braid.bench.check.Tally.Pardon;
 import dev.braid.bench.history.Lineage.Lane;
 import dev.braid.bench.history.Send;
+import dev.braid.bench.history.Sighting;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline;
@@ -18,9 +19,11 @@ final class Stopwatch {
   private final Excuses excuses;
   private final Map<Pardon, Brevity> brevities = new EnumMap<>(Pardon.class);
   private final List<Backlog> backlogs;
+  private final CatchUps catchUps;
   private final KeyClass[] classes;
 
-  Stopwatch(Timeline timeline, Tally tally) {
+  Stopwatch(Timeline timeline, CatchUps catchUps, Tally tally) {
+    this.catchUps = catchUps;
     this.tally = tally;
     this.excuses = new Excuses(timeline);
     for (Pardon pardon : Pardon.values()) {
@@ -64,45 +67,49 @@ final class Stopwatch {
     }
     long acked = send.isAcked() ? send.settled() : Time.NEVER;
     boolean excused = excuses.cover(position, send.scheduled(), send.settled());
-    tally
-        .cell(cell(send, Cell.ACK, excused, Cell.TICKS_PER_SECOND))
-        .record(send.scheduled(), acked);
+    tally.cell(cell(send, Cell.ACK, excused)).record(send.scheduled(), acked);
 
     brevities.forEach(
         (pardon, it) ->
             tally.ackWaited(pardon, it.waitOf(send, position), () -> it.explain(send, position)));
   }
 
-  /** Times a first delivery, which may have been at {@link Time#NEVER}. */
-  void delivery(Send send, long position, int group, long at) {
+  /**
+   * Times a first delivery.
+   *
+   * @param first null if there was none
+   * @param slowCalls those of this sub-key that a fault made slow
+   */
+  void delivery(Send send, long position, int group, Sighting first, List<Sighting> slowCalls) {
+    long at = first == null ? Time.NEVER : first.at();
     boolean excused = false;
-    int ticks = Cell.TICKS_PER_SECOND;
+    for (Sighting call : slowCalls) {
+      excused |= call.group() == group && send.scheduled() < call.until() && at > call.at();
+    }
     for (Backlog backlog : backlogs) {
-      if (backlog.group() != group) {
+      if (backlog.group() != group || at < backlog.from()) {
         continue;
       }
-      // The excuse ends 5 s after a time that only the whole history shows, so keep finer bins.
-      ticks = 1;
-      if (send.scheduled() < backlog.until() && at >= backlog.from()) {
-        excused = true;
-        if (send.isAcked() || at != Time.NEVER) {
-          tally.backlogRead(backlog.index(), at);
-        }
+      if (send.scheduled() < backlog.until() && (send.isAcked() || first != null)) {
+        tally.backlogRead(backlog.index(), at);
       }
+      excused |=
+          send.scheduled()
+              < (first == null ? backlog.until() : catchUps.excusedUntil(backlog, first.lane()));
     }
     if (send.scheduled() < 0 || (at == Time.NEVER && send.outcome() == Send.Outcome.KILLED)) {
       return;
     }
     excused |= excuses.cover(position, send.scheduled(), at == Time.NEVER ? send.settled() : at);
-    tally.cell(cell(send, group, excused, ticks)).record(send.scheduled(), at);
+    tally.cell(cell(send, group, excused)).record(send.scheduled(), at);
   }
 
-  private Cell cell(Send send, int group, boolean excused, int ticks) {
+  private Cell cell(Send send, int group, boolean excused) {
     KeyClass keyClass = excused ? KeyClass.EXCUSED : classes[send.key()];
     return new Cell(
         keyClass,
         keyClass == KeyClass.HOT ? send.key() : 0,
         group,
-        (int) (send.scheduled() / Cell.TICK) / ticks * ticks);
+        (int) (send.scheduled() / Time.SECOND));
   }
 }

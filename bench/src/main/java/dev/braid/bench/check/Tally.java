@@ -32,16 +32,10 @@ public final class Tally {
    *
    * @param hotKey the key's index in class {@code HOT}, and otherwise 0
    * @param group {@link #ACK}, or the group that they were delivered to
-   * @param tick the tenth of a second that they were sent in, or the first of their second
+   * @param second the one that they were sent in
    */
-  public record Cell(KeyClass keyClass, int hotKey, int group, int tick) {
+  public record Cell(KeyClass keyClass, int hotKey, int group, int second) {
     public static final int ACK = -1;
-    public static final int TICKS_PER_SECOND = 10;
-    public static final long TICK = Time.SECOND / TICKS_PER_SECOND;
-
-    public int second() {
-      return tick / TICKS_PER_SECOND;
-    }
   }
 
   /** The earliest and the latest of the first deliveries that a group had from a lane. */
@@ -85,6 +79,7 @@ public final class Tally {
   private final Map<Cell, Latencies> cells = new ConcurrentHashMap<>();
   private final Map<GroupLane, Reading> readings = new ConcurrentHashMap<>();
   private final Map<Integer, Long> drainedAt = new ConcurrentHashMap<>();
+  private final Map<Backlog, Long> excusedUntil = new ConcurrentHashMap<>();
   private final Latencies lag = new Latencies();
   private final Map<Pardon, Wait> longestWaits = new ConcurrentHashMap<>();
 
@@ -162,6 +157,15 @@ public final class Tally {
   /** When a backlog had all been read, which may be {@link Time#NEVER}. */
   public long drainedAt(Backlog backlog) {
     return Math.max(backlog.until(), drainedAt.getOrDefault(backlog.index(), Long.MIN_VALUE));
+  }
+
+  void excused(Backlog backlog, long until) {
+    excusedUntil.put(backlog, until);
+  }
+
+  /** When a backlog ceased to excuse any of its group's deliveries. */
+  public long excusedUntil(Backlog backlog) {
+    return excusedUntil.get(backlog);
   }
 
   /** How late the generator ran. */

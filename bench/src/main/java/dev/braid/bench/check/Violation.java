@@ -8,7 +8,7 @@ public enum Violation {
   LOST,
   /** Delivered, but never sent, sent with other bytes, or refused as not written. */
   PHANTOM,
-  /** First delivered after a message of its sub-key that should have followed it. */
+  /** Delivered after a message of its sub-key that should have followed it, or replayed so. */
   REORDERED,
   /** Skipped, while a later message of its sub-key went through. */
   GAPS,
@@ -19,7 +19,9 @@ public enum Violation {
   /** A lane delivered from before the group had finished one of its ancestors. */
   CHILD_BEFORE_PARENT,
   /** Positions with no lane or with two, or a message in a lane that does not own it. */
-  UNOWNED_RANGES;
+  UNOWNED_RANGES,
+  /** One sub-key in two handler calls at once, though neither worker was killed or paused. */
+  HANDLED_AT_ONCE;
 
   /** As the report spells it. */
   public String field() {

@@ -55,7 +55,7 @@ final class LaneBoard implements Watcher {
   private static String draw(Moment moment) {
     Snapshot cluster = moment.cluster();
     String key = moment.plan().hotKeys().getFirst();
-    double capacity = 1e6 / moment.plan().workload().groups().getFirst().costMicros();
+    double capacity = 1e6 / moment.plan().workload().groups().getFirst().handler().costMicros();
     StringBuilder board =
         new StringBuilder(
             String.format(

@@ -1,13 +1,15 @@
 package dev.braid.bench.driver;
 
 import dev.braid.bench.history.Send;
+import dev.braid.bench.workload.Workload;
+import java.util.List;
 
 /** Makes a target's real producers and workers, through its public client. */
 public interface Clients {
   Sender sender();
 
   /** A worker. Only one made {@code freezable} can be frozen. */
-  Reader reader(String group, String name, boolean freezable, Sink sink);
+  Reader reader(Workload.Group group, String name, boolean freezable, Sink sink);
 
   /** A producer with its own identity, map and connections. */
   interface Sender {
@@ -55,8 +57,12 @@ public interface Clients {
 
   /** A worker's handler. */
   interface Sink {
-    void handle(String key, String subKey, byte[] payload, long lane, long offset, int id);
+    /** One call, which blocks for as long as the workload says. */
+    void handle(List<Received> batch);
   }
+
+  /** A delivered message. {@code id} is a {@link #fingerprint}. */
+  record Received(String key, String subKey, byte[] payload, long lane, long offset, int id) {}
 
   /** Folds a message's ID into the 32 bits that a history keeps. */
   static int fingerprint(long high, long low) {

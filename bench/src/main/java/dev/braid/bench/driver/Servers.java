@@ -13,10 +13,11 @@ import java.util.function.Consumer;
  * How to start the brokers of a local cluster, which are numbered from 1.
  *
  * <p>A broker reads lines from its standard input, each the set of faults that it should suffer
- * from then on, and exits when that input ends.
+ * from then on, and exits when that input ends. A number in such a line is a peer that it is cut
+ * off from.
  */
 public interface Servers {
-  String seeds();
+  Endpoint endpoint();
 
   Path disk(int node);
 

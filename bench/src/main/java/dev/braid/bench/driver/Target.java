@@ -30,7 +30,7 @@ public interface Target {
   /** Lays out a cluster on this machine, under a folder, without starting it. */
   Servers servers(Workload workload, Path folder);
 
-  Control control(String seeds);
+  Control control(Endpoint endpoint);
 
-  Clients clients(Workload workload, String seeds, int threads);
+  Clients clients(Workload workload, Endpoint endpoint, int threads);
 }

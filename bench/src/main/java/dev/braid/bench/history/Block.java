@@ -53,6 +53,7 @@ final class Block {
   void add(Sighting sighting) {
     begin(SIGHTING + sighting.group(), sighting.order(), sighting.serial(), sighting.at());
     put(sighting.worker());
+    put(sighting.until() - sighting.at());
     put(sighting.lane());
     put(sighting.offset());
     bytes.putInt(sighting.id()).putInt(sighting.digest());
@@ -72,6 +73,7 @@ final class Block {
                 tag - SIGHTING,
                 (int) next(),
                 time,
+                time + next(),
                 next(),
                 next(),
                 bytes.getInt(),

@@ -1,5 +1,6 @@
 package dev.braid.bench.history;
 
+import dev.braid.bench.workload.Fault.Action;
 import dev.braid.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * @param outages in order, and never overlapping
  * @param drainedAt when the groups had finished; the reread came after
  * @param clockError the most by which any machine's clock differed from the first's
+ * @param noise for each second after the warm-up, the worst that any machine saw
  * @param notes what a reader of the report should know
  * @param problems whatever fails the run, beyond what the messages show
  */
@@ -34,6 +36,7 @@ public record Timeline(
     long rereadEndedAt,
     long clockError,
     Totals totals,
+    List<Noise> noise,
     List<String> notes,
     List<String> problems) {
   private static final String FILE = "timeline.json";
@@ -44,13 +47,23 @@ public record Timeline(
    * @param everything whether it was a fault on {@code all}
    * @param logs those that its victims led
    * @param lanes those, open or undrained, that its victims led or worked on
+   * @param worker null unless the victim was a worker
    */
   public record Strike(
-      String what, long at, long undoneAt, boolean everything, Set<Integer> logs, Set<Long> lanes) {
+      String what,
+      long at,
+      long undoneAt,
+      boolean everything,
+      Set<Integer> logs,
+      Set<Long> lanes,
+      StruckWorker worker) {
     public Strike undone(long now) {
-      return new Strike(what, at, now, everything, logs, lanes);
+      return new Strike(what, at, now, everything, logs, lanes, worker);
     }
   }
+
+  /** A worker's number, and what was done to it. */
+  public record StruckWorker(int number, Action action) {}
 
   /**
    * A time in which some logs had no majority.
@@ -77,6 +90,7 @@ public record Timeline(
    *
    * @param brokerCpuSeconds like {@code clientCpuSeconds}, from the end of the warm-up until the
    *     producers stop
+   * @param packets sent on the loopback interface in the same time; null on several machines
    * @param diskBytes of one replica
    */
   public record Totals(
@@ -86,6 +100,7 @@ public record Timeline(
       Long redirects,
       Double brokerCpuSeconds,
       double clientCpuSeconds,
+      Long packets,
       Long diskBytes,
       Long brokerPeakBytes) {}
 

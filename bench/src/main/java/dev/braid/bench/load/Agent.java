@@ -39,7 +39,7 @@ public final class Agent {
     int index = Integer.parseInt(args[3]);
     Clients clients =
         Targets.find(plan.target())
-            .clients(plan.workload(), plan.seeds(), Integer.parseInt(args[4]));
+            .clients(plan.workload(), plan.endpoint(), Integer.parseInt(args[4]));
     HistoryWriter history = new HistoryWriter(Path.of(args[1]), args[2] + "-" + index);
     CompletableFuture<List<Role>> connected = new CompletableFuture<>();
     Thread.ofPlatform()

@@ -2,6 +2,7 @@ package dev.braid.bench.load;
 
 import dev.braid.bench.driver.Clients;
 import dev.braid.bench.driver.Clients.Reader;
+import dev.braid.bench.driver.Clients.Received;
 import dev.braid.bench.driver.Clients.Sink;
 import dev.braid.bench.history.HistoryWriter;
 import dev.braid.bench.history.Send;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -33,6 +35,8 @@ final class Crew implements Role {
   private final Set<String> hotKeys;
   private final Map<Integer, Hand> hands = new ConcurrentHashMap<>();
 
+  private final AtomicInteger faults = new AtomicInteger();
+
   private volatile RunClock clock = new RunClock(0);
 
   Crew(Plan plan, int index, Clients clients, HistoryWriter history) {
@@ -41,7 +45,12 @@ final class Crew implements Role {
     this.history = history;
     groups = new ArrayList<>(plan.workload().groups());
     groups.add(
-        new Group(Group.REREAD, REREADERS * plan.crews(), 0, Double.POSITIVE_INFINITY, List.of()));
+        new Group(
+            Group.REREAD,
+            REREADERS * plan.crews(),
+            Workload.Handler.plain(0),
+            Double.POSITIVE_INFINITY,
+            List.of()));
     int numbered = 0;
     for (int group = 0; group < groups.size(); group++) {
       for (int i = 0; i < groups.get(group).workers(); i++, numbered++) {
@@ -62,11 +71,13 @@ final class Crew implements Role {
 
   /** A handler's first calls would otherwise take a thousand times what the workload says. */
   private void rehearse() {
-    Sink handler = new Hand(-1, 0).handler(new HistoryWriter(), new Pace(1));
+    Sink handler =
+        new Hand(-1, 0).handler(new HistoryWriter(), new Pace(Workload.Handler.plain(1)));
     Payloads payloads = new Payloads(plan.workload().traffic(), new SplittableRandom(0));
     for (int i = 0; i < REHEARSED; i++) {
       String key = plan.keys().get(i % plan.keys().size());
-      handler.handle(key, Send.subKey(i), payloads.make(i, i, clock.now()), i, i, i);
+      handler.handle(
+          List.of(new Received(key, Send.subKey(i), payloads.make(i, i, clock.now()), i, i, i)));
     }
   }
 
@@ -111,6 +122,8 @@ final class Crew implements Role {
       at(until, victim::join);
     } else if (victim != null && instruction.verb() == Instruction.Verb.FREEZE_WORKER) {
       at(clock.now(), () -> victim.freeze(until));
+    } else if (victim != null && instruction.verb() == Instruction.Verb.SLOW_CALL) {
+      victim.nextCallNanos.set(instruction.nanos());
     }
   }
 
@@ -135,7 +148,8 @@ final class Crew implements Role {
       }
       hand.reported = handled;
     }
-    return new Status(0, 0, 0, 0, 0, 0, delivered, busiest, p99(hot), p99(quiet), null);
+    return new Status(
+        0, 0, 0, 0, 0, 0, delivered, busiest, p99(hot), p99(quiet), faults.get(), null);
   }
 
   private static double p99(Histogram micros) {
@@ -152,6 +166,7 @@ final class Crew implements Role {
     private final int number;
     private final int group;
     private final AtomicLong handled = new AtomicLong();
+    private final AtomicLong nextCallNanos = new AtomicLong();
     private final Recorder hotMicros = new Recorder(2);
     private final Recorder quietMicros = new Recorder(2);
     private volatile Reader reader;
@@ -180,40 +195,63 @@ final class Crew implements Role {
                               .equals(new Fault.Aim(Fault.Victim.WORKER, settings.name())));
       reader =
           clients.reader(
-              settings.name(),
+              settings,
               Plan.workerName(number),
               freezable,
-              handler(history, new Pace(settings.costMicros())));
+              handler(history, new Pace(settings.handler())));
       if (pauses > 0) {
         reader.setPaused(true);
       }
     }
 
     Sink handler(HistoryWriter history, Pace pace) {
-      return (key, subKey, payload, lane, offset, id) -> {
+      return batch -> {
         long began = System.nanoTime();
         long now = began - clock.origin();
-        history.record(
-            new Sighting(
-                Payloads.order(payload),
-                Payloads.serial(payload),
-                group,
-                number,
-                now,
-                lane,
-                offset,
-                id,
-                Payloads.digest(key, subKey, payload)));
-        handled.incrementAndGet();
-        if (group < groups.size() - 1) {
-          (hotKeys.contains(key) ? hotMicros : quietMicros)
-              .recordValue(Math.max(0, now - Payloads.scheduled(payload)) / 1_000);
+        Sighting[] sightings = new Sighting[batch.size()];
+        for (int i = 0; i < sightings.length; i++) {
+          sightings[i] = sight(batch.get(i), now + i);
         }
+        if (nextCallNanos.get() > 0) {
+          sleepIfChosen(nextCallNanos.getAndSet(0));
+        }
+        pace.spend(began, sightings.length);
+        long end = clock.now();
+        for (Sighting sighting : sightings) {
+          history.record(sighting.endedAt(end));
+        }
+        handled.addAndGet(sightings.length);
         if (now < frozenUntil) {
           clock.sleepUntil(frozenUntil);
         }
-        pace.spend(began);
       };
+    }
+
+    /** Of concurrent calls that saw a {@code slow-call} fault, only one is handed its length. */
+    private void sleepIfChosen(long nanos) {
+      if (nanos > 0) {
+        faults.incrementAndGet();
+        Time.sleep(nanos);
+      }
+    }
+
+    private Sighting sight(Received message, long now) {
+      byte[] payload = message.payload();
+      if (group < groups.size() - 1) {
+        (hotKeys.contains(message.key()) ? hotMicros : quietMicros)
+            .recordValue(Math.max(0, now - Payloads.scheduled(payload)) / 1_000);
+      }
+      return new Sighting(
+          Payloads.order(payload),
+          Payloads.serial(payload),
+          group,
+          number,
+          now,
+          now,
+          message.lane(),
+          message.offset(),
+          message.id(),
+          Payloads.digest(message.key(), message.subKey(), payload));
     }
 
     void awaitReady() {
@@ -230,6 +268,7 @@ final class Crew implements Role {
     synchronized void kill() {
       if (reader != null) {
         reader.abort();
+        faults.incrementAndGet();
         reader = null;
       }
     }
@@ -238,6 +277,7 @@ final class Crew implements Role {
       Reader frozen = reader;
       if (frozen != null) {
         frozenUntil = until;
+        faults.incrementAndGet();
         frozen.freeze(() -> clock.sleepUntil(until));
       }
     }

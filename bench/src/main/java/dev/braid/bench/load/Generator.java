@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -24,6 +25,7 @@ final class Generator implements Role {
   private final Schedule schedule;
   private final Payloads payloads;
   private final Queue<Instruction> kills = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger killed = new AtomicInteger();
   private final AtomicLong sent = new AtomicLong();
   private final LongAdder settled = new LongAdder();
   private final LongAdder acked = new LongAdder();
@@ -110,6 +112,7 @@ final class Generator implements Role {
     Instruction kill = kills.poll();
     if (kill != null) {
       producers.kill(producer, kill.nanos());
+      killed.incrementAndGet();
     }
   }
 
@@ -140,6 +143,7 @@ final class Generator implements Role {
         Map.of(),
         0,
         0,
+        killed.get(),
         routing);
   }
 

@@ -11,6 +11,7 @@ public record Instruction(Verb verb, int worker, long nanos) {
     KILL_PRODUCER,
     KILL_WORKER,
     FREEZE_WORKER,
+    SLOW_CALL,
     REREAD,
     FINISH
   }

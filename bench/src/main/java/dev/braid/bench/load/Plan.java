@@ -1,5 +1,6 @@
 package dev.braid.bench.load;
 
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Positions;
 import dev.braid.bench.history.Span;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 public record Plan(
     Workload workload,
     String target,
-    String seeds,
+    Endpoint endpoint,
     List<String> keys,
     int generators,
     int generatorProcesses,
@@ -39,7 +40,7 @@ public record Plan(
 
   /** Plans for a topic that starts with these lanes, and for this many machines. */
   public static Plan of(
-      Workload workload, Target target, String seeds, List<Span> lanes, int machines) {
+      Workload workload, Target target, Endpoint endpoint, List<Span> lanes, int machines) {
     long brokers = workload.cluster().brokers() + 2L;
     int workers = workload.groups().stream().mapToInt(Workload.Group::workers).sum();
     double needed =
@@ -61,7 +62,7 @@ public record Plan(
     return new Plan(
         workload,
         target.name(),
-        seeds,
+        endpoint,
         keys(workload, lanes),
         generators,
         processes,

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param sending how many generators have more to send
  * @param delivered by group, redeliveries included
  * @param busiest by group, the worker that handled most since the last status
+ * @param faults how many faults on clients have been carried out
  * @param routing known only at the end
  */
 public record Status(
@@ -24,8 +25,9 @@ public record Status(
     Map<Integer, Busy> busiest,
     double hotP99Millis,
     double quietP99Millis,
+    int faults,
     Routing routing) {
-  public static final Status NONE = new Status(0, 0, 0, 0, 0, 0, Map.of(), Map.of(), 0, 0, null);
+  public static final Status NONE = new Status(0, 0, 0, 0, 0, 0, Map.of(), Map.of(), 0, 0, 0, null);
 
   public record Busy(int worker, long handled) {
     Busy orBusier(Busy other) {
@@ -49,6 +51,7 @@ public record Status(
         allBusiest,
         Math.max(hotP99Millis, other.hotP99Millis),
         Math.max(quietP99Millis, other.quietP99Millis),
+        faults + other.faults,
         Routing.sum(routing, other.routing));
   }
 

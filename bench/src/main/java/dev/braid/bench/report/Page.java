@@ -2,6 +2,7 @@ package dev.braid.bench.report;
 
 import dev.braid.bench.check.KeyClass;
 import dev.braid.bench.history.Lineage;
+import dev.braid.bench.history.Noise;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline;
 import java.util.Collection;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -87,6 +89,14 @@ public final class Page {
               .filter(line -> !line.points().isEmpty())
               .toList());
     }
+    chart(
+        "Noise beside the run",
+        Axis.MILLIS,
+        List.of(
+            noise("scheduling delay, ms", "#0072b2", Noise::schedulingMillis),
+            noise("fsync, ms", "#d55e00", Noise::fsyncMillis),
+            noise("echo, ms", "#009e73", Noise::echoMillis),
+            noise("stolen CPU, %", "#cc79a7", second -> 100 * second.stolenShare())));
     Map<Double, Double> lanes = lanes();
     chart("Open lanes", Axis.reaching(lanes.values()), List.of(new Line("", "#222", lanes)));
     add("<h2>Figures</h2><pre>%s</pre><h2>Faults and seals</h2><pre>", escape(Summary.of(report)));
@@ -103,6 +113,12 @@ public final class Page {
         .forEach(
             event -> add("%9.2f s  %s\n", Time.seconds(event.getKey()), escape(event.getValue())));
     return html.append("</pre>\n").toString();
+  }
+
+  private Line noise(String name, String colour, ToDoubleFunction<Noise> figure) {
+    Map<Integer, Double> points = new TreeMap<>();
+    report.timeline().noise().forEach(it -> points.put(it.second(), figure.applyAsDouble(it)));
+    return new Line(name, colour, points);
   }
 
   /** A staircase, with two points for each step. */

@@ -13,18 +13,21 @@ import dev.braid.bench.check.Tally.Pardon;
 import dev.braid.bench.check.Violation;
 import dev.braid.bench.history.Lineage;
 import dev.braid.bench.history.Lineage.Seal;
+import dev.braid.bench.history.Noise;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline;
 import dev.braid.bench.workload.Workload;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** The figures and the verdict of a run. {@code docs/benchmarking.md} defines each field. */
@@ -43,7 +46,7 @@ public final class Report {
   public Report(Timeline timeline, Tally tally) {
     this.timeline = timeline;
     this.tally = tally;
-    windows = new Windows(timeline, tally);
+    windows = new Windows(tally);
     problems = new ArrayList<>(timeline.problems());
     if (tally.count(Count.SENT) != timeline.totals().sent()) {
       problems.add(
@@ -61,6 +64,7 @@ public final class Report {
     addCounts();
     addLanes();
     addCosts();
+    addNoise();
     addVerdict();
   }
 
@@ -71,17 +75,13 @@ public final class Report {
   }
 
   private void addLatencies() {
+    Collection<Double> quiet = windows.quietP99BySecond().values();
+    put(json, "quiet_worst_second_p99_ms", quiet.stream().max(Double::compare).orElse(null));
     put(
         json,
-        "quiet_worst_second_p99_ms",
-        Stream.of(KeyClass.values())
-            .filter(KeyClass::isQuiet)
-            .flatMap(
-                keyClass ->
-                    Stream.of(windows.worstP99(keyClass, false), windows.worstP99(keyClass, true)))
-            .flatMap(Optional::stream)
-            .max(Double::compare)
-            .orElse(null));
+        "quiet_sale_p99_ms",
+        windows.quietP99During(timeline.workload().surges()).orElse(null));
+    json.put("quiet_seconds_over_50ms", quiet.stream().filter(p99 -> p99 >= QUIET_MILLIS).count());
     put(json, "longest_ack_wait_ms", longestWaitMillis(Pardon.MAJORITY_DOWN));
     put(json, "longest_wait_outside_outages_ms", longestWaitMillis(Pardon.OUTAGES));
     Workload workload = timeline.workload();
@@ -97,6 +97,13 @@ public final class Report {
         "backlog_drain_s",
         Backlog.of(workload).stream()
             .map(backlog -> seconds(tally.drainedAt(backlog), backlog.until()))
+            .max(Double::compare)
+            .orElse(null));
+    put(
+        json,
+        "caught_up_s",
+        Backlog.of(workload).stream()
+            .map(backlog -> seconds(tally.excusedUntil(backlog), backlog.until()))
             .max(Double::compare)
             .orElse(null));
     ObjectNode classes = json.putObject("classes");
@@ -156,6 +163,7 @@ public final class Report {
         .put("end", open.getLast())
         .put("splits", seals.stream().filter(Seal::isSplit).count())
         .put("merges", seals.stream().filter(Seal::isMerge).count())
+        .put("seals", seals.size())
         .put(
             "deepest",
             seals.stream()
@@ -194,6 +202,22 @@ public final class Report {
             ? null
             : ratio(totals.diskBytes(), (double) totals.ackedBytes()));
     put(json, "broker_rss_peak_mb", ratio(totals.brokerPeakBytes(), 1 << 20));
+    put(json, "packets_per_message", ratio(totals.packets(), millions * 1e6));
+  }
+
+  private void addNoise() {
+    ObjectNode noise = json.putObject("noise");
+    addNoise(noise.putObject("stolen_cpu_percent"), second -> 100 * second.stolenShare());
+    addNoise(noise.putObject("scheduling_delay_ms"), Noise::schedulingMillis);
+    addNoise(noise.putObject("fsync_ms"), Noise::fsyncMillis);
+    addNoise(noise.putObject("echo_ms"), Noise::echoMillis);
+  }
+
+  private void addNoise(ObjectNode into, ToDoubleFunction<Noise> figure) {
+    DoubleSummaryStatistics seconds =
+        timeline.noise().stream().mapToDouble(figure).summaryStatistics();
+    put(into, "worst_second", seconds.getCount() == 0 ? null : seconds.getMax());
+    put(into, "mean", seconds.getCount() == 0 ? null : seconds.getAverage());
   }
 
   private static Double ratio(Number amount, double per) {

@@ -1,12 +1,9 @@
 package dev.braid.bench.report;
 
-import dev.braid.bench.check.Backlog;
-import dev.braid.bench.check.Excuses;
 import dev.braid.bench.check.KeyClass;
 import dev.braid.bench.check.Latencies;
 import dev.braid.bench.check.Tally;
 import dev.braid.bench.check.Tally.Cell;
-import dev.braid.bench.history.Timeline;
 import dev.braid.bench.workload.Workload;
 import java.util.HashMap;
 import java.util.List;
@@ -24,37 +21,46 @@ final class Windows {
   private final Map<Window, Latencies> windows = new HashMap<>();
   private final Map<Cell, Latencies> hotDeliveries = new HashMap<>();
 
-  Windows(Timeline timeline, Tally tally) {
-    List<Backlog> backlogs = Backlog.of(timeline.workload());
+  Windows(Tally tally) {
     tally
         .cells()
         .forEach(
             (cell, latencies) -> {
-              long end = (cell.tick() + 1) * Cell.TICK;
-              boolean behindBacklog =
-                  backlogs.stream()
-                      .anyMatch(
-                          backlog ->
-                              backlog.group() == cell.group()
-                                  && end > backlog.until()
-                                  && end <= tally.drainedAt(backlog) + Excuses.GRACE);
-              KeyClass keyClass = behindBacklog ? KeyClass.EXCUSED : cell.keyClass();
               windows
                   .computeIfAbsent(
-                      new Window(keyClass, cell.group(), cell.second()), _ -> new Latencies())
+                      new Window(cell.keyClass(), cell.group(), cell.second()),
+                      _ -> new Latencies())
                   .add(latencies);
-              if (keyClass == KeyClass.HOT && cell.group() != Cell.ACK) {
-                hotDeliveries
-                    .computeIfAbsent(
-                        new Cell(
-                            keyClass,
-                            cell.hotKey(),
-                            cell.group(),
-                            cell.second() * Cell.TICKS_PER_SECOND),
-                        _ -> new Latencies())
-                    .add(latencies);
+              if (cell.keyClass() == KeyClass.HOT && cell.group() != Cell.ACK) {
+                hotDeliveries.put(cell, latencies);
               }
             });
+  }
+
+  /** For each second, the highest p99 of any quiet class, to acknowledgement or to any group. */
+  Map<Integer, Double> quietP99BySecond() {
+    return p99BySecond(
+        windows.entrySet().stream().filter(entry -> entry.getKey().keyClass().isQuiet()));
+  }
+
+  /** The same, with the seconds in which any of the surges is above its base rate taken as one. */
+  Optional<Double> quietP99During(List<Workload.Surge> surges) {
+    Map<Window, Latencies> pooled = new HashMap<>();
+    windows.forEach(
+        (window, latencies) -> {
+          if (window.keyClass().isQuiet()
+              && surges.stream()
+                  .anyMatch(
+                      surge ->
+                          window.second() + 1 > surge.atSeconds()
+                              && window.second() < surge.endSeconds())) {
+            pooled
+                .computeIfAbsent(
+                    new Window(window.keyClass(), window.group(), 0), _ -> new Latencies())
+                .add(latencies);
+          }
+        });
+    return Optional.ofNullable(p99BySecond(pooled.entrySet().stream()).get(0));
   }
 
   private Stream<Map.Entry<Window, Latencies>> of(KeyClass keyClass, boolean delivery) {
@@ -73,13 +79,16 @@ final class Windows {
 
   /** For each second, the p99 in milliseconds of the group that did worst. */
   Map<Integer, Double> p99BySecond(KeyClass keyClass, boolean delivery) {
-    return of(keyClass, delivery)
-        .collect(
-            Collectors.toMap(
-                entry -> entry.getKey().second(),
-                entry -> entry.getValue().quantileMillis(0.99),
-                Math::max,
-                TreeMap::new));
+    return p99BySecond(of(keyClass, delivery));
+  }
+
+  private static Map<Integer, Double> p99BySecond(Stream<Map.Entry<Window, Latencies>> windows) {
+    return windows.collect(
+        Collectors.toMap(
+            entry -> entry.getKey().second(),
+            entry -> entry.getValue().quantileMillis(0.99),
+            Math::max,
+            TreeMap::new));
   }
 
   Optional<Double> worstP99(KeyClass keyClass, boolean delivery) {

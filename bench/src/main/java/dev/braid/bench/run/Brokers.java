@@ -1,12 +1,16 @@
 package dev.braid.bench.run;
 
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.workload.Fault.Action;
 import java.util.List;
 import java.util.Optional;
 
 /** The brokers of a run, as things to do harm to and to take measurements of. */
 interface Brokers {
-  String seeds();
+  Endpoint endpoint();
+
+  /** Whether this process carries out faults on them itself, and so knows that it has. */
+  boolean areLocal();
 
   default Optional<String> console() {
     return Optional.empty();

@@ -69,20 +69,21 @@ public final class Chaos {
     List<Fault> kinds =
         List.of(
             new Fault(null, null, Action.PAUSE, new Aim(Victim.WORKER, GROUP), null),
+            new Fault(null, null, Action.CUT_CLIENTS, new Aim(Victim.RANDOM, null), null),
             new Fault(null, null, Action.ROLLBACK, new Aim(Victim.RANDOM, null), null));
     return new Workload(
         "chaos",
         seed,
         10,
         minutes * 60,
-        new Workload.Layout(6, 12, 3),
+        new Workload.Layout(6, 12, 3, false),
         new Workload.Topic(null, null),
         new Workload.Producers(60, 0, 0, 0.2),
         new Workload.Traffic(1_000, 300, 0.8, 64, 256, 3, 8, 2_000),
         sales,
         List.of(
-            new Workload.Group(GROUP, 12, 500, null, List.of()),
-            new Workload.Group("audit", 3, 20, null, List.of())),
+            new Workload.Group(GROUP, 12, Workload.Handler.plain(500), null, List.of()),
+            new Workload.Group("audit", 3, new Workload.Handler(20, 1, 100, 4), null, List.of())),
         kinds,
         Map.of());
   }
@@ -163,7 +164,12 @@ public final class Chaos {
     } else if (action == Action.PAUSE) {
       victims.addAll(List.of(Victim.ALL, Victim.WORKER, Victim.WORKER));
     }
-    Victim victim = action == Action.ADD_BROKER ? Victim.NOBODY : any(victims);
+    Victim victim =
+        switch (action) {
+          case ADD_BROKER -> Victim.NOBODY;
+          case SLOW_CALL -> Victim.WORKER;
+          default -> any(victims);
+        };
     String name =
         switch (victim) {
           case LEADER, FOLLOWER ->

@@ -90,6 +90,9 @@ final class Child {
   }
 
   void setStopped(boolean stopped) {
+    if (!process.isAlive()) {
+      return;
+    }
     try {
       new ProcessBuilder("sh", "-c", "kill -" + (stopped ? "STOP " : "CONT ") + process.pid())
           .start()

@@ -5,6 +5,7 @@ import dev.braid.bench.driver.Clients;
 import dev.braid.bench.driver.Control;
 import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Lineage;
+import dev.braid.bench.history.Noise;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline;
@@ -14,7 +15,9 @@ import dev.braid.bench.load.Status;
 import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Workload;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -51,6 +54,7 @@ final class Conductor implements AutoCloseable {
   private Status status = Status.NONE;
 
   private Double brokerCpuSeconds;
+  private Long packets;
   private Long diskBytes;
   private Long peakBytes;
   private long drainedAt;
@@ -74,12 +78,13 @@ final class Conductor implements AutoCloseable {
                 workspace,
                 target.servers(workload, workspace.root()),
                 workload.cluster().brokers(),
+                workload.seed(),
                 this::onLogLine);
     if (brokers instanceof OutsideBrokers outside
         && workload.faults().stream().anyMatch(fault -> fault.trigger() != null)) {
       outside.watch(workspace, this::onLogLine);
     }
-    control = target.control(brokers.seeds());
+    control = target.control(brokers.endpoint());
   }
 
   private void onLogLine(String line) {
@@ -105,7 +110,7 @@ final class Conductor implements AutoCloseable {
     observer = new Observer(control);
     List<Span> lanes =
         observer.latest().lineage().roots().stream().map(Lineage.Lane::range).toList();
-    plan = Plan.of(workload, target, brokers.seeds(), lanes, peers.count());
+    plan = Plan.of(workload, target, brokers.endpoint(), lanes, peers.count());
     observer.watch(plan.hotKeys());
     watcher.announce("connecting " + workload.producers().count() + " producers");
     return plan;
@@ -117,7 +122,7 @@ final class Conductor implements AutoCloseable {
     clock = runClock;
 
     nemesis = new Nemesis(plan, clock, brokers, agents, observer, problems);
-    if (workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ROLLBACK)) {
+    if (workload.hasFault(Fault.Action.ROLLBACK)) {
       at(-Math.min(2, workload.warmupSeconds() / 4), brokers::backUp);
     }
     Double splittingFrom = workload.topic().splittingFromSeconds();
@@ -135,8 +140,10 @@ final class Conductor implements AutoCloseable {
     }
     watchUntil("warm-up", 0);
     Double before = brokers.cpuSeconds();
+    Long packetsBefore = brokers.areLocal() ? NoiseProbe.loopbackPackets() : null;
     watchUntil("running", Time.ofSeconds(workload.durationSeconds()));
     brokerCpuSeconds = before == null ? null : brokers.cpuSeconds() - before;
+    packets = packetsBefore == null ? null : NoiseProbe.loopbackPackets() - packetsBefore;
   }
 
   private void at(double seconds, Runnable task) {
@@ -235,6 +242,17 @@ final class Conductor implements AutoCloseable {
 
   Timeline timeline(List<Run.Ending> endings, long rereadEndedAt, List<String> notes) {
     Status total = endings.stream().map(Run.Ending::status).reduce(Status.NONE, Status::plus);
+    if (total.faults() < nemesis.clientFaults() && !setup.chaos()) {
+      problems.add(
+          "of "
+              + nemesis.clientFaults()
+              + " faults on clients, only "
+              + total.faults()
+              + " were carried out");
+    }
+    Map<Integer, Noise> noise = new TreeMap<>();
+    endings.forEach(
+        ending -> ending.noise().forEach(it -> noise.merge(it.second(), it, Noise::worst)));
     Optional<Clients.Routing> routing = Optional.ofNullable(total.routing());
     Timeline.Totals totals =
         new Timeline.Totals(
@@ -244,6 +262,7 @@ final class Conductor implements AutoCloseable {
             routing.map(Clients.Routing::redirects).orElse(null),
             brokerCpuSeconds,
             endings.stream().mapToDouble(Run.Ending::cpuSeconds).sum(),
+            packets,
             diskBytes,
             peakBytes);
     return new Timeline(
@@ -259,6 +278,7 @@ final class Conductor implements AutoCloseable {
         rereadEndedAt,
         endings.stream().mapToLong(Run.Ending::clockError).max().orElse(0),
         totals,
+        List.copyOf(noise.values()),
         notes,
         List.copyOf(problems));
   }

@@ -1,15 +1,21 @@
 package dev.braid.bench.run;
 
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.Servers;
+import dev.braid.bench.history.Time;
 import dev.braid.bench.workload.Fault.Action;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Brokers that run as processes of this machine. Each is kept in the state that its faults call
@@ -19,13 +25,18 @@ final class Fleet implements Brokers {
   /** After this many, a broker that stops by itself is left so. */
   private static final int REVIVALS = 20;
 
+  private static final long SLOW_CPU_PERIOD = 100 * Time.MILLISECOND;
+  private static final long SLOW_CPU_STOPPED = 40 * Time.MILLISECOND;
+
+  private final Random random;
   private final Workspace workspace;
   private final Servers servers;
   private final Consumer<String> onLine;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final List<Child> everStarted = new CopyOnWriteArrayList<>();
 
-  Fleet(Workspace workspace, Servers servers, int count, Consumer<String> onLine) {
+  Fleet(Workspace workspace, Servers servers, int count, long seed, Consumer<String> onLine) {
+    this.random = new Random(seed);
     this.workspace = workspace;
     this.servers = servers;
     this.onLine = onLine;
@@ -36,8 +47,13 @@ final class Fleet implements Brokers {
   }
 
   @Override
-  public String seeds() {
-    return servers.seeds();
+  public Endpoint endpoint() {
+    return servers.endpoint();
+  }
+
+  @Override
+  public boolean areLocal() {
+    return true;
   }
 
   @Override
@@ -49,6 +65,8 @@ final class Fleet implements Brokers {
   public void begin(Action action, List<Integer> victims) {
     if (action == Action.ADD_BROKER) {
       add();
+    } else if (action == Action.BRIDGE) {
+      victims.forEach(id -> beginBridge(nodes.get(id - 1)));
     }
     victims.parallelStream().forEach(id -> nodes.get(id - 1).begin(action));
   }
@@ -60,7 +78,27 @@ final class Fleet implements Brokers {
 
   @Override
   public void end(Action action, List<Integer> victims) {
+    if (action == Action.BRIDGE) {
+      victims.forEach(id -> endBridge(nodes.get(id - 1)));
+    }
     victims.forEach(id -> nodes.get(id - 1).end(action));
+  }
+
+  private synchronized void beginBridge(Node victim) {
+    List<Node> others = new ArrayList<>(nodes);
+    others.remove(victim);
+    Collections.shuffle(others, random);
+    victim.bridges.add(others.subList(0, Math.ceilDiv(others.size(), 2)));
+    victim.bridges.getLast().forEach(other -> setCut(victim, other, true));
+  }
+
+  private synchronized void endBridge(Node victim) {
+    victim.bridges.remove().forEach(other -> setCut(victim, other, false));
+  }
+
+  private static void setCut(Node one, Node other, boolean cut) {
+    one.setCutFrom(other.id, cut);
+    other.setCutFrom(one.id, cut);
   }
 
   @Override
@@ -92,6 +130,13 @@ final class Fleet implements Brokers {
   private final class Node {
     private final int id;
     private final List<Action> faults = new ArrayList<>();
+
+    /** A peer is here once for each fault that parts it from this node. */
+    private final List<Integer> cutFrom = new ArrayList<>();
+
+    /** For each of its bridge faults, oldest first, the peers drawn. Guarded by the fleet. */
+    private final Deque<List<Node>> bridges = new ArrayDeque<>();
+
     private Child process;
     private int crashes;
 
@@ -106,6 +151,9 @@ final class Fleet implements Brokers {
     synchronized void begin(Action action) {
       faults.add(action);
       settle(action);
+      if (action == Action.SLOW_CPU && Collections.frequency(faults, action) == 1) {
+        Thread.ofPlatform().name("slow-cpu").daemon().start(this::starve);
+      }
       Path disk = servers.disk(id);
       if (action == Action.CORRUPT) {
         Disks.corrupt(disk, new Random(id + 31L * everStarted.size()));
@@ -122,13 +170,42 @@ final class Fleet implements Brokers {
       settle(action);
     }
 
+    synchronized void setCutFrom(Integer peer, boolean cut) {
+      var _ = cut ? cutFrom.add(peer) : cutFrom.remove(peer);
+      if (process != null) {
+        tellFaults();
+      }
+    }
+
+    private void starve() {
+      for (long next = System.nanoTime(); setStarved(true); Time.sleep(next - System.nanoTime())) {
+        Time.sleep(next + SLOW_CPU_STOPPED - System.nanoTime());
+        setStarved(false);
+        next = Math.max(next + SLOW_CPU_PERIOD, System.nanoTime());
+      }
+    }
+
+    /** False once the fault is over. */
+    private synchronized boolean setStarved(boolean starved) {
+      boolean lasts = faults.contains(Action.SLOW_CPU);
+      if (process != null) {
+        process.setStopped((starved && lasts) || faults.contains(Action.PAUSE));
+      }
+      return lasts;
+    }
+
     private void settle(Action changed) {
-      if (faults.stream().anyMatch(Action::endsTheProcess)) {
+      boolean staysDown = faults.stream().anyMatch(Action::endsTheProcess);
+      if (staysDown || changed == Action.WRONG_CLOCK) {
         if (process != null) {
           process.kill();
           process = null;
         }
-      } else if (process == null) {
+      }
+      if (staysDown) {
+        return;
+      }
+      if (process == null) {
         start(false);
       } else if (changed == Action.PAUSE) {
         process.setStopped(faults.contains(Action.PAUSE));
@@ -154,7 +231,9 @@ final class Fleet implements Brokers {
     }
 
     private void tellFaults() {
-      process.tell(faults.stream().map(Action::name).collect(Collectors.joining(" ")));
+      process.tell(
+          Stream.concat(faults.stream().map(Action::name), cutFrom.stream().map(String::valueOf))
+              .collect(Collectors.joining(" ")));
     }
 
     synchronized Optional<String> revive() {

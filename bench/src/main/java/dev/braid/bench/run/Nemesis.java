@@ -5,6 +5,7 @@ import dev.braid.bench.history.Lineage.Lane;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline.Outage;
 import dev.braid.bench.history.Timeline.Strike;
+import dev.braid.bench.history.Timeline.StruckWorker;
 import dev.braid.bench.load.Instruction;
 import dev.braid.bench.load.Plan;
 import dev.braid.bench.load.RunClock;
@@ -13,6 +14,7 @@ import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Fault.Action;
 import dev.braid.bench.workload.Fault.Victim;
 import dev.braid.bench.workload.Workload;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -45,6 +47,7 @@ final class Nemesis {
   private final List<Integer> down = new CopyOnWriteArrayList<>();
   private final Majorities majorities = new Majorities();
   private final List<Armed> armed = new CopyOnWriteArrayList<>();
+  private final AtomicInteger clientFaults = new AtomicInteger();
   private final AtomicInteger underWay = new AtomicInteger();
 
   /** A fault that waits for its trigger, and how many matching seals it has yet to see. */
@@ -138,6 +141,14 @@ final class Nemesis {
       Time.sleep(100 * Time.MILLISECOND);
       victims = victims(fault, cause);
     }
+    if (fault.action() == Action.WRONG_CLOCK) {
+      restartWithWrongClock(fault, victims);
+    } else {
+      strikeBrokers(fault, victims);
+    }
+  }
+
+  private void strikeBrokers(Fault fault, List<Integer> victims) {
     Snapshot before = observer.latest();
     long at = clock.now();
     List<Integer> felled = fault.action().takesDown() ? victims : List.of();
@@ -145,18 +156,67 @@ final class Nemesis {
     brokers.begin(fault.action(), victims);
     int index = record(brokerStrike(fault, victims, before, at));
     majorities.onDown(felled, before.logs(), at);
+    long until = fault.forSeconds() == null ? Time.NEVER : at + Time.ofSeconds(fault.forSeconds());
+    if (!brokers.areLocal()
+        && (fault.action().endsTheProcess() || fault.action() == Action.PAUSE)) {
+      requireSilence(strikes.get(index), victims, Math.min(until, at + LONGEST_START));
+    }
+    if (until != Time.NEVER) {
+      clock.sleepUntil(until);
+      brokers.end(fault.action(), victims);
+      recover(index, felled, fault.action().endsTheProcess());
+    }
+  }
+
+  /** Each of the two restarts counts as a fault. */
+  private void restartWithWrongClock(Fault fault, List<Integer> victims) {
+    long at = clock.now();
+    restart(fault, victims, () -> brokers.begin(fault.action(), victims));
     if (fault.forSeconds() != null) {
       clock.sleepUntil(at + Time.ofSeconds(fault.forSeconds()));
-      brokers.end(fault.action(), victims);
-      felled.forEach(down::remove);
-      strikes.set(index, strikes.get(index).undone(clock.now()));
-      boolean restarted = fault.action().endsTheProcess();
-      if (restarted) {
-        majorities.onLaunched(felled, observer.latest().logs(), clock.now());
-        awaitStart(victims);
-      }
-      majorities.onUp(felled, restarted, observer.latest().logs(), clock.now());
+      restart(fault, victims, () -> brokers.end(fault.action(), victims));
     }
+  }
+
+  private void restart(Fault fault, List<Integer> victims, Runnable killAndLaunch) {
+    Snapshot before = observer.latest();
+    long at = clock.now();
+    down.addAll(victims);
+    killAndLaunch.run();
+    majorities.onDown(victims, before.logs(), at);
+    recover(record(brokerStrike(fault, victims, before, at)), victims, true);
+  }
+
+  private void recover(int strike, List<Integer> felled, boolean restarted) {
+    felled.forEach(down::remove);
+    strikes.set(strike, strikes.get(strike).undone(clock.now()));
+    if (restarted) {
+      majorities.onLaunched(felled, observer.latest().logs(), clock.now());
+      awaitStart(felled);
+    }
+    majorities.onUp(felled, restarted, observer.latest().logs(), clock.now());
+  }
+
+  /** Another program's word is not enough: its victims must be seen to stop answering. */
+  private void requireSilence(Strike strike, List<Integer> victims, long until) {
+    Set<Integer> answering = new HashSet<>(victims);
+    do {
+      observer.look().ifPresent(seen -> answering.removeIf(node -> !seen.hasAnswered(node)));
+      Time.sleep(50 * Time.MILLISECOND);
+    } while (!answering.isEmpty() && clock.now() < until);
+    if (!answering.isEmpty()) {
+      problems.add(
+          "nobody was seen to carry out "
+              + strike.what()
+              + ": nodes "
+              + answering
+              + " kept answering");
+    }
+  }
+
+  /** How many faults the agents have been told to carry out. */
+  int clientFaults() {
+    return clientFaults.get();
   }
 
   private void awaitStart(List<Integer> nodes) {
@@ -187,7 +247,8 @@ final class Nemesis {
         Time.NEVER,
         fault.aim().victim() == Victim.ALL,
         logs,
-        undrainedLanes(before, lane -> logs.contains(lane.log())));
+        undrainedLanes(before, lane -> logs.contains(lane.log())),
+        null);
   }
 
   private static Set<Long> undrainedLanes(Snapshot snapshot, Predicate<Lane> held) {
@@ -244,6 +305,7 @@ final class Nemesis {
     Snapshot before = observer.latest();
     long at = clock.now();
     Set<Long> lanes = Set.of();
+    StruckWorker worker = null;
     if (fault.aim().victim() == Victim.PRODUCER) {
       agents.tellOneGenerator(Instruction.of(Instruction.Verb.KILL_PRODUCER, lasting), random);
     } else {
@@ -258,18 +320,30 @@ final class Nemesis {
       }
       agents.tell(
           new Instruction(
-              fault.action() == Action.KILL
-                  ? Instruction.Verb.KILL_WORKER
-                  : Instruction.Verb.FREEZE_WORKER,
+              switch (fault.action()) {
+                case KILL -> Instruction.Verb.KILL_WORKER;
+                case PAUSE -> Instruction.Verb.FREEZE_WORKER;
+                default -> Instruction.Verb.SLOW_CALL;
+              },
               busiest.worker(),
               lasting));
       String name = Plan.workerName(busiest.worker());
       what += " (" + name + ")";
-      lanes = undrainedLanes(before, lane -> before.activityOf(lane).workers().contains(name));
+      worker = new StruckWorker(busiest.worker(), fault.action());
+      if (fault.action() != Action.SLOW_CALL) {
+        lanes = undrainedLanes(before, lane -> before.activityOf(lane).workers().contains(name));
+      }
     }
+    clientFaults.incrementAndGet();
     record(
         new Strike(
-            what, at, lasting == Time.NEVER ? Time.NEVER : at + lasting, false, Set.of(), lanes));
+            what,
+            at,
+            lasting == Time.NEVER ? Time.NEVER : at + lasting,
+            false,
+            Set.of(),
+            lanes,
+            worker));
     if (lasting != Time.NEVER) {
       clock.sleepUntil(at + lasting);
     }

@@ -66,10 +66,13 @@ final class Observer implements AutoCloseable {
   private synchronized void note(Snapshot snapshot) {
     latest = snapshot;
     snapshot.lineage().lanes().forEach(lane -> lanes.putIfAbsent(lane.id(), lane));
-    snapshot
-        .lineage()
-        .seals()
-        .forEach(seal -> seals.putIfAbsent(List.of(seal.parents(), seal.children()), seal));
+    long now = System.currentTimeMillis() * Time.MILLISECOND;
+    for (Seal seal : snapshot.lineage().seals()) {
+      // A leader whose clock is ahead must not move its seals out of the run.
+      seals.computeIfAbsent(
+          List.of(seal.parents(), seal.children()),
+          _ -> new Seal(seal.parents(), seal.children(), seal.reason(), Math.min(seal.at(), now)));
+    }
     List<Lane> open = snapshot.lineage().open();
     Set<Integer> brokers = new HashSet<>();
     Set<String> workers = new HashSet<>();

@@ -1,5 +1,6 @@
 package dev.braid.bench.run;
 
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.workload.Fault.Action;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,8 +37,13 @@ final class OutsideBrokers implements Brokers {
   }
 
   @Override
-  public String seeds() {
-    return outside.seeds();
+  public Endpoint endpoint() {
+    return new Endpoint(outside.seeds(), System.getenv("BENCH_TLS"));
+  }
+
+  @Override
+  public boolean areLocal() {
+    return false;
   }
 
   /** The brokers are their owner's to revive, but a run whose watch has failed is blind. */

@@ -68,6 +68,13 @@ final class Peers implements AutoCloseable {
     return share;
   }
 
+  /** This machine's address and the next one's, or nothing if it runs alone. */
+  List<String> ownAndNext() {
+    return count() == 1
+        ? List.of()
+        : List.of(addresses.get(share), addresses.get((share + 1) % count()));
+  }
+
   boolean leads() {
     return share == 0;
   }

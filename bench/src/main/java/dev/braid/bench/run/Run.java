@@ -1,10 +1,12 @@
 package dev.braid.bench.run;
 
+import dev.braid.bench.check.CatchUps;
 import dev.braid.bench.check.Checker;
 import dev.braid.bench.check.Tally;
 import dev.braid.bench.driver.Target;
 import dev.braid.bench.driver.Targets;
 import dev.braid.bench.history.History;
+import dev.braid.bench.history.Noise;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline;
 import dev.braid.bench.load.Instruction;
@@ -22,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -34,7 +38,7 @@ public final class Run {
   private static final long NOTICE = 700 * Time.MILLISECOND;
 
   /** What a machine knows at the end, beyond its history. */
-  record Ending(Status status, double cpuSeconds, long clockError) {}
+  record Ending(Status status, double cpuSeconds, long clockError, List<Noise> noise) {}
 
   private final Workload workload;
   private final Setup setup;
@@ -47,6 +51,11 @@ public final class Run {
     this.watcher = watcher;
     target = Targets.find(setup.target());
     workload = target.fit(asked, notes);
+    if (setup.outside() != null && workload.cluster().tls() && System.getenv("BENCH_TLS") == null) {
+      throw new WorkloadException(
+          "for TLS to a cluster that it did not start, the run needs BENCH_TLS=FOLDER, as made by"
+              + " 'braid credentials'");
+    }
     for (Fault fault : setup.outside() == null ? List.<Fault>of() : workload.faults()) {
       if (fault.trigger() != null && setup.outside().faultProgram() == null) {
         throw new WorkloadException(
@@ -92,6 +101,8 @@ public final class Run {
         new RunClock(
             peers.decide("origin", Long.class, () -> chooseOrigin(peers)) - offset.nanos());
     agents.tell(Instruction.of(Instruction.Verb.START, clock.origin()));
+    List<Noise> noise =
+        NoiseProbe.start(workspace, clock, workload.durationSeconds(), peers.ownAndNext());
     CompletableFuture<Double> cpuSeconds =
         CompletableFuture.supplyAsync(() -> measureCpu(agents, clock), Thread::startVirtualThread);
     if (peers.leads()) {
@@ -105,7 +116,7 @@ public final class Run {
     Peers.Offset later = peers.measureOffset();
     long clockError =
         Math.max(offset.error(), Math.abs(later.nanos() - offset.nanos()) + later.error());
-    Ending ending = new Ending(status, cpuSeconds.join(), clockError);
+    Ending ending = new Ending(status, cpuSeconds.join(), clockError, List.copyOf(noise));
     peers.post("ending", () -> ending);
     return peers.decide(
         "timeline",
@@ -136,11 +147,12 @@ public final class Run {
   private static Optional<Report> check(Timeline timeline, History history, Peers peers) {
     IntStream.range(0, History.SHARDS)
         .forEach(shard -> peers.postBytes("shard-" + shard, () -> history.shard(shard)));
-    Tally.Part part =
-        Checker.checkShards(
-            timeline,
-            shard -> shard % peers.count() == peers.share(),
-            shard -> peers.gatherBytes("shard-" + shard));
+    IntPredicate ours = shard -> shard % peers.count() == peers.share();
+    IntFunction<List<byte[]>> shards = shard -> peers.gatherBytes("shard-" + shard);
+    CatchUps.Part survey = Checker.surveyShards(timeline, ours, shards);
+    peers.post("survey", () -> survey);
+    CatchUps catchUps = new CatchUps(timeline, peers.gather("survey", CatchUps.Part.class));
+    Tally.Part part = Checker.checkShards(timeline, catchUps, ours, shards);
     peers.post("tally", () -> part);
     if (!peers.leads()) {
       peers.decide("over", Boolean.class, () -> true);
@@ -150,6 +162,6 @@ public final class Run {
     peers.post("over", () -> true);
     // The others must hear that before this machine's server goes.
     Time.sleep(peers.count() > 1 ? 2 * Time.SECOND : 0);
-    return Optional.of(new Report(timeline, Checker.conclude(timeline, parts)));
+    return Optional.of(new Report(timeline, Checker.conclude(timeline, catchUps, parts)));
   }
 }

@@ -20,6 +20,11 @@ public record Fault(Double atSeconds, Trigger trigger, Action action, Aim aim, D
     SLOW_DISK,
     FULL_DISK,
     CORRUPT,
+    BRIDGE,
+    CUT_CLIENTS,
+    SLOW_CPU,
+    WRONG_CLOCK,
+    SLOW_CALL,
     ADD_BROKER,
     ROLLBACK;
 
@@ -34,7 +39,10 @@ public record Fault(Double atSeconds, Trigger trigger, Action action, Aim aim, D
 
     /** Whether the victim is of no use to a majority while it lasts. */
     public boolean takesDown() {
-      return this != SLOW_DISK && this != ADD_BROKER;
+      return switch (this) {
+        case KILL, PAUSE, ISOLATE, WIPE, ONE_WAY, FULL_DISK, CORRUPT, BRIDGE, ROLLBACK -> true;
+        case SLOW_DISK, CUT_CLIENTS, SLOW_CPU, WRONG_CLOCK, SLOW_CALL, ADD_BROKER -> false;
+      };
     }
 
     /** As a workload file spells it. */

@@ -24,8 +24,8 @@ public record Workload(
     List<Fault> faults,
     Map<String, Double> expect) {
 
-  /** The cluster at the start. */
-  public record Layout(int brokers, int lanes, int zones) {
+  /** The cluster at the start. {@code tls} turns on TLS and access rules for every connection. */
+  public record Layout(int brokers, int lanes, int zones, boolean tls) {
     /** Nodes are numbered from 1, and dealt out to the zones in turn. */
     public int zoneOf(int node) {
       return (node - 1) % zones;
@@ -112,9 +112,24 @@ public record Workload(
 
   /** A consumer group. {@code startAtSeconds} is null unless it joins late. */
   public record Group(
-      String name, int workers, double costMicros, Double startAtSeconds, List<Pause> pauses) {
+      String name, int workers, Handler handler, Double startAtSeconds, List<Pause> pauses) {
     /** The name of the runner's own group, which reads everything again at the end. */
     public static final String REREAD = "final-reread";
+  }
+
+  /**
+   * How a group's workers handle messages.
+   *
+   * @param costMicros the time that a call takes for each message in it
+   * @param callMillis the time that a call takes besides, whatever its size
+   * @param batch the most messages in one call
+   * @param concurrency the most calls that one worker has under way
+   */
+  public record Handler(double costMicros, double callMillis, int batch, int concurrency) {
+    /** One message a call, and one call at a time. */
+    public static Handler plain(double costMicros) {
+      return new Handler(costMicros, 0, 1, 1);
+    }
   }
 
   /** A time in which a group is connected, but takes nothing. */
@@ -139,6 +154,10 @@ public record Workload(
             .map(at -> surges.stream().mapToDouble(surge -> surge.rateAt(at)).sum())
             .max()
             .orElse(0);
+  }
+
+  public boolean hasFault(Fault.Action action) {
+    return faults.stream().anyMatch(fault -> fault.action() == action);
   }
 
   public Workload withSeed(long value) {

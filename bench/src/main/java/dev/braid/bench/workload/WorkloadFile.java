@@ -5,6 +5,7 @@ import dev.braid.bench.workload.Fault.Aim;
 import dev.braid.bench.workload.Fault.Trigger;
 import dev.braid.bench.workload.Fault.Victim;
 import dev.braid.bench.workload.Workload.Group;
+import dev.braid.bench.workload.Workload.Handler;
 import dev.braid.bench.workload.Workload.Layout;
 import dev.braid.bench.workload.Workload.Pause;
 import dev.braid.bench.workload.Workload.Producers;
@@ -37,13 +38,13 @@ public final class WorkloadFile {
   /** The report's numeric fields, which {@code expect} may bound. */
   private static final Pattern FIGURES =
       Pattern.compile(
-          "violations\\.(lost|phantom|reordered|gaps|stored_twice|changed_id|child_before_parent|unowned_ranges)"
+          "violations\\.(lost|phantom|reordered|gaps|stored_twice|changed_id|child_before_parent|unowned_ranges|handled_at_once)"
               + "|classes\\.(hot|lane_mates|new_neighbours|others|excused)\\.(ack|delivery)"
               + "\\.(count|(p50|p99|p999|max|worst_second_p99)_ms|over_50ms_share)"
-              + "|lanes\\.(start|peak|end|splits|merges|deepest)"
-              + "|sent|acked|failed|delivered|redelivered|map_fetches|redirects"
-              + "|(quiet_worst_second_p99|longest_ack_wait|generator_lag_p99|clock_error)_ms"
-              + "|(hot_recovered|backlog_drain)_s|(broker|client)_cpu_s_per_million"
+              + "|lanes\\.(start|peak|end|splits|merges|seals|deepest)"
+              + "|sent|acked|failed|delivered|redelivered|map_fetches|redirects|quiet_seconds_over_50ms|packets_per_message"
+              + "|(quiet_worst_second_p99|quiet_sale_p99|longest_ack_wait|generator_lag_p99|clock_error)_ms"
+              + "|(hot_recovered|backlog_drain|caught_up)_s|(broker|client)_cpu_s_per_million"
               + "|disk_bytes_per_payload_byte|broker_rss_peak_mb");
 
   private WorkloadFile() {}
@@ -72,7 +73,8 @@ public final class WorkloadFile {
             new Layout(
                 cluster.get("brokers").integer(1, 1_000),
                 cluster.get("lanes").integer(1, 100_000),
-                cluster.get("zones").integer(1, 1_000)),
+                cluster.get("zones").integer(1, 1_000),
+                cluster.get("tls").isTrue()),
             new Topic(
                 topic.get("splitting_from_s").numberOrNull(),
                 topic.get("retention_s").isGiven() ? positive(topic.get("retention_s")) : null),
@@ -175,11 +177,23 @@ public final class WorkloadFile {
           new Group(
               name.text(),
               group.get("workers").integer(1, 100_000),
-              group.get("cost_us").number(),
+              handler(group),
               group.get("start_at_s").numberOrNull(),
               pauses));
     }
     return groups;
+  }
+
+  private static Handler handler(Yaml group) {
+    return new Handler(
+        group.get("cost_us").number(),
+        group.get("call_ms").numberOrZero(),
+        oneOrMore(group.get("batch")),
+        oneOrMore(group.get("concurrency")));
+  }
+
+  private static int oneOrMore(Yaml count) {
+    return count.isGiven() ? count.integer(1, 100_000) : 1;
   }
 
   private static Fault fault(Yaml fault, List<Group> groups) {
@@ -197,6 +211,9 @@ public final class WorkloadFile {
                 () ->
                     word.error(
                         "must be one of " + Stream.of(Action.values()).map(Action::word).toList()));
+    if (action == Action.SLOW_CALL) {
+      fault.get("for_s").required();
+    }
     return new Fault(
         at.numberOrNull(),
         on.isGiven() ? trigger(on, fault.get("nth")) : null,
@@ -232,8 +249,11 @@ public final class WorkloadFile {
             Victim.valueOf(parts[0].toUpperCase(Locale.ROOT)), parts.length > 1 ? parts[1] : null);
     if (aim.victim() == Victim.PRODUCER && action != Action.KILL) {
       throw target.error("is a producer, which can only be killed");
-    } else if (aim.victim() == Victim.WORKER && action != Action.KILL && action != Action.PAUSE) {
-      throw target.error("is a worker, which can only be killed or paused");
+    } else if (action == Action.SLOW_CALL && aim.victim() != Victim.WORKER) {
+      throw target.error("must be worker:GROUP for slow-call");
+    } else if (aim.victim() == Victim.WORKER
+        && !List.of(Action.KILL, Action.PAUSE, Action.SLOW_CALL).contains(action)) {
+      throw target.error("is a worker, which can only be killed or paused, or given a slow-call");
     } else if (aim.victim() == Victim.WORKER
         && groups.stream().noneMatch(group -> group.name().equals(aim.name()))) {
       throw target.error("names no group of this file");

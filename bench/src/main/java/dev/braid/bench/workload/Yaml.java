@@ -115,6 +115,14 @@ final class Yaml {
     return text;
   }
 
+  /** False if it is left out. */
+  boolean isTrue() {
+    if (isGiven() && !kind.isBoolean()) {
+      throw error("must be true or false");
+    }
+    return kind == JsonToken.VALUE_TRUE;
+  }
+
   /** Any number from 0 up. */
   double number() {
     if (!Double.isFinite(required().number) || number < 0) {

@@ -70,7 +70,8 @@ final class LongHistory {
             end,
             2 * end,
             0,
-            new Timeline.Totals(messages, 0, null, null, null, 0, null, null),
+            new Timeline.Totals(messages, 0, null, null, null, 0, null, null, null),
+            List.of(),
             List.of(),
             List.of())
         .save(folder);
@@ -103,8 +104,10 @@ final class LongHistory {
                 Send.Outcome.ACKED,
                 id,
                 digest));
-        history.record(new Sighting(order, serial, 0, lane, seen, lane, serial, id, delivered));
-        history.record(new Sighting(order, serial, 1, lane, reread, lane, serial, id, digest));
+        history.record(
+            new Sighting(order, serial, 0, lane, seen, seen, lane, serial, id, delivered));
+        history.record(
+            new Sighting(order, serial, 1, lane, reread, reread, lane, serial, id, digest));
       }
     }
   }

@@ -14,6 +14,7 @@ import dev.braid.bench.history.Sighting;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Timeline;
 import dev.braid.bench.report.Report;
+import dev.braid.bench.workload.Fault.Action;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +90,8 @@ class SafetyTest {
 
   @Test
   void aChangedPayloadIsAPhantom() throws IOException {
-    story.sightings.add(new Sighting(OTHER, 6, LEDGER, 2, millis(900), 2, 6, 6, 12345));
+    story.sightings.add(
+        new Sighting(OTHER, 6, LEDGER, 2, millis(900), millis(900), 2, 6, 6, 12345));
     assertCaught("message 6 of .* is not byte for byte", Violation.PHANTOM);
   }
 
@@ -144,20 +146,62 @@ class SafetyTest {
 
   @Test
   void aSecondCopyThatOnlyTheRereadFindsIsStoredTwice() throws IOException {
-    story.sightings.add(new Sighting(HOT, 2, REREAD, 4, millis(102_000), 4, 77, 2, -2));
+    story.sightings.add(
+        new Sighting(HOT, 2, REREAD, 4, millis(102_000), millis(102_000), 4, 77, 2, -2));
     assertCaught("lane 4 offset 77 .* second copy of message 2", Violation.STORED_TWICE);
   }
 
   @Test
-  void aLateRedeliveryIsNeitherACopyNorOutOfOrder() throws IOException {
-    story.sightings.add(new Sighting(HOT, 1, LEDGER, 3, millis(9_000), 1, 1, 1, -1));
-    assertThat(assertSafe().figure("redelivered").longValue()).isEqualTo(1);
+  void aReplayInOrderIsNeitherACopyNorOutOfOrder() throws IOException {
+    story.replay(3, 9_000, 1, 2, 3);
+    assertThat(assertSafe().figure("redelivered").longValue()).isEqualTo(3);
+  }
+
+  @Test
+  void aReplayThatRunsBackwardsIsReordered() throws IOException {
+    story.replay(2, 1_997, 3, 2, 1);
+    assertCaught("message 1 of .* was replayed after later messages", Violation.REORDERED);
+  }
+
+  @Test
+  void aReplayThatSkipsAMessageIsReordered() throws IOException {
+    story.replay(2, 9_000, 1, 3);
+    assertCaught("a replay skipped from message 1 .* to message 3", Violation.REORDERED);
+  }
+
+  @Test
+  void aCallThatBeginsDuringAnotherForItsSubKeyIsHandledAtOnce() throws IOException {
+    story.callLastsUntil(2, 10_000);
+    assertCaught("message 3 .* began during the call for message 2", Violation.HANDLED_AT_ONCE);
+  }
+
+  @Test
+  void aCallOfAPausedWorkerMayOutlastItsSuccessors() throws IOException {
+    story.callLastsUntil(2, 10_000);
+    story.strikeWorker(1, Action.PAUSE, 210, 10_000);
+    assertSafe();
+  }
+
+  @Test
+  void aSlowCallIsNoFailureOfItsWorker() throws IOException {
+    story.callLastsUntil(2, 10_000);
+    story.strikeWorker(1, Action.SLOW_CALL, 200, 9_000);
+    assertCaught("message 3 .* began during the call for message 2", Violation.HANDLED_AT_ONCE);
+  }
+
+  @Test
+  void oneBatchMayHoldASubKeysMessagesInOrder() throws IOException {
+    story.deliverAt(1, 202);
+    story.callLastsUntil(1, 300);
+    story.callLastsUntil(2, 300);
+    assertSafe();
   }
 
   @Test
   void aRedeliveryUnderANewIdIsAChangedId() throws IOException {
-    story.sightings.add(new Sighting(HOT, 1, LEDGER, 3, millis(9_000), 1, 1, 99, -1));
-    assertCaught("message 1 of .* came with an ID other than", Violation.CHANGED_ID);
+    story.sightings.add(
+        new Sighting(HOT, 3, LEDGER, 3, millis(9_000), millis(9_000), 4, 3, 99, -3));
+    assertCaught("message 3 of .* came with an ID other than", Violation.CHANGED_ID);
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline;
 import dev.braid.bench.history.Timeline.Strike;
 import dev.braid.bench.report.Report;
+import dev.braid.bench.workload.Fault.Action;
 import dev.braid.bench.workload.Workload;
 import dev.braid.bench.workload.WorkloadFile;
 import java.io.IOException;
@@ -24,7 +25,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -102,6 +104,7 @@ final class Story {
               group,
               (int) lane,
               sent + millis(3 + group * 100_000),
+              sent + millis(3 + group * 100_000),
               lane,
               serial,
               (int) serial,
@@ -155,10 +158,38 @@ final class Story {
             LEDGER,
             seen.worker(),
             millis(atMillis),
+            millis(atMillis),
             seen.lane(),
             seen.offset(),
             seen.id(),
             seen.digest()));
+  }
+
+  void callLastsUntil(long serial, long untilMillis) {
+    sightings.add(take(serial, LEDGER).endedAt(millis(untilMillis)));
+  }
+
+  /** Another worker is given these messages of the hot order again, a millisecond apart. */
+  void replay(int worker, long fromMillis, int... serials) {
+    for (int i = 0; i < serials.length; i++) {
+      int serial = serials[i];
+      long at = millis(fromMillis + i);
+      sightings.add(
+          new Sighting(
+              HOT, serial, LEDGER, worker, at, at, serial == 3 ? 4 : 1, serial, serial, -serial));
+    }
+  }
+
+  void strikeWorker(int worker, Action action, long atMillis, long untilMillis) {
+    strikes.add(
+        new Strike(
+            action.word(),
+            millis(atMillis),
+            millis(untilMillis),
+            false,
+            Set.of(),
+            Set.of(),
+            new Timeline.StruckWorker(worker, action)));
   }
 
   void storeAt(long serial, long lane, long offset) {
@@ -171,6 +202,7 @@ final class Story {
               group,
               seen.worker(),
               seen.at(),
+              seen.until(),
               lane,
               offset,
               seen.id(),
@@ -215,23 +247,28 @@ final class Story {
             millis(90_000),
             millis(200_000),
             clockError,
-            new Timeline.Totals(sends.size(), 0, 0L, 0L, 0.0, 0, 0L, 0L),
+            new Timeline.Totals(sends.size(), 0, 0L, 0L, 0.0, 0, 0L, 0L, 0L),
+            List.of(),
             List.of(),
             List.of())
         .save(folder);
     Timeline timeline = Timeline.load(List.of(folder));
     History history = new History(List.of(folder));
     // In two shares whose findings travel as JSON, as when a run is spread over machines.
+    IntFunction<List<byte[]>> shards = shard -> List.of(history.shard(shard));
+    List<IntPredicate> shares = List.of(shard -> shard % 2 == 0, shard -> shard % 2 == 1);
+    CatchUps catchUps =
+        new CatchUps(
+            timeline,
+            shares.stream()
+                .map(share -> Json.write(Checker.surveyShards(timeline, share, shards)))
+                .map(json -> Json.read(json, CatchUps.Part.class))
+                .toList());
     List<Tally.Part> parts =
-        IntStream.range(0, 2)
-            .mapToObj(
-                share ->
-                    Checker.checkShards(
-                        timeline,
-                        shard -> shard % 2 == share,
-                        shard -> List.of(history.shard(shard))))
-            .map(part -> Json.read(Json.write(part), Tally.Part.class))
+        shares.stream()
+            .map(share -> Json.write(Checker.checkShards(timeline, catchUps, share, shards)))
+            .map(json -> Json.read(json, Tally.Part.class))
             .toList();
-    return new Report(timeline, Checker.conclude(timeline, parts));
+    return new Report(timeline, Checker.conclude(timeline, catchUps, parts));
   }
 }

@@ -15,6 +15,7 @@ import dev.braid.bench.history.Timeline.Outage;
 import dev.braid.bench.history.Timeline.Strike;
 import dev.braid.bench.report.Page;
 import dev.braid.bench.report.Report;
+import dev.braid.bench.workload.Fault.Action;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -43,7 +44,7 @@ class TimelinessTest {
 
   private void strike(long atMillis, int log) {
     story.strikes.add(
-        new Strike("kill", millis(atMillis), Time.NEVER, false, Set.of(log), Set.of()));
+        new Strike("kill", millis(atMillis), Time.NEVER, false, Set.of(log), Set.of(), null));
   }
 
   @Test
@@ -138,14 +139,54 @@ class TimelinessTest {
   }
 
   @Test
-  void aPausedGroupIsExcusedUntilFiveSecondsAfterItsBacklogIsRead() throws IOException {
+  void aPausedGroupIsExcusedUntilASecondAfterItHasCaughtUp() throws IOException {
     story.pauses = "[{ at_s: 10, for_s: 10 }]";
     slow(7, OTHER, 2, 12_000, 10_000);
-    slow(8, OTHER, 2, 26_800, 100);
-    slow(9, OTHER, 2, 27_100, 60);
+    slow(8, OTHER, 2, 21_000, 1_500);
+    slow(9, OTHER, 2, 23_300, 100);
+    slow(10, OTHER, 2, 23_600, 60);
     assertThat(figure("backlog_drain_s")).isEqualTo(2);
+    assertThat(figure("caught_up_s")).isEqualTo(3.5);
     assertThat(figure(QUIET)).isCloseTo(60, within(1.0));
     assertThat(figure("classes.excused.ack.count")).isZero();
+  }
+
+  @Test
+  void aPausedGroupsBacklogThatTakesAMinuteExcusesNoOtherLane() throws IOException {
+    story.pauses = "[{ at_s: 10, for_s: 1 }]";
+    story.message(7, HOT, 4, 10_500);
+    story.deliverAt(7, 70_000);
+    story.message(8, OTHER, 2, 30_000);
+    story.deliverAt(8, 60_000);
+    assertThat(figure("passed")).isZero();
+    assertThat(figure(QUIET)).isCloseTo(30_000, within(300.0));
+  }
+
+  @Test
+  void aBacklogInAParentExcusesItsChildren() throws IOException {
+    story.pauses = "[{ at_s: 0.25, for_s: 0.25 }]";
+    story.deliverAt(4, 8_000);
+    story.deliverAt(3, 8_001);
+    story.deliverAt(5, 8_002);
+    assertThat(figure("passed")).isEqualTo(1);
+  }
+
+  @Test
+  void aSlowCallExcusesOnlyItsOwnSubKey() throws IOException {
+    story.strikeWorker(2, Action.SLOW_CALL, 400, 6_400);
+    story.callLastsUntil(6, 6_403);
+    slow(7, OTHER, 2, 1_000, 5_404);
+    slow(8, MATE, 5, 2_000, 70);
+    assertThat(figure("classes.excused.delivery.count")).isEqualTo(1);
+    assertThat(figure(QUIET)).isCloseTo(70, within(1.0));
+  }
+
+  @Test
+  void theSalesFigureLeavesOutTheSecondsAfterIt() throws IOException {
+    slow(7, MATE, 5, 5_000, 60);
+    slow(8, MATE, 5, 20_000, 80);
+    assertThat(figure("quiet_sale_p99_ms")).isCloseTo(60, within(1.0));
+    assertThat(figure("quiet_seconds_over_50ms")).isEqualTo(2);
   }
 
   @Test

@@ -47,6 +47,7 @@ class HistoryTest {
                 random.nextLong(),
                 random.nextLong(),
                 random.nextLong(),
+                random.nextLong(),
                 random.nextInt(),
                 random.nextInt());
         writer.record(send);

@@ -21,7 +21,7 @@ class ProducerPoolTest {
     }
 
     @Override
-    public Reader reader(String group, String name, boolean freezable, Sink sink) {
+    public Reader reader(Workload.Group group, String name, boolean freezable, Sink sink) {
       throw new UnsupportedOperationException();
     }
 
@@ -54,7 +54,7 @@ class ProducerPoolTest {
             .with(new Workload.Producers(1, 0, 0, 0), List.of());
     ProducerPool pool =
         new ProducerPool(
-            new Plan(workload, "", "", List.of(), 1, 1, 1),
+            new Plan(workload, "", null, List.of(), 1, 1, 1),
             0,
             new Flaky(new AtomicInteger(), 2),
             new SplittableRandom(1));

@@ -44,7 +44,7 @@ class TrafficTest {
       LongStream.range(0, 64).mapToObj(lane -> new Span(lane << 56, (lane + 1) << 56)).toList();
   private static final Plan PLAN =
       new Plan(
-          WORKLOAD, "", "", Plan.of(WORKLOAD, new BraidTarget(), "", LANES, 1).keys(), 1, 1, 1);
+          WORKLOAD, "", null, Plan.of(WORKLOAD, new BraidTarget(), null, LANES, 1).keys(), 1, 1, 1);
   private static final List<Event> EVENTS = events(1);
 
   private static List<Event> events(long seed) {
@@ -112,10 +112,10 @@ class TrafficTest {
 
   @Test
   void aPacedHandlerIsNeverFasterThanItsCost() {
-    Pace pace = new Pace(20);
+    Pace pace = new Pace(Workload.Handler.plain(20));
     long began = System.nanoTime();
     for (int i = 0; i < 10_000; i++) {
-      pace.spend(System.nanoTime());
+      pace.spend(System.nanoTime(), 1);
     }
     assertThat(System.nanoTime() - began).isGreaterThan(199 * Time.MILLISECOND);
   }

@@ -1,15 +1,17 @@
 package dev.braid.bench.driver.braid;
 
 import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Send;
+import dev.braid.bench.workload.Workload;
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.SendException;
 import dev.braid.client.Worker;
 import dev.braid.client.WorkerOptions;
-import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import java.time.Duration;
@@ -31,16 +33,16 @@ final class BraidClients implements Clients {
   /** A worker that gave up joining would make its group's messages look lost. */
   private static final Duration ANY_OUTAGE = Duration.ofHours(1);
 
-  private final List<Address> seeds;
+  private final Endpoint endpoint;
   private final Braid shared;
 
-  BraidClients(List<Address> seeds, int threads) {
-    this.seeds = seeds;
+  BraidClients(Endpoint endpoint, int threads) {
+    this.endpoint = endpoint;
     this.shared = connect(threads);
   }
 
   private Braid connect(int threads) {
-    return Credentials.builder().seeds(seeds).threads(threads).timeout(ANY_OUTAGE).build();
+    return BraidTarget.builder(endpoint).threads(threads).timeout(ANY_OUTAGE).build();
   }
 
   @Override
@@ -49,24 +51,26 @@ final class BraidClients implements Clients {
   }
 
   @Override
-  public Reader reader(String group, String name, boolean freezable, Sink sink) {
+  public Reader reader(Workload.Group group, String name, boolean freezable, Sink sink) {
     Braid braid = freezable ? connect(1) : shared;
     Worker worker =
         braid.worker(
             Target.TOPIC,
-            group,
+            group.name(),
             WorkerOptions.DEFAULT.withName(name),
-            delivery -> {
-              Message message = delivery.message();
-              sink.handle(
-                  message.key(),
-                  message.subKey(),
-                  message.value(),
-                  delivery.lane(),
-                  delivery.offset(),
-                  fingerprint(delivery.id()));
-            });
+            delivery -> sink.handle(List.of(received(delivery))));
     return new BraidReader(braid, worker);
+  }
+
+  private static Received received(Delivery delivery) {
+    Message message = delivery.message();
+    return new Received(
+        message.key(),
+        message.subKey(),
+        message.value(),
+        delivery.lane(),
+        delivery.offset(),
+        fingerprint(delivery.id()));
   }
 
   private static int fingerprint(MessageId id) {

@@ -1,6 +1,7 @@
 package dev.braid.bench.driver.braid;
 
 import dev.braid.bench.driver.Control;
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.Snapshot;
 import dev.braid.bench.driver.Target;
 import dev.braid.bench.history.Lineage;
@@ -11,7 +12,6 @@ import dev.braid.bench.workload.Workload;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.client.BraidException;
-import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
@@ -46,8 +46,8 @@ final class BraidControl implements Control {
   private CompletableFuture<?> refresh = CompletableFuture.completedFuture(null);
   private volatile ClusterView view;
 
-  BraidControl(List<Address> seeds) {
-    braid = Credentials.builder().seeds(seeds).threads(1).build();
+  BraidControl(Endpoint endpoint) {
+    braid = BraidTarget.builder(endpoint).threads(1).build();
     admin = braid.admin();
   }
 

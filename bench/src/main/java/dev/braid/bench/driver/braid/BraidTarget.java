@@ -2,10 +2,13 @@ package dev.braid.bench.driver.braid;
 
 import dev.braid.bench.driver.Clients;
 import dev.braid.bench.driver.Control;
+import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.JvmFlags;
 import dev.braid.bench.driver.Servers;
 import dev.braid.bench.driver.Target;
+import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Workload;
+import dev.braid.client.Braid;
 import dev.braid.protocol.model.Address;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.Ports;
@@ -31,27 +34,37 @@ public final class BraidTarget implements Target {
 
   @Override
   public Servers servers(Workload workload, Path folder) {
-    return new Nodes(workload.cluster(), folder, new ConcurrentHashMap<>());
+    return new Nodes(workload, folder, new ConcurrentHashMap<>());
   }
 
   @Override
-  public Control control(String seeds) {
-    return new BraidControl(Address.parseAll(seeds));
+  public Control control(Endpoint endpoint) {
+    return new BraidControl(endpoint);
   }
 
   @Override
-  public Clients clients(Workload workload, String seeds, int threads) {
-    return new BraidClients(Address.parseAll(seeds), threads);
+  public Clients clients(Workload workload, Endpoint endpoint, int threads) {
+    return new BraidClients(endpoint, threads);
   }
 
-  private record Nodes(Workload.Layout layout, Path folder, Map<String, Integer> ports)
+  static Braid.Builder builder(Endpoint endpoint) {
+    Braid.Builder builder = Braid.builder().seeds(Address.parseAll(endpoint.seeds()));
+    endpoint.clientCredentials().ifPresent(builder::credentials);
+    return builder;
+  }
+
+  private record Nodes(Workload workload, Path folder, Map<String, Integer> ports)
       implements Servers {
     /** Enough that one is up whichever zone is lost. */
     private static final int SEEDS = 9;
 
     @Override
-    public String seeds() {
-      return IntStream.rangeClosed(1, Math.min(SEEDS, layout.brokers()))
+    public Endpoint endpoint() {
+      return new Endpoint(seeds(), Endpoint.authorityFor(workload.cluster(), folder));
+    }
+
+    private String seeds() {
+      return IntStream.rangeClosed(1, Math.min(SEEDS, workload.cluster().brokers()))
           .mapToObj(this::address)
           .collect(Collectors.joining(","));
     }
@@ -66,7 +79,8 @@ public final class BraidTarget implements Target {
 
     @Override
     public Optional<String> console() {
-      return Optional.of(Credentials.scheme() + address("http", 1));
+      return Optional.of(
+          (endpoint().authority() == null ? "http://" : "https://") + address("http", 1));
     }
 
     @Override
@@ -77,6 +91,8 @@ public final class BraidTarget implements Target {
     @Override
     public List<String> launch(int node, boolean founding) {
       List<String> arguments = jvmFlags();
+      arguments.add(
+          "-D" + FaultyNode.CUTS_CLIENTS + "=" + workload.hasFault(Fault.Action.CUT_CLIENTS));
       arguments.addAll(
           List.of(
               FaultyNode.class.getName(),
@@ -84,12 +100,18 @@ public final class BraidTarget implements Target {
               "--listen=" + address(node),
               "--http=" + address("http", node),
               "--seeds=" + seeds(),
-              "--zone=zone-" + layout.zoneOf(node),
+              "--zone=zone-" + workload.cluster().zoneOf(node),
               "--machine=local-" + node,
               "--data=" + disk(node)));
-      arguments.addAll(Credentials.flagsOf(node));
+      endpoint()
+          .issuer()
+          .ifPresent(
+              issuer -> {
+                arguments.add("--credentials=" + issuer.node(node, List.of("127.0.0.1")));
+                arguments.add("--access=" + issuer.rules());
+              });
       if (founding) {
-        arguments.add("--format=" + layout.brokers());
+        arguments.add("--format=" + workload.cluster().brokers());
       }
       return arguments;
     }

@@ -11,22 +11,31 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Cuts a node off from its peers, and leaves its clients alone. A cut is silent, as a real one is.
- * A stream that has lost a frame cannot go on, so it breaks at its first use after the healing.
+ * Cuts a node off from its peers, from some of them, or from its clients. A cut is silent, as a
+ * real one is. A stream that has lost a frame cannot go on, so it breaks at its first use after the
+ * healing.
  */
 final class FaultyNetwork {
   private static final int HELLO = Request.Hello.class.getAnnotation(Tag.class).value();
 
-  private final Impairments impairments;
+  /**
+   * Stands for any peer that the node dials. A cut between two nodes is made where each accepts.
+   */
+  private static final int SOME_PEER = -1;
 
-  FaultyNetwork(Impairments impairments) {
+  private final Impairments impairments;
+  private final boolean cutsClients;
+
+  /** Clients' connections are wrapped only if need be, since that adds to each message's cost. */
+  FaultyNetwork(Impairments impairments, boolean cutsClients) {
+    this.cutsClients = cutsClients;
     this.impairments = impairments;
   }
 
   /** Whatever a node dials is a peer. */
   Network dialling(Network real) {
     return (address, listener) -> {
-      Link link = new Link(listener, null);
+      Link link = new Link(listener, null, SOME_PEER);
       link.real = real.connect(address, link);
       return link;
     };
@@ -38,8 +47,9 @@ final class FaultyNetwork {
     return new Connection.Listener() {
       @Override
       public void onFrame(Connection connection, byte[] frame) {
-        if (isPeersHello(frame)) {
-          links.computeIfAbsent(connection, real -> new Link(node, real));
+        if (asHello(frame) instanceof Request.Hello hello
+            && (cutsClients || hello.node() != Ids.NO_NODE)) {
+          links.computeIfAbsent(connection, real -> new Link(node, real, hello.node()));
         }
         listenerOf(connection).onFrame(connection, frame);
       }
@@ -55,7 +65,6 @@ final class FaultyNetwork {
         links.remove(connection);
       }
 
-      // Clients are not wrapped, which would add to what each message is measured to cost.
       private Connection.Listener listenerOf(Connection connection) {
         Link link = links.get(connection);
         return link == null ? node : link;
@@ -63,31 +72,31 @@ final class FaultyNetwork {
     };
   }
 
-  private static boolean isPeersHello(byte[] frame) {
+  /** Null for any other frame. */
+  private static Request asHello(byte[] frame) {
     try {
-      return frame.length > 0
-          && frame[0] == HELLO
-          && Request.CODEC.decode(frame) instanceof Request.Hello hello
-          && hello.node() != Ids.NO_NODE;
+      return frame.length > 0 && frame[0] == HELLO ? Request.CODEC.decode(frame) : null;
     } catch (MalformedException theNodesToRefuse) {
-      return false;
+      return null;
     }
   }
 
   private final class Link implements Connection, Connection.Listener {
     private final Connection.Listener listener;
+    private final int otherEnd;
     private Connection real;
     private boolean lostOutgoing;
     private boolean lostIncoming;
 
-    Link(Connection.Listener listener, Connection real) {
+    Link(Connection.Listener listener, Connection real, int otherEnd) {
+      this.otherEnd = otherEnd;
       this.listener = listener;
       this.real = real;
     }
 
     @Override
     public void send(byte[] frame) {
-      if (impairments.isMute()) {
+      if (impairments.isMuteTo(otherEnd)) {
         lostOutgoing = true;
       } else if (lostOutgoing) {
         real.close();
@@ -98,7 +107,7 @@ final class FaultyNetwork {
 
     @Override
     public void onFrame(Connection connection, byte[] frame) {
-      if (impairments.isDeaf()) {
+      if (impairments.isDeafTo(otherEnd)) {
         lostIncoming = true;
       } else if (lostIncoming) {
         real.close();

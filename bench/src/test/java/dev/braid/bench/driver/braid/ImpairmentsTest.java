@@ -71,11 +71,16 @@ class ImpairmentsTest {
     "ISOLATE, RELAY, 1, 0",
     "ONE_WAY, RELAY, 2, 0",
     "ISOLATE, CLIENT, 2, 1",
+    "BRIDGE 2, PEER, 1, 0",
+    "BRIDGE 3, PEER, 2, 1",
+    "BRIDGE 2, CLIENT, 2, 1",
+    "CUT_CLIENTS, CLIENT, 1, 0",
+    "CUT_CLIENTS, RELAY, 2, 1",
     "SLOW_DISK, PEER, 2, 1"
   })
-  void aCutSilencesPeersAndSparesClients(String fault, Caller caller, int heard, int sent) {
+  void aCutSilencesOnlyThoseThatItIsAimedAt(String fault, Caller caller, int heard, int sent) {
     End end = new End();
-    Connection.Listener accepted = new FaultyNetwork(impairments).accepting(end);
+    Connection.Listener accepted = new FaultyNetwork(impairments, true).accepting(end);
     int node = caller == Caller.CLIENT ? Ids.NO_NODE : 2;
     accepted.onFrame(
         end, Request.CODEC.encode(new Request.Hello(Limits.PROTOCOL_VERSION, node, 0, "")));
