@@ -166,8 +166,8 @@ class FailedSendsOrderTest {
             List.of(new Routes.ToLane(LANE, 0, Range.ALL)),
             List.of(new Routes.ToLog(1, 1, 1, List.of(1))),
             List.of(new Routes.ToNode(1, FakeProducers.SEED)));
-    wire.answer(new Reply.Answer(1, new Result.TopicMap(1, List.of(), routes)));
-    wire.answer(new Reply.Welcome(Limits.PROTOCOL_VERSION, 1, 0));
+    wire.answer(new Reply.Answer(1, new Result.TopicMap(1, 1, List.of(), routes)));
+    wire.answer(new Reply.Welcome(Limits.PROTOCOL_VERSION, 1, 1, 0));
     return producer;
   }
 

@@ -83,6 +83,17 @@ public sealed interface PeerMessage {
     }
   }
 
+  /**
+   * Asks the controller how new a copy of the directory must be to reflect every command answered
+   * so far. The sender's copy is at {@code version}.
+   */
+  @Tag(17)
+  record ReadIndex(long id, long version) implements PeerMessage {}
+
+  /** Answers {@link ReadIndex}, once a commit has shown that the sender still leads. */
+  @Tag(18)
+  record IndexRead(long id, long version) implements PeerMessage {}
+
   /** From the controller: move this whole lane to that log, for balance. */
   @Tag(12)
   record Rehome(int log, long lane, int toLog) implements ToLeader {}

@@ -64,6 +64,6 @@ public final class Routing {
             .filter(group -> group.topic() == topic.id())
             .map(GroupInfo::name)
             .toList();
-    return new Result.TopicMap(topic.id(), groups, toTopic(topic.id()));
+    return new Result.TopicMap(directory.clusterId(), topic.id(), groups, toTopic(topic.id()));
   }
 }

@@ -12,7 +12,9 @@ import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
+import dev.braid.protocol.wire.Ticket;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -23,12 +25,17 @@ import java.util.function.Function;
 public final class Controller implements StateMachine {
   private static final Codec<Changes> CHANGES = Codec.of(Changes.class);
 
-  private record Changes(List<Change> list) {}
+  private static final Codec<Image> IMAGE = Codec.of(Image.class);
+
+  private record Changes(List<Change> list, List<Receipts.Receipt> receipts) {}
+
+  private record Image(Directory.Image directory, List<Receipts.Receipt> receipts) {}
 
   private final NodeContext node;
   private final Replica replica;
   private final Runnable onNews;
   private Directory directory = new Directory();
+  private Receipts receipts = new Receipts();
 
   /** Null unless this replica leads. */
   private ControllerLeader leader;
@@ -40,8 +47,8 @@ public final class Controller implements StateMachine {
     this.replica = replicas.apply(this);
   }
 
-  static byte[] encode(List<Change> changes) {
-    return CHANGES.encode(new Changes(changes));
+  static byte[] encode(List<Change> changes, List<Receipts.Receipt> receipts) {
+    return CHANGES.encode(new Changes(changes, receipts));
   }
 
   public Replica replica() {
@@ -63,24 +70,32 @@ public final class Controller implements StateMachine {
   }
 
   /** Only while it leads. */
-  public void perform(Operation operation, Consumer<Result> done) {
-    leader.perform(operation, done);
+  public void perform(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {
+    leader.perform(operation, ticket, done);
+  }
+
+  /** Only while it leads. */
+  public void onReadIndex(int from, PeerMessage.ReadIndex question) {
+    leader.onReadIndex(from, question);
   }
 
   @Override
   public void restore(byte[] state) {
     directory = new Directory();
+    receipts = new Receipts();
     if (state.length > 0) {
-      directory.restore(Directory.Image.CODEC.decode(state));
+      Image image = IMAGE.decode(state);
+      directory.restore(image.directory);
+      image.receipts.forEach(receipts::add);
     }
   }
 
   @Override
   public void apply(Entry entry, byte[] frame) {
-    CHANGES
-        .read(new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES))
-        .list()
-        .forEach(directory::apply);
+    Changes changes =
+        CHANGES.read(new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES));
+    changes.list.forEach(directory::apply);
+    changes.receipts.forEach(receipts::add);
     if (leader != null) {
       leader.onApplied();
     }
@@ -89,12 +104,12 @@ public final class Controller implements StateMachine {
   @Override
   public Archive.Snapshot snapshot(int segment) {
     return new Archive.Snapshot(
-        Directory.Image.CODEC.encode(directory.image()), List.of(), earlier -> false);
+        IMAGE.encode(new Image(directory.image(), receipts.all())), List.of(), earlier -> false);
   }
 
   @Override
   public void onLeading() {
-    leader = new ControllerLeader(node, replica, directory);
+    leader = new ControllerLeader(node, replica, directory, receipts);
     onNews.run();
   }
 

@@ -12,6 +12,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
+import dev.braid.protocol.wire.Ticket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -31,7 +33,7 @@ final class ControllerLeader {
   private static final long PUSH_NANOS = 10 * Clock.MILLISECOND;
   private static final int MAX_REQUESTS = 4_096;
 
-  private record Asked(Operation operation, Consumer<Result> done) {}
+  private record Asked(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {}
 
   /** An answer that waits until every log has adopted this version of the directory. */
   private record Held(long version, long until, Consumer<Result> done) {}
@@ -39,6 +41,7 @@ final class ControllerLeader {
   private final NodeContext node;
   private final Replica replica;
   private final Directory directory;
+  private final Receipts receipts;
   private final Adoptions adoptions;
   private final Liveness liveness;
   private final Hints hints;
@@ -46,6 +49,10 @@ final class ControllerLeader {
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
   private final List<Runnable> answers = new ArrayList<>();
   private final ArrayDeque<Held> held = new ArrayDeque<>();
+
+  /** Each node's latest question, which the next commit answers. */
+  private final Map<Integer, PeerMessage.ReadIndex> readIndexes = new TreeMap<>();
+
   private long reviewAt;
   private boolean pushing;
   private boolean deposed;
@@ -53,10 +60,11 @@ final class ControllerLeader {
   /** The version of the directory in which nothing was found to move. */
   private long tidyVersion;
 
-  ControllerLeader(NodeContext node, Replica replica, Directory directory) {
+  ControllerLeader(NodeContext node, Replica replica, Directory directory, Receipts receipts) {
     this.node = node;
     this.replica = replica;
     this.directory = directory;
+    this.receipts = receipts;
     this.hints = new Hints(directory);
     this.adoptions = new Adoptions(directory);
     this.liveness = new Liveness(directory, node.nanos());
@@ -77,11 +85,21 @@ final class ControllerLeader {
     propose();
   }
 
-  void perform(Operation operation, Consumer<Result> done) {
-    if (requests.size() + held.size() >= MAX_REQUESTS) {
+  void onReadIndex(int from, PeerMessage.ReadIndex question) {
+    readIndexes.put(from, question);
+    propose();
+  }
+
+  void perform(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {
+    if (directory.clusterId() == 0) {
+      done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the cluster is being founded"));
+    } else if (operation instanceof Operation.Command && ticket.isEmpty()) {
+      done.accept(receipts.issue(directory.clusterId(), replica.term(), node.host().random()));
+    } else if (requests.size() + held.size() >= MAX_REQUESTS) {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the controller is overloaded"));
     } else {
-      requests.add(new Asked(operation, done));
+      requests.add(
+          new Asked(operation, ticket.filter(_ -> operation instanceof Operation.Command), done));
       propose();
     }
   }
@@ -105,17 +123,46 @@ final class ControllerLeader {
       reviewAt = node.nanos() + (founding ? PUSH_NANOS : REVIEW_NANOS);
       changes.addAll(review());
     }
+    List<Receipts.Receipt> outcomes = new ArrayList<>();
     while (changes.isEmpty() && !requests.isEmpty()) {
       Asked asked = requests.poll();
-      var decision = new Decisions(directory, node.loop().wallMillis()).decide(asked.operation);
+      Decisions.Decision decision = decideOnce(asked, outcomes);
       changes.addAll(decision.changes());
       answers.add(() -> answer(asked, decision.result()));
     }
+    readIndexes.forEach((from, question) -> answers.add(() -> answerReadIndex(from, question)));
+    readIndexes.clear();
     news.stream().filter(directory::isNews).forEach(changes::add);
     news.clear();
     if (!changes.isEmpty() || !answers.isEmpty()) {
-      replica.propose(Controller.encode(changes));
+      replica.propose(Controller.encode(changes, outcomes));
     }
+  }
+
+  /** A refusal is recorded too, or a late duplicate could succeed. Only a retryable one is not. */
+  private Decisions.Decision decideOnce(Asked asked, List<Receipts.Receipt> outcomes) {
+    Optional<Result> earlier =
+        asked.ticket.flatMap(it -> receipts.answerTo(it, directory.clusterId(), replica.term()));
+    if (earlier.isPresent()) {
+      return new Decisions.Decision(List.of(), earlier.get());
+    }
+    var decision = new Decisions(directory, node.loop().wallMillis()).decide(asked.operation);
+    asked
+        .ticket
+        .map(it -> Receipts.Receipt.of(it, decision.result()))
+        .filter(Receipts.Receipt::isFinal)
+        .ifPresent(outcomes::add);
+    return decision;
+  }
+
+  private void answerReadIndex(int to, PeerMessage.ReadIndex question) {
+    if (deposed) {
+      return;
+    } else if (question.version() < directory.catalogVersion()) {
+      node.peers()
+          .send(to, PeerMessage.Update.from(directory, question.version(), node.id(), List.of()));
+    }
+    node.peers().send(to, new PeerMessage.IndexRead(question.id(), directory.catalogVersion()));
   }
 
   private void answer(Asked asked, Result result) {
@@ -181,7 +228,8 @@ final class ControllerLeader {
     if (!liveness.isAnyCold(node.nanos())) {
       move.ifPresent(node.peers()::sendToLeader);
     }
-    List<Change> changes = new Placement(directory, node.tuning().logsPerNode(), lost).decide();
+    List<Change> changes =
+        new ArrayList<>(new Placement(directory, node.tuning().logsPerNode(), lost).decide());
     tidyVersion = move.isEmpty() && changes.isEmpty() && lost.isEmpty() ? directory.version() : 0;
     directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
     lost.forEach(id -> changes.add(new Change.NodeRemoved(id)));

@@ -52,9 +52,7 @@ final class Decisions {
     return switch (operation) {
       case Operation.DescribeCluster _ ->
           new Decision(List.of(), new Result.Cluster(directory.view()));
-      case Operation.FetchMap fetch ->
-          withTopic(
-              fetch.topic(), topic -> new Decision(List.of(), directory.routing().mapOf(topic)));
+
       case Operation.CreateTopic create -> createTopic(create);
       case Operation.AlterTopic alter -> withTopic(alter.topic(), topic -> alter(topic, alter));
       case Operation.DeleteTopic delete ->

@@ -65,10 +65,7 @@ final class ParentGate {
   /** Answers if it can, and says whether the question may be forgotten. */
   private boolean settle(PeerMessage.Await question, int from) {
     Feed parent = feeds.of(question.parent(), question.group());
-    boolean finished =
-        parent == null
-            ? term.lanes().isGone(question.parent())
-            : parent.hasFinished(question.range());
+    boolean finished = parent == null ? wasRetired(question) : parent.hasFinished(question.range());
     if (finished) {
       long child = question.child();
       var answer =
@@ -77,6 +74,18 @@ final class ParentGate {
     }
     // With no feed, the log has yet to adopt the group, or has dropped it.
     return finished || parent == null;
+  }
+
+  /**
+   * A lane is retired only once every group has finished it. But it also goes with its topic, and
+   * does not wait for a group that was deleted; and the child's log may not yet know of either.
+   */
+  private boolean wasRetired(PeerMessage.Await question) {
+    Command.Adopt catalog = term.lanes().catalog();
+    boolean groupDeleted =
+        question.group() <= catalog.lastId()
+            && catalog.groups().stream().noneMatch(group -> group.id() == question.group());
+    return term.lanes().isGone(question.parent()) && !groupDeleted;
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.InboundLoad;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.controller.Controller;
 import dev.braid.broker.group.Roster;
 import dev.braid.broker.relay.Relays;
 import dev.braid.protocol.Limits;
@@ -28,6 +29,7 @@ public final class Dispatcher {
   private final Replicas replicas;
   private final Roster roster;
   private final DirectoryCopy directoryCopy;
+  private final LinearizableReads reads;
   private final Operations operations;
   private final InboundLoad inboundLoad;
   private final AppendRouter appendRouter;
@@ -45,7 +47,8 @@ public final class Dispatcher {
     this.replicas = replicas;
     this.roster = roster;
     this.directoryCopy = directoryCopy;
-    this.operations = new Operations(node, replicas, directoryCopy);
+    this.reads = new LinearizableReads(node);
+    this.operations = new Operations(node, replicas, directoryCopy, reads);
     this.appendRouter = new AppendRouter(node, replicas);
     this.leaderLocator = new LeaderLocator(node, replicas);
     this.relays = new Relays(node);
@@ -65,6 +68,7 @@ public final class Dispatcher {
       case Request.Call call ->
           operations.perform(
               call.operation(),
+              call.ticket(),
               result -> session.send(new Reply.Answer(call.id(), session.pass.censor(result))));
       case Request.Prove _ -> {} // It is for the session's pass.
       case Request.Hello _ -> throw new MalformedException("a second hello");
@@ -157,6 +161,12 @@ public final class Dispatcher {
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);
+      case PeerMessage.ReadIndex question ->
+          replicas
+              .controller()
+              .filter(Controller::isLeading)
+              .ifPresent(it -> it.onReadIndex(from, question));
+      case PeerMessage.IndexRead answer -> reads.onAnswer(answer);
       case PeerMessage.ReadFor read -> onReadFor(from, read);
       case PeerMessage.OfRelay _ -> throw new MalformedException("only a relay hears that");
     }

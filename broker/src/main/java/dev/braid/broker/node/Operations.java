@@ -3,14 +3,19 @@ package dev.braid.broker.node;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.controller.Controller;
+import dev.braid.broker.controller.Receipts;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
+import dev.braid.protocol.wire.Ticket;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,40 +26,75 @@ final class Operations {
   private final NodeContext node;
   private final Replicas replicas;
   private final DirectoryCopy directoryCopy;
+  private final LinearizableReads reads;
 
-  Operations(NodeContext node, Replicas replicas, DirectoryCopy directoryCopy) {
+  /** Of the commands to this node. Their tickets are valid only in this process. */
+  private final Receipts receipts = new Receipts();
+
+  private final long processId;
+
+  Operations(
+      NodeContext node, Replicas replicas, DirectoryCopy directoryCopy, LinearizableReads reads) {
     this.node = node;
     this.replicas = replicas;
     this.directoryCopy = directoryCopy;
+    this.reads = reads;
+    this.processId = node.host().random().nextLong();
   }
 
-  void perform(Operation operation, Consumer<Result> done) {
+  void perform(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {
     Directory directory = node.directory();
     switch (operation) {
       case Operation.Inspect _ -> done.accept(new Result.Report(replicas.report()));
-      case Operation.Vouch vouch -> {
-        LOG.warn(
-            "AUDIT: an operator vouched for the disk of node {}: {}",
-            node.id(),
-            vouch.reason().replaceAll("\\p{Cntrl}", " "));
-        replicas.all().toList().forEach(Replica::vouch);
-        done.accept(new Result.Done());
-      }
+      case Operation.Vouch vouch -> done.accept(executeOnce(ticket, () -> vouch(vouch)));
       case Operation.DescribeCluster describe when !describe.fresh() && directory.version() > 0 ->
           done.accept(new Result.Cluster(directory.view()));
-      case Operation.FetchMap fetch when directory.topic(fetch.topic()).isPresent() -> {
-        node.marks().hit("node.map_served");
-        done.accept(directory.routing().mapOf(directory.topic(fetch.topic()).orElseThrow()));
-      }
+      case Operation.FetchMap fetch ->
+          reads.await(
+              () -> done.accept(mapOf(fetch.topic())), () -> done.accept(redirectToController()));
       case Operation.OnLane onLane -> onLane(onLane, done);
-      case Operation.OnController _, Operation.DescribeCluster _, Operation.FetchMap _ ->
+      case Operation.OnController _, Operation.DescribeCluster _ ->
           replicas
               .controller()
               .filter(Controller::isLeading)
               .ifPresentOrElse(
-                  controller -> controller.perform(operation, done),
-                  () -> done.accept(redirect(directoryCopy.controller(), "the controller")));
+                  controller -> controller.perform(operation, ticket, done),
+                  () -> done.accept(redirectToController()));
     }
+  }
+
+  private Result executeOnce(Optional<Ticket> ticket, Supplier<Result> command) {
+    if (ticket.isEmpty()) {
+      return receipts.issue(processId, 0, node.host().random());
+    }
+    Result result = receipts.answerTo(ticket.get(), processId, 0).orElse(null);
+    if (result == null) {
+      result = command.get();
+      receipts.add(Receipts.Receipt.of(ticket.get(), result));
+    }
+    return result;
+  }
+
+  private Result vouch(Operation.Vouch vouch) {
+    LOG.warn(
+        "AUDIT: an operator vouched for the disk of node {}: {}",
+        node.id(),
+        vouch.reason().replaceAll("\\p{Cntrl}", " "));
+    replicas.all().toList().forEach(Replica::vouch);
+    return new Result.Done();
+  }
+
+  private Result mapOf(String name) {
+    Optional<TopicInfo> topic = node.directory().topic(name);
+    if (topic.isEmpty()) {
+      return Result.Failed.of(Problem.Code.UNKNOWN_TOPIC, "there is no topic " + name);
+    }
+    node.marks().hit("node.map_served");
+    return node.directory().routing().mapOf(topic.get());
+  }
+
+  private Result redirectToController() {
+    return redirect(directoryCopy.controller(), "the controller");
   }
 
   private void onLane(Operation.OnLane operation, Consumer<Result> done) {

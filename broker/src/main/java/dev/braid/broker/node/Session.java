@@ -145,14 +145,16 @@ public final class Session implements Client {
       return;
     }
     long clusterId = node.directory().clusterId();
-    if (hello.clusterId() != 0 && clusterId != 0 && hello.clusterId() != clusterId) {
-      end(Problem.Code.DENIED, "this node belongs to another cluster");
+    boolean mayJoin = clusterId == 0 && hello.node() != Ids.NO_NODE;
+    if (hello.clusterId() != 0 && hello.clusterId() != clusterId && !mayJoin) {
+      // Retryable, since the other addresses that a client knows may still be in its cluster.
+      end(Problem.Code.UNAVAILABLE, "this node is not in cluster " + hello.clusterId());
       return;
     }
     greeted = true;
     peer = hello.node();
     long millis = peer == Ids.NO_NODE ? node.medianMillis() : node.loop().wallMillis();
-    send(new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), millis));
+    send(new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), clusterId, millis));
   }
 
   public void end(Problem.Code code, String message) {

@@ -9,9 +9,14 @@ import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
+import dev.braid.protocol.wire.Ticket;
+import java.util.Optional;
 import java.util.function.Consumer;
 
-/** One operation, tried on one node after another until it is answered or its time is up. */
+/**
+ * One operation, tried on one node after another until it is answered or its time is up. A command
+ * first gets a {@link Ticket}, which makes its retries idempotent.
+ */
 public final class Call implements Link.Listener {
   private static final long ATTEMPT_NANOS = 2 * Clock.SECOND;
   private static final long PAUSE_NANOS = 50 * Clock.MILLISECOND;
@@ -27,6 +32,7 @@ public final class Call implements Link.Listener {
   private int nextSeed;
   private int redirects;
   private boolean inDoubt;
+  private Optional<Ticket> ticket = Optional.empty();
 
   /** The last reason given, which a last attempt cut short by the deadline must not hide. */
   private String refusal = "";
@@ -52,10 +58,10 @@ public final class Call implements Link.Listener {
   }
 
   private void ask(Address address) {
-    Link attempt = new Link(host, contact, Ids.NO_NODE, address, this);
+    Link attempt = new Link(host, contact, 0, Ids.NO_NODE, address, this);
     link = attempt;
     asked = address;
-    attempt.send(new Request.Call(1, operation));
+    attempt.send(new Request.Call(1, operation, ticket));
     host.loop()
         .schedule(
             Math.min(ATTEMPT_NANOS, Math.max(0, deadline - host.loop().nanos())), attempt::abandon);
@@ -71,6 +77,11 @@ public final class Call implements Link.Listener {
   }
 
   private void onResult(Result result) {
+    if (result instanceof Result.Issued issued && ticket.isEmpty()) {
+      ticket = Optional.of(issued.ticket());
+      link.send(new Request.Call(1, operation, ticket));
+      return;
+    }
     link.close();
     if (result instanceof Result.Redirect redirect) {
       if (redirects++ < REDIRECTS_WITHOUT_PAUSE) {
@@ -81,10 +92,13 @@ public final class Call implements Link.Listener {
     } else if (!(result instanceof Result.Failed failed)) {
       done.accept(result);
     } else if (failed.problem().code() == Problem.Code.UNAVAILABLE) {
-      inDoubt = true;
+      inDoubt |= mayHaveEffect();
       refusal = failed.problem().message();
       retry(refusal);
-    } else if (inDoubt) {
+    } else if (failed.problem().code() == Problem.Code.EXPIRED && !inDoubt) {
+      ticket = Optional.empty();
+      retry(failed.problem().message());
+    } else if (inDoubt && !isOutcomeOfCommand(failed.problem())) {
       done.accept(
           Result.Failed.of(
               failed.problem().code(),
@@ -95,12 +109,21 @@ public final class Call implements Link.Listener {
     }
   }
 
+  private boolean mayHaveEffect() {
+    return ticket.isPresent() || operation instanceof Operation.OnLane;
+  }
+
+  /** Whether the problem is the recorded outcome of this ticket, and so of every attempt. */
+  private boolean isOutcomeOfCommand(Problem problem) {
+    return ticket.isPresent()
+        && problem.code() != Problem.Code.DENIED
+        && problem.code() != Problem.Code.EXPIRED;
+  }
+
   @Override
   public void onLost(Link lost) {
-    inDoubt |=
-        lost.wasWelcomed()
-            && (operation instanceof Operation.OnController
-                || operation instanceof Operation.OnLane);
+    // Even with no welcome, the request may have been sent, and may yet arrive.
+    inDoubt |= ticket.isPresent() || (lost.wasWelcomed() && mayHaveEffect());
     retry("no answer from " + asked + (refusal.isEmpty() ? "" : "; before that, " + refusal));
   }
 

@@ -38,14 +38,15 @@ final class Link implements Connection.Listener {
   private boolean welcomed;
   private boolean closed;
 
-  Link(Host host, Contact contact, int node, Address address, Listener listener) {
+  /** Only a node of that cluster will serve it; or any node, if {@code clusterId} is 0. */
+  Link(Host host, Contact contact, long clusterId, int node, Address address, Listener listener) {
     this.node = node;
     this.loop = host.loop();
     this.listener = listener;
     this.heardAt = loop.nanos();
     this.connection = host.network().connect(address, this);
     this.linger = new Linger(host.loop(), connection);
-    send(new Request.Hello(Limits.PROTOCOL_VERSION, Ids.NO_NODE, 0, contact.token()));
+    send(new Request.Hello(Limits.PROTOCOL_VERSION, Ids.NO_NODE, clusterId, contact.token()));
     if (node != Ids.NO_NODE && !contact.secret().isEmpty()) {
       send(new Request.Prove(contact.secret()));
     }

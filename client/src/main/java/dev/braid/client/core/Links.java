@@ -25,11 +25,17 @@ final class Links implements Link.Listener {
   private final Contact contact;
   private final Link.Listener listener;
   private final Map<Integer, Peer> peers = new TreeMap<>();
+  private long clusterId;
 
   Links(Host host, Contact contact, Link.Listener listener) {
     this.host = host;
     this.contact = contact;
     this.listener = listener;
+  }
+
+  /** The IDs of topics, lanes and grants mean nothing in any other cluster. */
+  void bindTo(long cluster) {
+    clusterId = cluster;
   }
 
   void learn(List<Routes.ToNode> nodes) {
@@ -57,7 +63,7 @@ final class Links implements Link.Listener {
       return null;
     }
     if (peer.link == null && host.loop().nanos() >= peer.redialAt) {
-      peer.link = new Link(host, contact, node, peer.address, this);
+      peer.link = new Link(host, contact, clusterId, node, peer.address, this);
     }
     return peer.link;
   }

@@ -94,6 +94,7 @@ public final class ProducerCore implements Link.Listener {
   /** False if the map has a gap. */
   private boolean adopt(Result.TopicMap fetched) {
     topicId = fetched.topic();
+    links.bindTo(fetched.clusterId());
     map = LaneMap.of(fetched.routes().lanes()).orElse(null);
     if (map != null && stoppedBecause == null) {
       learn(fetched.routes());

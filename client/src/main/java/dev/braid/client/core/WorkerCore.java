@@ -118,6 +118,7 @@ public final class WorkerCore implements Link.Listener {
   private void join(Result.TopicMap map, Runnable joined) {
     if (!stopped) {
       topicId = map.topic();
+      links.bindTo(map.clusterId());
       links.learn(map.routes().nodes());
       nodes = links.nodes();
       sampledAt = loop.nanos();

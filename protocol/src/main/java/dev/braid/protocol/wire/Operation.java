@@ -8,15 +8,21 @@ import java.util.List;
 
 /** What a {@link Request.Call} asks for. A node that cannot answer names one that can. */
 public sealed interface Operation {
-  /** Changes the directory, so only the controller can do it. Answered by {@link Result.Done}. */
-  sealed interface OnController extends Operation {}
+  /**
+   * Would do harm if it were repeated later, so it needs a {@link Ticket}. Answered by {@link
+   * Result.Done}, or if it has no ticket, by {@link Result.Issued}.
+   */
+  sealed interface Command extends Operation {}
 
-  /** Done by the leader of the lane's log. */
+  /** Changes the directory, so only the controller can do it. */
+  sealed interface OnController extends Command {}
+
+  /** Done by the leader of the lane's log. It needs no ticket: a lane is sealed only once. */
   sealed interface OnLane extends Operation {
     long lane();
   }
 
-  /** Answered by {@link Result.TopicMap}. */
+  /** Answered by a {@link Result.TopicMap} that reflects every command answered before it. */
   @Tag(1)
   record FetchMap(String topic) implements Operation {}
 
@@ -36,7 +42,7 @@ public sealed interface Operation {
    * Tells the node that is asked that its disk is not an old copy, so its replicas need not wait.
    */
   @Tag(4)
-  record Vouch(String reason) implements Operation {}
+  record Vouch(String reason) implements Command {}
 
   @Tag(10)
   record CreateTopic(String topic, int lanes, TopicSettings settings) implements OnController {}

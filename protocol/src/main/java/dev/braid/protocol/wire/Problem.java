@@ -11,6 +11,8 @@ public record Problem(Code code, String message) {
     ALREADY_EXISTS,
     /** Worth trying again. */
     UNAVAILABLE,
-    DENIED
+    DENIED,
+    /** The command's ticket is too old, or was issued by another cluster or process. */
+    EXPIRED
   }
 }

@@ -12,7 +12,7 @@ public sealed interface Reply {
   Codec<Reply> CODEC = Codec.of(Reply.class);
 
   @Tag(1)
-  record Welcome(int version, int node, long wallMillis) implements Reply {}
+  record Welcome(int version, int node, long clusterId, long wallMillis) implements Reply {}
 
   /** The last frame of a connection that the node is closing. */
   @Tag(2)

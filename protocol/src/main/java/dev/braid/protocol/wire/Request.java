@@ -2,6 +2,7 @@ package dev.braid.protocol.wire;
 
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Tag;
+import java.util.Optional;
 
 /** What a client sends to a node. The first frame of a connection must be {@link Hello}. */
 public sealed interface Request {
@@ -11,7 +12,7 @@ public sealed interface Request {
    * Opens a connection.
    *
    * @param node 0 from a client; a node gives its ID, and then speaks the nodes' own protocol
-   * @param clusterId 0 if not known
+   * @param clusterId the only cluster that may serve this connection; 0 if not yet known
    */
   @Tag(1)
   record Hello(int version, int node, long clusterId, String token) implements Request {
@@ -51,7 +52,11 @@ public sealed interface Request {
 
   /** Answered by the {@link Reply.Answer} with the same ID. */
   @Tag(5)
-  record Call(long id, Operation operation) implements Request {}
+  record Call(long id, Operation operation, Optional<Ticket> ticket) implements Request {
+    public Call(long id, Operation operation) {
+      this(id, operation, Optional.empty());
+    }
+  }
 
   /**
    * A worker's heartbeat to each node. It joins the group, and asks for leases.

@@ -33,7 +33,8 @@ public sealed interface Result {
 
   /** Routes to all of a topic's open lanes, and to every node. */
   @Tag(4)
-  record TopicMap(int topic, List<String> groups, Routes routes) implements Result {}
+  record TopicMap(long clusterId, int topic, List<String> groups, Routes routes)
+      implements Result {}
 
   @Tag(5)
   record Cluster(ClusterView view) implements Result {}
@@ -46,4 +47,8 @@ public sealed interface Result {
 
   @Tag(8)
   record Messages(Page page) implements Result {}
+
+  /** The command has not been executed. Send it again, with this ticket. */
+  @Tag(9)
+  record Issued(Ticket ticket) implements Result {}
 }
