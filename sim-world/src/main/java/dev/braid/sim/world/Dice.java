@@ -1,5 +1,7 @@
 package dev.braid.sim.world;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 
@@ -60,6 +62,18 @@ public final class Dice extends Random {
     long bits = nextLong();
     long most = (bits & 63) == 0 ? 10 * typical : typical;
     return typical / 2 + (bits >>> 6) % (most + 1);
+  }
+
+  /**
+   * Swarm testing's draw: each choice is left out, or with the given chance is listed one to four
+   * times. {@link #pick} from the result, which is never empty, then has this seed's own odds.
+   */
+  public <T> List<T> swarm(List<T> choices, double chance) {
+    List<T> weighted = new ArrayList<>();
+    for (T choice : choices) {
+      weighted.addAll(Collections.nCopies(chance(chance) ? between(1, 4) : 0, choice));
+    }
+    return weighted.isEmpty() ? List.of(pick(choices)) : weighted;
   }
 
   public <T> T pick(List<T> choices) {

@@ -59,7 +59,7 @@ final class SimConnection implements Connection {
   private void shakeHands(long deadline) {
     if (closed || world.now() > deadline) {
       shut();
-    } else if (!getsThrough() || !network.reaches(remote, owner.machine())) {
+    } else if (!getsThrough() || !network.mayDial(owner.machine(), remote)) {
       world.after(network.retransmitNanos(), () -> shakeHands(deadline));
     } else if (!remote.isUp() || remote.process().acceptor() == null) {
       shut();

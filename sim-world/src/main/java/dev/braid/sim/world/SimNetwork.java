@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 
 /**
  * The wires. As with TCP, a connection never loses, repeats or reorders a frame: a cut stalls it
@@ -35,6 +36,8 @@ public final class SimNetwork {
   private final Map<Address, Machine> machines = new LinkedHashMap<>();
   private final List<BitSet> cuts = new ArrayList<>();
   private final Map<Machine, Impairment> impairments = new LinkedHashMap<>();
+  private final List<BiPredicate<Machine, Machine>> blocks = new ArrayList<>();
+  private final List<BiPredicate<Machine, Machine>> firewalls = new ArrayList<>();
   private List<Tap> taps = List.of();
   private long latencyNanos = 200_000;
   private double stallChance;
@@ -111,6 +114,31 @@ public final class SimNetwork {
     partition(List.of(machine), machines.values().stream().filter(m -> m != machine).toList());
   }
 
+  /**
+   * Stops traffic from one machine to another wherever the rule holds, for machines that are added
+   * later too. Only the returned task lifts it, so blocks may overlap.
+   */
+  public Runnable block(String what, BiPredicate<Machine, Machine> rule) {
+    return impose(blocks, what, rule);
+  }
+
+  /**
+   * As {@link #block}, for new connections only, from the machine that dials to the one dialled.
+   */
+  public Runnable blockDials(String what, BiPredicate<Machine, Machine> rule) {
+    return impose(firewalls, what, rule);
+  }
+
+  private Runnable impose(
+      List<BiPredicate<Machine, Machine>> rules, String what, BiPredicate<Machine, Machine> rule) {
+    world.say("block " + what);
+    rules.add(rule);
+    return () -> {
+      world.say("unblock " + what);
+      rules.remove(rule);
+    };
+  }
+
   /** Ends every cut to or from a machine. */
   public void heal(Machine machine) {
     world.say("heal " + machine);
@@ -159,7 +187,24 @@ public final class SimNetwork {
   }
 
   boolean reaches(Machine from, Machine to) {
-    return to != null && to.isPowered() && !cuts.get(from.index()).get(to.index());
+    return to != null
+        && to.isPowered()
+        && !cuts.get(from.index()).get(to.index())
+        && !anyHolds(blocks, from, to);
+  }
+
+  boolean mayDial(Machine from, Machine to) {
+    return reaches(to, from) && !anyHolds(firewalls, from, to);
+  }
+
+  private static boolean anyHolds(
+      List<BiPredicate<Machine, Machine>> rules, Machine from, Machine to) {
+    for (BiPredicate<Machine, Machine> rule : rules) {
+      if (rule.test(from, to)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long transitNanos() {

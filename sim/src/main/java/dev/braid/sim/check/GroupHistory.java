@@ -4,9 +4,11 @@ import dev.braid.protocol.model.Delivery;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What one group has handled, across all its workers. Checks promises 2 and 3. */
@@ -30,7 +32,9 @@ public final class GroupHistory {
   private final Map<Sent, Integer> placeInRun = new HashMap<>();
   private final Map<Long, Run> runs = new HashMap<>();
   private final Map<Long, Span> spans = new TreeMap<>();
+  private final Set<Sent> unchecked = new HashSet<>();
   private long owedSince;
+  private long ignoredBefore;
   private int redeliveries;
 
   public GroupHistory(String topic, String name, boolean strict) {
@@ -40,6 +44,10 @@ public final class GroupHistory {
   }
 
   public void onHandled(Sent sent, Delivery delivery) {
+    if (sent.sentAt < ignoredBefore) {
+      unchecked.add(sent);
+      return;
+    }
     Run run = runs.computeIfAbsent(sent.position, position -> new Run());
     int place = placeInRun.getOrDefault(sent, run.length);
     Promise.NO_GAPS.require(place <= run.next, () -> name + " skipped to " + sent + " in a replay");
@@ -67,7 +75,11 @@ public final class GroupHistory {
       run.latestSent = sent;
     }
     run.firstByProducer.putIfAbsent(sent.id.producer(), sent.id.counter());
-    Sent ahead = sent.queuedBehind;
+    requireSettled(sent.queuedBehind, sent);
+    requireSettled(sent.savedBefore(), sent);
+  }
+
+  private void requireSettled(Sent ahead, Sent sent) {
     Promise.NO_GAPS.require(
         ahead == null || isSettled(ahead), () -> name + " got " + sent + " without " + ahead);
   }
@@ -77,15 +89,24 @@ public final class GroupHistory {
     owedSince = nanos;
   }
 
+  /** After a seek, what was sent before this time may be skipped or replayed from any point. */
+  public void ignoreBefore(long nanos) {
+    ignoredBefore = nanos;
+  }
+
   /** The first message that is known to be stored and that the group has yet to handle. */
   public Optional<Sent> firstOwed(History history) {
     return history.sends().stream()
-        .filter(sent -> (sent.isSaved() || sent.stored != null) && !isSettled(sent))
+        .filter(sent -> (sent.isSaved() || sent.stored != null) && !sent.forfeited)
+        .filter(sent -> !isSettled(sent))
         .findFirst();
   }
 
   private boolean isSettled(Sent sent) {
-    return !sent.topic.equals(topic) || placeInRun.containsKey(sent) || isExcused(sent);
+    return !sent.topic.equals(topic)
+        || sent.sentAt < ignoredBefore
+        || placeInRun.containsKey(sent)
+        || isExcused(sent);
   }
 
   /** A group may start in the middle of a producer's sub-key, but then misses none of the rest. */
@@ -120,6 +141,10 @@ public final class GroupHistory {
   /** Each message once, in the order in which it was first handled. */
   public List<Sent> handled() {
     return Collections.unmodifiableList(firstDeliveries);
+  }
+
+  public boolean hasHandled(Sent sent) {
+    return placeInRun.containsKey(sent) || unchecked.contains(sent);
   }
 
   public int redeliveries() {

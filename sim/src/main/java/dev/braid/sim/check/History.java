@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Every send, its answer, and where it was found stored. Checks promises 1, 4 and 5 as it goes. */
 public final class History {
@@ -92,6 +93,11 @@ public final class History {
   private static void requireWritable(Sent sent) {
     Promise.NOT_WRITTEN.require(
         sent.stored == null || sent.answer != Answer.NOT_WRITTEN, () -> sent + " was read");
+  }
+
+  /** The message that a reader has seen at this place, if any. */
+  Optional<Sent> at(long lane, long offset) {
+    return Optional.ofNullable(byPlace.get(new Place(lane, offset)));
   }
 
   public List<Sent> sends() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Every lane and seal that any node has ever shown, which retention cannot erase. Promise 7. */
 public final class Lineage {
@@ -24,6 +25,12 @@ public final class Lineage {
   private final Map<Long, LaneInfo> lanes = new HashMap<>();
   private final Map<Long, Seal> sealOf = new HashMap<>();
   private final List<Seal> seals = new ArrayList<>();
+  private final List<Consumer<NodeReport.OfLane>> watchers = new ArrayList<>();
+
+  /** Shows the watcher each lane as its leader reports it. */
+  public void watch(Consumer<NodeReport.OfLane> watcher) {
+    watchers.add(watcher);
+  }
 
   public void onView(ClusterView view) {
     view.lanes().forEach(this::onLane);
@@ -37,6 +44,7 @@ public final class Lineage {
 
   /** Takes a lane as the leader of its log has it, in some term. A seal never moves or lifts. */
   public void onLed(NodeReport.OfLane lane, int term) {
+    watchers.forEach(watcher -> watcher.accept(lane));
     Sighting now = new Sighting(lane.topic(), term, lane.sealed(), lane.endOffset());
     Sighting before = sightings.getOrDefault(lane.lane(), now);
     boolean follows = before.sealed ? now.sealed && now.end == before.end : now.end >= before.end;
@@ -76,12 +84,15 @@ public final class Lineage {
   /** Whether the message, if it is stored, lies in a known lane that owns its position. */
   public boolean accountsFor(Sent sent) {
     LaneInfo lane = sent.stored == null ? null : lanes.get(sent.stored.lane());
-    return sent.stored == null || (lane != null && lane.range().contains(sent.position));
+    return sent.stored == null
+        || (lane == null ? sent.forfeited : lane.range().contains(sent.position));
   }
 
   public Set<Long> ancestorsOf(long lane) {
     Set<Long> ancestors = new LinkedHashSet<>();
-    Queue<Long> unvisited = new ArrayDeque<>(lanes.get(lane).parents());
+    // A topic may be deleted before any directory has heard of its last seal.
+    Queue<Long> unvisited =
+        new ArrayDeque<>(lanes.containsKey(lane) ? lanes.get(lane).parents() : List.of());
     while (!unvisited.isEmpty()) {
       long next = unvisited.remove();
       if (ancestors.add(next) && lanes.containsKey(next)) {

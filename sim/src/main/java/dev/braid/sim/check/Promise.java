@@ -9,6 +9,8 @@ public enum Promise {
   SYNCED,
   /** Promise 1: what is acknowledged reaches every group. */
   SAVED,
+  /** Promise 1: nothing is deleted before its retention has passed, in true time. */
+  RETAINED,
   /** Promise 2: a sub-key's first deliveries follow send and acknowledgement order. */
   ORDERED,
   /** Promise 2: nothing is stored after a gap, and a replay skips nothing. */
@@ -19,6 +21,8 @@ public enum Promise {
   ONCE,
   /** Promise 5: a send that failed as "not written" is never stored. */
   NOT_WRITTEN,
+  /** Promise 5: under one fault at a time, a write is acknowledged within 5 s. */
+  BRIEF,
   /** Promise 7. */
   OWNED,
   /** What is delivered is what was sent. */

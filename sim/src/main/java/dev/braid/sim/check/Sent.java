@@ -25,6 +25,9 @@ public final class Sent {
   /** The same producer's previous message of this sub-key, if it was unanswered at the time. */
   final Sent queuedBehind;
 
+  /** The same producer's previous message of this sub-key, or null. */
+  private final Sent previous;
+
   /** The nodes whose disks it has been synced on. */
   final BitSet syncedOn = new BitSet();
 
@@ -34,13 +37,21 @@ public final class Sent {
   /** The first sighting of its stored copy, or null. */
   Delivery stored;
 
+  /** Whether its topic may have been deleted, so that it is owed to nobody. */
+  boolean forfeited;
+
   Sent(String topic, MessageId id, Message message, long sentAt, Sent previous) {
     this.topic = topic;
     this.id = id;
     this.message = message;
     this.position = Position.of(message.key(), message.subKey());
     this.sentAt = sentAt;
+    this.previous = previous;
     this.queuedBehind = previous != null && previous.answer == Answer.PENDING ? previous : null;
+  }
+
+  public String topic() {
+    return topic;
   }
 
   public MessageId id() {
@@ -62,6 +73,20 @@ public final class Sent {
   /** Whether the send that it was queued behind has failed. */
   public boolean isDoomed() {
     return queuedBehind != null && queuedBehind.answer != Answer.PENDING && !queuedBehind.isSaved();
+  }
+
+  /** The same producer's last acknowledged message of this sub-key before this one, or null. */
+  Sent savedBefore() {
+    Sent earlier = previous;
+    while (earlier != null && !earlier.isSaved()) {
+      earlier = earlier.previous;
+    }
+    return earlier;
+  }
+
+  /** Its topic may be deleted. If it is delivered all the same, that must be in order. */
+  public void forfeit() {
+    forfeited = true;
   }
 
   /** From its send to its answer, once it has one. */

@@ -26,13 +26,19 @@ public final class SimAdmin {
   private static final long TIMEOUT_NANOS = 20 * SECOND;
 
   private final World world;
+  private final Machine machine;
   private final Host host;
   private final Contact contact;
 
   SimAdmin(World world, Machine machine, Contact contact) {
     this.world = world;
+    this.machine = machine;
     this.host = machine.boot();
     this.contact = contact;
+  }
+
+  public Machine machine() {
+    return machine;
   }
 
   /** Returns at once, so that a fault can strike while the operation is under way. */

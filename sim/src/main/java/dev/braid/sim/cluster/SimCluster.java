@@ -10,6 +10,7 @@ import dev.braid.client.core.Contact;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Operation;
@@ -93,9 +94,16 @@ public final class SimCluster {
 
   /** Returns once every log has formed. */
   public static SimCluster start(World world, int nodes, LogSettings log, Tuning tuning) {
-    SimCluster cluster = new SimCluster(world, nodes, 1, log, tuning);
-    new Owners(world, cluster.nodes, cluster.lineage).watch();
+    SimCluster cluster = found(world, nodes, 1, log, tuning);
     cluster.awaitWhole();
+    return cluster;
+  }
+
+  /** Returns at once, so that faults can strike while the cluster forms. */
+  public static SimCluster found(
+      World world, int nodes, int zones, LogSettings log, Tuning tuning) {
+    SimCluster cluster = new SimCluster(world, nodes, zones, log, tuning);
+    new Owners(world, cluster.nodes, cluster.lineage).watch();
     return cluster;
   }
 
@@ -198,7 +206,7 @@ public final class SimCluster {
   public void finish() {
     await("every send is answered", () -> history.pending() == 0);
     awaitGroups();
-    admin.view().lanes().forEach(lane -> admin.read(lane.id()).forEach(history::onRead));
+    readAll();
     awaitGroups();
     for (Sent sent : history.sends()) {
       await(Promise.OWNED, () -> lineage.accountsFor(sent), () -> "no known lane owns " + sent);
@@ -209,6 +217,15 @@ public final class SimCluster {
         () -> lineage.strays(topics).isEmpty(),
         () -> "no seal named lanes " + lineage.strays(topics));
     groups.forEach(group -> group.requireParentsFirst(lineage));
+  }
+
+  /** Reads every lane to its end, and returns the messages that are still stored. */
+  public List<Sent> readAll() {
+    List<Sent> stored = new ArrayList<>();
+    for (LaneInfo lane : admin.view().lanes()) {
+      admin.read(lane.id()).forEach(delivery -> stored.add(history.onRead(delivery)));
+    }
+    return stored;
   }
 
   private void awaitGroups() {

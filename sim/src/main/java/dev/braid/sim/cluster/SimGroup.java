@@ -59,6 +59,21 @@ public final class SimGroup {
     handled = new GroupHistory(topic, name, settings.strict());
   }
 
+  /** For a seek under way: forgets its history, and checks nothing until {@link #checkSince}. */
+  public void startAfresh() {
+    forget();
+    handled.ignoreBefore(Long.MAX_VALUE);
+  }
+
+  /** Checks what is sent from this time on. Earlier messages may be skipped, or come again. */
+  public void checkSince(long nanos) {
+    handled.ignoreBefore(nanos);
+  }
+
+  public boolean hasHandled(Sent sent) {
+    return handled.hasHandled(sent);
+  }
+
   String debt() {
     return name + " never got " + handled.firstOwed(history).orElseThrow();
   }

@@ -25,7 +25,15 @@ public final class SimNode {
 
   /** Starts its process. Only the first start of a founding node formats. */
   public void start() {
-    int formatNodes = broker == null ? settings.formatNodes() : 0;
+    start(broker == null ? settings.formatNodes() : 0);
+  }
+
+  /** Repeats the command of its first start, as an operator does until the cluster has formed. */
+  public void startAsFounder() {
+    start(settings.formatNodes());
+  }
+
+  private void start(int formatNodes) {
     if (broker != null) {
       addMarks(earlierMarks);
     }
@@ -63,6 +71,10 @@ public final class SimNode {
 
   public int id() {
     return settings.self().id();
+  }
+
+  public String zone() {
+    return settings.self().zone();
   }
 
   public Machine machine() {

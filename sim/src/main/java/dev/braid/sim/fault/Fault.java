@@ -6,14 +6,24 @@ public enum Fault {
   POWER_LOSS,
   /** Every node loses power within a few milliseconds. */
   BLACKOUT,
+  /** A zone or several nodes lose power, and return one at a time. */
+  OUTAGE,
   PAUSE,
   /** A restart that is asked for, so that the node can hand its work over. */
   RESTART,
+  /** A node restarts with a wall clock that is wrong by up to a month. */
+  WRONG_CLOCK,
   ISOLATE,
   /** A node can send and not hear, or hear and not send. */
   ONE_WAY,
   /** Some nodes cannot reach some others, while the rest reach both. */
   PARTITION,
+  /** Two nodes cannot reach each other. Everyone else reaches both. */
+  BRIDGE,
+  /** A node can dial the others, and nobody can dial it. */
+  CLOSED_PORT,
+  /** The nodes reach a node, and no client does. */
+  CLIENTS_CUT,
   RESET,
   BLACK_HOLE,
   /** What a node sends is delayed, or now and then lost and sent again. */
@@ -27,5 +37,22 @@ public enum Fault {
   /** A node goes for good, with its disk. */
   DESTROY,
   /** A client is cut off, paused or reset. */
-  CLIENT
+  CLIENT;
+
+  /** Whether it is the failure of one node or link, under which promise 5 still holds. */
+  boolean isSingle() {
+    return switch (this) {
+      case BLACKOUT, OUTAGE, PARTITION, SLOW_NETWORK, CLIENT -> false;
+      default -> true;
+    };
+  }
+
+  public boolean isOn() {
+    return switch (this) {
+      case WRONG_CLOCK -> Pending.CLOCKS.isOn();
+      case CLOSED_PORT -> Pending.REACH.isOn();
+      case OUTAGE -> Pending.MEMBERS.isOn();
+      default -> true;
+    };
+  }
 }

@@ -5,9 +5,22 @@ import java.util.List;
 
 /** What the {@link Nemesis} must know of the system that it attacks. */
 public interface Target {
+  /** Those that have not been destroyed. */
   List<Machine> nodes();
 
-  List<Machine> clients();
+  /** The nodes in this one's zone, itself included. */
+  default List<Machine> zoneOf(Machine node) {
+    return List.of(node);
+  }
+
+  /** Those that are running. */
+  default List<Machine> clients() {
+    return List.of();
+  }
+
+  default boolean isClient(Machine machine) {
+    return false;
+  }
 
   /** Starts the node's program on a machine where nothing runs. */
   void start(Machine node);
@@ -15,7 +28,10 @@ public interface Target {
   /** Asks the node's program to stop, which ends its process in due course. */
   void stop(Machine node);
 
-  /** Ends a node for good, if the rest can replace it, and says whether it did. */
+  /** Whether the promises cover the loss of this node's disk, if no other is lost. */
+  boolean mayLose(Machine node);
+
+  /** Ends a node for good, if it can be replaced, and says whether it did. */
   default boolean destroy(Machine node) {
     return false;
   }

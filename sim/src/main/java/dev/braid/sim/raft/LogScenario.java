@@ -9,6 +9,7 @@ import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.ReplicaId;
+import dev.braid.sim.fault.FaultPlan;
 import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.fault.Target;
 import dev.braid.sim.world.Dice;
@@ -31,6 +32,7 @@ public final class LogScenario implements Target {
 
   private final World world;
   private final Dice dice;
+  private final FaultPlan plan;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<Integer, LogNode> nodes = new TreeMap<>();
   private final Marks marks = new Marks();
@@ -42,6 +44,7 @@ public final class LogScenario implements Target {
   private LogScenario(World world) {
     this.world = world;
     this.dice = world.dice().fork();
+    this.plan = FaultPlan.draw(dice);
     int size = dice.pick(List.of(1, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5));
     List<ReplicaId> founders =
         IntStream.rangeClosed(1, Math.min(size, 3)).mapToObj(id -> new ReplicaId(id, 0)).toList();
@@ -74,15 +77,13 @@ public final class LogScenario implements Target {
 
   private Map<String, Long> play() {
     world.say(setting.log().toString());
-    Nemesis nemesis = new Nemesis(world, this);
-    long end = world.now() + dice.between(3 * SECOND, 20 * SECOND);
-    nemesis.unleash();
-    world.repeatUntil(end, dice.scale(3 * MILLISECOND, 100 * MILLISECOND), dice, this::offer);
-    world.repeatUntil(end, dice.scale(20 * MILLISECOND, SECOND), dice, this::auditOne);
-    world.repeatUntil(end, dice.scale(300 * MILLISECOND, 20 * SECOND), dice, this::reshuffle);
-    world.runFor(end - world.now());
+    Nemesis nemesis = new Nemesis(world, this, plan);
+    long span = 2 * plan.spanNanos();
+    repeatFor(span, 3 * MILLISECOND, 100 * MILLISECOND, this::offer);
+    repeatFor(span, 20 * MILLISECOND, SECOND, this::auditOne);
+    repeatFor(span, 300 * MILLISECOND, 20 * SECOND, this::reshuffle);
+    nemesis.runFor(span);
 
-    nemesis.calm();
     await("the log is whole", this::isWhole);
     int before = referee.applied().size();
     await("it takes an entry", () -> offer() && referee.applied().size() > before);
@@ -93,6 +94,11 @@ public final class LogScenario implements Target {
     marks.counts().forEach(count -> reached.put(count.name(), count.value()));
     nemesis.used().forEach(fault -> reached.put("fault " + fault, 1L));
     return reached;
+  }
+
+  private void repeatFor(long span, long leastGapNanos, long mostGapNanos, Runnable task) {
+    long gapNanos = plan.stretch() * dice.scale(leastGapNanos, mostGapNanos);
+    world.repeatUntil(world.now() + span, gapNanos, dice, task);
   }
 
   private void await(String what, BooleanSupplier condition) {
@@ -180,8 +186,8 @@ public final class LogScenario implements Target {
   }
 
   @Override
-  public List<Machine> clients() {
-    return List.of();
+  public boolean mayLose(Machine node) {
+    return machines.size() >= 3 && directory.latest().term() > 0;
   }
 
   @Override

@@ -10,87 +10,175 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.fault.Nemesis;
+import dev.braid.sim.fault.Pending;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.World;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
-/** Gives orders at random, going by a view that may be stale. Any of them may be refused. */
-final class Operator {
-  private static final int MOST_NODES = 5;
+/**
+ * Gives commands at random times and just after faults, going by a view that may be stale. Each
+ * seed draws its own kinds of command.
+ */
+public final class Operator {
+  public enum Action {
+    SPLIT,
+    MOVE,
+    MERGE,
+    DRAIN,
+    ADD_NODE,
+    VOUCH,
+    /** Creates or deletes a topic that nobody uses, or its group. */
+    SPARE_TOPIC,
+    RECREATE_TOPIC,
+    RECREATE_GROUP,
+    SEEK,
+    RETENTION;
+
+    boolean isOn() {
+      return switch (this) {
+        case VOUCH -> Pending.DISKS.isOn();
+        case RECREATE_TOPIC -> Pending.COMMANDS.isOn();
+        case RECREATE_GROUP, SEEK, RETENTION ->
+            Pending.COMMANDS.isOn() && Pending.STALE_TRIM.isOn();
+        default -> true;
+      };
+    }
+  }
+
+  private static final int MOST_NODES = 6;
 
   private final SimCluster cluster;
   private final World world;
   private final Dice dice;
-  private int unanswered;
+  private final Nemesis nemesis;
+  private final Commands commands;
+  private final Orders orders;
+  private final LateGroup audit;
+  private final List<Action> mix;
+  private final Set<Action> used = EnumSet.noneOf(Action.class);
+  private final Refunds refunds;
 
-  Operator(SimCluster cluster, Dice dice) {
+  Operator(SimCluster cluster, Nemesis nemesis, Commands commands, Orders orders, LateGroup audit) {
     this.cluster = cluster;
     this.world = cluster.world();
-    this.dice = dice;
+    this.dice = world.dice().fork();
+    this.nemesis = nemesis;
+    this.commands = commands;
+    this.orders = orders;
+    this.audit = audit;
+    this.mix =
+        dice.swarm(
+            Arrays.stream(Action.values()).filter(Action::isOn).toList(),
+            dice.pick(List.of(0.25, 0.6, 1.0)));
+    this.refunds = new Refunds(cluster, commands, dice.fork());
   }
 
-  void meddleUntil(long end) {
-    long gapNanos = dice.scale(100 * MILLISECOND, 10 * SECOND);
-    world.repeatUntil(
-        end, gapNanos, dice, () -> meddle(dice.pick(cluster.nodes()).broker().view()));
+  /** Runs the world until the topics that it will work on exist. */
+  void prepare() {
+    if (mix.contains(Action.RECREATE_TOPIC) || dice.chance(0.2)) {
+      refunds.create();
+      commands.awaitAnswers();
+    }
   }
 
-  private void meddle(ClusterView view) {
-    List<LaneInfo> lanes =
-        view.topic(SystemScenario.TOPIC).map(it -> view.openLanes(it.id())).orElse(List.of());
-    if (lanes.isEmpty()) {
+  void workUntil(long end, long stretch) {
+    refunds.sendUntil(end, stretch);
+    world.repeatUntil(end, stretch * dice.scale(100 * MILLISECOND, 5 * SECOND), dice, this::act);
+    double reactChance = dice.pick(List.of(0.0, 0.2, 0.6));
+    nemesis.onStrike(
+        () -> {
+          long delay = dice.scale(MILLISECOND, 3 * SECOND);
+          if (dice.chance(reactChance) && world.now() + delay < end) {
+            world.after(delay, this::act);
+          }
+        });
+  }
+
+  private void act() {
+    Action action = dice.pick(mix);
+    SimNode node = dice.pick(cluster.nodes());
+    used.add(action);
+    switch (action) {
+      case SPLIT, MOVE, MERGE -> seal(action, node.broker().view());
+      case DRAIN -> commands.send(new Operation.DrainNode(node.id(), dice.chance(0.7)));
+      case ADD_NODE -> addNode();
+      case VOUCH -> vouchIfTrue(node);
+      case SPARE_TOPIC ->
+          commands.send(
+              dice.pick(
+                  List.of(
+                      new Operation.CreateTopic("spare", 2, TopicSettings.DEFAULT),
+                      new Operation.EnsureGroup("spare", "idle", GroupSettings.DEFAULT),
+                      new Operation.DeleteTopic("spare"))));
+      case RECREATE_TOPIC -> refunds.recreate();
+      case RECREATE_GROUP -> audit.recreate();
+      case SEEK -> audit.seek();
+      case RETENTION -> orders.changeRetention();
+    }
+  }
+
+  private void seal(Action action, ClusterView view) {
+    String topic = refunds.exists() && dice.nextBoolean() ? Refunds.TOPIC : Orders.TOPIC;
+    List<LaneInfo> lanes = view.topic(topic).map(it -> view.openLanes(it.id())).orElse(List.of());
+    if (lanes.isEmpty() || (topic.equals(Orders.TOPIC) && orders.isOneLane())) {
       return;
     }
     int index = dice.nextInt(lanes.size());
     long lane = lanes.get(index).id();
-    int size = cluster.nodes().size();
-    switch (dice.nextInt(14)) {
-      case 0, 1, 2 -> order(new Operation.SplitLane(lane, dice.between(2, 4)));
-      case 3, 4, 5 -> order(new Operation.MoveLane(lane, dice.pick(view.logs()).id()));
-      case 6, 7, 8 ->
-          order(
-              new Operation.MergeLanes(lane, List.of(lanes.get((index + 1) % lanes.size()).id())));
-      case 9 -> order(new Operation.DrainNode(dice.between(1, size), dice.chance(0.7)));
-      case 10 -> order(new Operation.CreateTopic("spare", 2, TopicSettings.DEFAULT));
-      case 11 -> order(new Operation.EnsureGroup("spare", "idle", GroupSettings.DEFAULT));
-      case 12 -> order(new Operation.DeleteTopic("spare"));
-      default -> {
-        if (size > 1 && size < MOST_NODES) {
-          cluster.addNode();
-        }
-      }
+    long next = lanes.get((index + 1) % lanes.size()).id();
+    commands.send(
+        switch (action) {
+          case SPLIT -> new Operation.SplitLane(lane, dice.between(2, 4));
+          case MOVE -> new Operation.MoveLane(lane, dice.pick(view.logs()).id());
+          default -> new Operation.MergeLanes(lane, List.of(next));
+        });
+  }
+
+  private void addNode() {
+    if (cluster.nodes().size() > 1 && cluster.nodes().size() < MOST_NODES) {
+      cluster.addNode();
     }
   }
 
-  private void order(Operation operation) {
-    unanswered++;
-    world.say("the operator orders " + operation);
-    cluster
-        .admin()
-        .start(
-            operation,
-            result -> {
-              unanswered--;
-              world.say(operation + " got " + result);
-            });
+  private void vouchIfTrue(SimNode node) {
+    if (nemesis.mayBeVouchedFor(node.machine())) {
+      nemesis.onVouch();
+      cluster.admin().vouch(node);
+    }
   }
 
-  /** Waits for the answers to its orders, and does what the loss of a node asks of an operator. */
+  /**
+   * Waits for the answers to its commands, and does what the loss of a node asks of an operator.
+   */
   void settle() {
-    boolean bereaved = cluster.nodes().stream().anyMatch(SimNode::isDestroyed);
-    if (bereaved) {
-      // A replica that restarted while another was gone waits for this. Its disk is sound.
-      cluster.await(
-          "the rest are running",
-          () -> cluster.nodes().stream().allMatch(node -> node.isRunning() || node.isDestroyed()));
+    commands.stopDelaying();
+    List<SimNode> left = cluster.nodes().stream().filter(node -> !node.isDestroyed()).toList();
+    boolean lostOne = left.size() < cluster.nodes().size();
+    if (lostOne) {
+      if (left.size() < 3) {
+        cluster.addNode();
+      }
+      // A replica that restarted while another was gone waits for this.
+      cluster.await("the rest are running", () -> left.stream().allMatch(SimNode::isRunning));
       world.runFor(2 * SECOND);
-      cluster.nodes().forEach(cluster.admin()::vouch);
+      left.forEach(this::vouchIfTrue);
     }
-    cluster.await("the operator's orders are answered", () -> unanswered == 0);
-    if (bereaved) {
-      cluster
-          .nodes()
-          .forEach(node -> cluster.admin().call(new Operation.DrainNode(node.id(), false)));
+    commands.awaitAnswers();
+    if (lostOne) {
+      cluster.nodes().forEach(node -> commands.send(new Operation.DrainNode(node.id(), false)));
+      commands.awaitAnswers();
     }
+  }
+
+  Refunds refunds() {
+    return refunds;
+  }
+
+  Set<Action> used() {
+    return used;
   }
 }

@@ -46,11 +46,11 @@ final class Shoppers {
         ProducerOptions.DEFAULT
             .withDeadline(Duration.ofMillis(dice.chance(0.3) ? dice.scale(100, 3_000) : 40_000))
             .withDirectConnections(dice.chance(0.25) ? 2 : 32);
-    return cluster.startProducer(SystemScenario.TOPIC, options);
+    return cluster.startProducer(Orders.TOPIC, options);
   }
 
-  void shopUntil(long end) {
-    trickle(SECOND / dice.scale(10, 100), end);
+  void shopUntil(long end, long stretch) {
+    trickle(stretch * SECOND / dice.scale(10, 100), end);
     for (int sales = dice.between(0, 3); sales > 0; sales--) {
       String merchant = "m" + dice.nextInt(MERCHANTS);
       int orders = dice.pick(List.of(1, 8, 50, 50, 1_000));

@@ -4,107 +4,153 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.broker.Tuning;
-import dev.braid.protocol.model.ClusterView;
-import dev.braid.protocol.model.LaneInfo;
-import dev.braid.protocol.model.TopicSettings;
+import dev.braid.log.LogSettings;
 import dev.braid.sim.check.Promise;
+import dev.braid.sim.check.RetentionHistory;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.fault.FaultPlan;
 import dev.braid.sim.fault.Nemesis;
+import dev.braid.sim.fault.Pending;
 import dev.braid.sim.fault.Target;
 import dev.braid.sim.raft.LogScenario;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * The whole system: sales come and go while faults strike, workers churn and an operator meddles.
- * Then all that stops, and everything must recover. Limits are shrunk, so that a few thousand
- * messages reach what would take millions.
+ * The whole system: sales come and go while faults strike, workers churn and an operator gives
+ * commands. Safety is checked throughout. Then the faults heal, and everything must recover. Limits
+ * are shrunk, so that a few thousand messages reach what would take millions.
  */
 public final class SystemScenario implements Target {
-  static final String TOPIC = "orders";
+  private static final int MOST_DESTROYED = 2;
 
   private final World world;
   private final Dice dice;
   private final Tuning tuning;
+  private final FaultPlan plan;
   private final SimCluster cluster;
+  private final Nemesis nemesis;
+  private boolean founded;
 
   private SystemScenario(World world) {
     this.world = world;
     this.dice = world.dice().fork();
-    this.tuning = tuning(dice);
-    int size = dice.pick(List.of(1, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5));
-    this.cluster = SimCluster.start(world, size, LogScenario.settings(dice), tuning);
-    world.say(size + " nodes, " + tuning);
+    this.plan = FaultPlan.draw(dice);
+    this.tuning = tuning(dice, plan);
+    int size = dice.pick(List.of(1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6));
+    int zones = dice.pick(List.of(1, 1, 3));
+    LogSettings log = LogScenario.settings(dice);
+    world.say(size + " nodes in " + zones + " zones, " + tuning + ", " + log);
+    this.cluster = SimCluster.found(world, size, zones, log, tuning);
+    this.nemesis = new Nemesis(world, this, plan);
   }
 
   public static Map<String, Long> play(World world) {
     return new SystemScenario(world).play();
   }
 
-  private static Tuning tuning(Dice dice) {
+  private static Tuning tuning(Dice dice, FaultPlan plan) {
+    // A send that outlives the producer window fails as "unknown", so a timed one needs 5 s of it.
+    long leastWindowMillis = plan.style() == FaultPlan.Style.SINGLE ? 12_000 : 2_000;
     return new Tuning(
         dice.chance(0.15) ? 2 : 1,
         dice.scale(MILLISECOND, 20 * MILLISECOND),
         dice.scale(200, 2_000),
         dice.scale(100 << 10, 4 << 20),
         dice.scale(200, 2_000),
-        dice.scale(2_000, 60_000),
+        dice.scale(leastWindowMillis, 60_000),
         dice.scale(1_000, 10_000),
         dice.scale(1 << 10, 256 << 10));
   }
 
   private Map<String, Long> play() {
-    boolean backlog = dice.chance(0.1); // One lane that never splits, so that it must be sliced.
-    int lanes = backlog ? 1 : dice.between(1, 4);
-    TopicSettings settings = retention();
-    cluster.admin().createTopic(TOPIC, lanes, settings.withSplitting(!backlog));
-    Nemesis nemesis = new Nemesis(world, this);
+    found();
+    Commands commands = new Commands(cluster, nemesis, dice.fork());
+    Orders orders = new Orders(cluster, commands, dice.fork());
     Workers workers = new Workers(cluster, dice.fork());
-    Shoppers shoppers = new Shoppers(cluster, dice.fork(), tuning.laneMessagesPerSecond());
-    Operator operator = new Operator(cluster, dice.fork());
+    LateGroup audit = new LateGroup(cluster, commands, orders, workers, dice.fork());
+    Operator operator = new Operator(cluster, nemesis, commands, orders, audit);
+    operator.prepare();
 
-    long span = dice.between(2 * SECOND, 10 * SECOND);
-    long end = world.now() + span;
-    nemesis.unleash();
-    workers.churnUntil(end);
-    shoppers.shopUntil(end);
-    if (backlog) {
-      shoppers.flood();
-    } else {
-      operator.meddleUntil(end);
+    long end = startLoad(orders);
+    workers.churnUntil(end, plan.stretch());
+    operator.workUntil(end, plan.stretch());
+    if (orders.isOneLane() || dice.chance(0.3)) {
+      world.after(dice.between(0, plan.spanNanos() - 1), audit::begin);
     }
-    if (backlog || dice.chance(0.3)) {
-      boolean kept = settings.equals(TopicSettings.DEFAULT);
-      world.after(dice.between(0, span - 1), () -> workers.addLateGroup(kept));
-    }
-    world.runFor(span);
+    nemesis.runFor(plan.spanNanos());
 
-    nemesis.calm();
-    workers.settle();
     operator.settle();
+    workers.settle();
+    operator.refunds().settle();
     cluster.awaitWhole();
-    workers.endExcuses();
+    audit.settle();
     requireWritable();
     cluster.finish();
-    if (settings.equals(TopicSettings.DEFAULT) && dice.chance(0.2)) {
+    audit.awaitHistory();
+    if (orders.retention().keepsAll() && dice.chance(0.2)) {
       workers.replay();
       cluster.finish();
     }
-    cluster.await(
-        Promise.RECOVERS,
-        () -> openLanes().size() <= lanes,
-        () -> "lanes did not merge back to " + lanes + ": " + openLanes());
+    orders.awaitMerged();
     cluster.awaitWhole();
+    requireRetained(List.of(orders.retention(), operator.refunds().retention()));
+    return marks(operator);
+  }
 
+  private void found() {
+    if (Pending.FOUNDING.isOn() && plan.style() != FaultPlan.Style.SINGLE && dice.chance(0.15)) {
+      nemesis.strike();
+      nemesis.runFor(Math.min(plan.spanNanos(), 30 * SECOND));
+    }
+    cluster.awaitWhole();
+    founded = true;
+  }
+
+  /** Returns the time at which the load ends. */
+  private long startLoad(Orders orders) {
+    if (plan.style() == FaultPlan.Style.SINGLE && nodes().size() > 1) {
+      new WriteProbes(cluster, dice.fork()).sendFor(plan.spanNanos());
+    }
+    long end = world.now() + plan.spanNanos();
+    Shoppers shoppers = new Shoppers(cluster, dice.fork(), tuning.laneMessagesPerSecond());
+    shoppers.shopUntil(end, plan.stretch());
+    if (orders.isOneLane()) {
+      shoppers.flood();
+    }
+    return end;
+  }
+
+  /** A replica that is repairing a file may fail a read, so this reads until nothing is missing. */
+  private void requireRetained(List<RetentionHistory> topics) {
+    Set<Sent> stored = new HashSet<>();
+    Supplier<Optional<Sent>> missing =
+        () -> topics.stream().flatMap(topic -> topic.firstMissing(stored).stream()).findFirst();
+    cluster.await(
+        Promise.RETAINED,
+        () -> {
+          stored.addAll(cluster.readAll());
+          return missing.get().isEmpty();
+        },
+        () -> missing.get().orElseThrow() + " is no longer stored");
+  }
+
+  private Map<String, Long> marks(Operator operator) {
     Map<String, Long> marks = cluster.marks();
+    marks.put("style " + plan.style(), 1L);
     nemesis.used().forEach(fault -> marks.put("fault " + fault, 1L));
+    operator.used().forEach(action -> marks.put("command " + action, 1L));
     cluster.history().sends().forEach(sent -> marks.put("answer " + sent.answer(), 1L));
     cluster.lineage().seals().forEach(seal -> marks.put("seal " + seal.kind(), 1L));
     cluster.nodes().stream()
@@ -113,24 +159,11 @@ public final class SystemScenario implements Target {
     return marks;
   }
 
-  private TopicSettings retention() {
-    return switch (dice.nextInt(4)) {
-      case 0 -> new TopicSettings(dice.scale(100, 3_000), Long.MAX_VALUE, true);
-      case 1 -> TopicSettings.DEFAULT.withRetentionBytes(dice.scale(1 << 10, 64 << 10));
-      default -> TopicSettings.DEFAULT;
-    };
-  }
-
   private void requireWritable() {
-    SimProducer producer = cluster.producer(TOPIC);
+    SimProducer producer = cluster.producer(Orders.TOPIC);
     List<Sent> probes = IntStream.range(0, 20).mapToObj(i -> producer.send("m" + i, "")).toList();
     cluster.await("a new producer's sends are answered", () -> producer.pending() == 0);
     probes.forEach(sent -> Promise.RECOVERS.require(sent.isSaved(), sent::toString));
-  }
-
-  private List<LaneInfo> openLanes() {
-    ClusterView view = cluster.nodeOn(nodes().getFirst()).broker().view();
-    return view.openLanes(view.topic(TOPIC).orElseThrow().id());
   }
 
   @Override
@@ -142,12 +175,33 @@ public final class SystemScenario implements Target {
   }
 
   @Override
+  public List<Machine> zoneOf(Machine node) {
+    String zone = cluster.nodeOn(node).zone();
+    return nodes().stream().filter(other -> cluster.nodeOn(other).zone().equals(zone)).toList();
+  }
+
+  /** Until a cluster has formed, it has no majority to lose a disk from. */
+  @Override
+  public boolean mayLose(Machine node) {
+    return founded && cluster.nodes().size() >= 3 && nodes().contains(node);
+  }
+
+  /** Clients know only the first nodes' addresses, so some of those must stay. */
+  @Override
   public boolean destroy(Machine node) {
-    boolean spare = nodes().size() > 3;
+    boolean spare =
+        cluster.nodes().size() - nodes().size() < MOST_DESTROYED
+            && (Pending.MEMBERS.isOn()
+                || (nodes().size() > 3 && nodes().size() == cluster.nodes().size()));
     if (spare) {
       cluster.nodeOn(node).destroy();
     }
     return spare;
+  }
+
+  @Override
+  public boolean isClient(Machine machine) {
+    return cluster.clients().contains(machine);
   }
 
   @Override
@@ -157,7 +211,11 @@ public final class SystemScenario implements Target {
 
   @Override
   public void start(Machine node) {
-    cluster.nodeOn(node).start();
+    if (founded) {
+      cluster.nodeOn(node).start();
+    } else {
+      cluster.nodeOn(node).startAsFounder();
+    }
   }
 
   @Override

@@ -10,7 +10,6 @@ import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimGroup;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimWorker;
-import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
@@ -24,7 +23,6 @@ final class Workers {
   private final World world;
   private final Dice dice;
   private final List<Team> teams = new ArrayList<>();
-  private final List<SimGroup> excused = new ArrayList<>();
   private double throwChance;
 
   Workers(SimCluster cluster, Dice dice) {
@@ -32,31 +30,14 @@ final class Workers {
     this.world = cluster.world();
     this.dice = dice;
     this.throwChance = dice.pick(List.of(0.0, 0.0, 0.01));
-    form(cluster.group(SystemScenario.TOPIC, "ledger"));
+    form(cluster.group(Orders.TOPIC, "ledger"));
     if (dice.chance(0.25)) {
       GroupSettings settings = new GroupSettings(GroupSettings.BEGINNING, dice.nextBoolean());
-      form(cluster.group(SystemScenario.TOPIC, "fraud", settings));
+      form(cluster.group(Orders.TOPIC, "fraud", settings));
     }
   }
 
-  /** A group that starts late is owed the whole history only if it asks, and retention keeps it. */
-  void addLateGroup(boolean historyIsKept) {
-    long start =
-        dice.pick(
-            List.of(
-                GroupSettings.BEGINNING,
-                GroupSettings.END,
-                world.wallMillis() - dice.between(0, 2_000)));
-    GroupSettings settings = new GroupSettings(start, dice.nextBoolean());
-    SimGroup group = cluster.expectGroup(SystemScenario.TOPIC, "audit", settings);
-    if (start != GroupSettings.BEGINNING || !historyIsKept) {
-      excused.add(group);
-      group.owedSince(Long.MAX_VALUE);
-    }
-    form(group);
-  }
-
-  private void form(SimGroup group) {
+  void form(SimGroup group) {
     Team team = new Team(group, dice.scale(20_000, 5 * MILLISECOND), new ArrayList<>());
     teams.add(team);
     for (int i = dice.between(0, 4); i > 0; i--) {
@@ -69,8 +50,8 @@ final class Workers {
     team.workers.add(worker.accepting(delivery -> !dice.chance(throwChance)));
   }
 
-  void churnUntil(long end) {
-    long gapNanos = dice.scale(200 * MILLISECOND, 10 * SECOND);
+  void churnUntil(long end, long stretch) {
+    long gapNanos = stretch * dice.scale(200 * MILLISECOND, 10 * SECOND);
     world.repeatUntil(end, gapNanos, dice, () -> change(dice.pick(teams)));
   }
 
@@ -91,7 +72,8 @@ final class Workers {
   void settle() {
     throwChance = 0;
     for (Team team : teams) {
-      team.workers.removeIf(SimWorker::isStopped);
+      // One that has yet to join may be about to time out.
+      team.workers.removeIf(worker -> worker.isStopped() || !worker.isReady());
       if (team.workers.isEmpty()) {
         hire(team);
       }
@@ -120,14 +102,18 @@ final class Workers {
         .allMatch(cursor -> cursor.lagMessages() == 0);
   }
 
-  /** Once each late group has a worker and has had time to begin, it is owed all that follows. */
-  void endExcuses() {
-    if (!excused.isEmpty()) {
-      cluster.await(
-          "every group has begun",
-          () -> teams.stream().allMatch(team -> team.workers.getFirst().isReady()));
-      world.runFor(Nemesis.MOST_LAG_MILLIS * MILLISECOND);
-      excused.forEach(group -> group.owedSince(world.now()));
-    }
+  boolean hasJoined(SimGroup group) {
+    return teamOf(group).workers.stream().anyMatch(SimWorker::isReady);
+  }
+
+  /** For a group that was deleted and created again. Its old workers are left to find out. */
+  void replace(SimGroup group) {
+    Team team = teamOf(group);
+    team.workers.clear();
+    hire(team);
+  }
+
+  private Team teamOf(SimGroup group) {
+    return teams.stream().filter(team -> team.group == group).findFirst().orElseThrow();
   }
 }

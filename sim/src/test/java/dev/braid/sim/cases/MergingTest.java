@@ -112,8 +112,9 @@ class MergingTest {
     shop.cluster.nodes().forEach(node -> node.machine().losePower());
     shop.cluster.nodes().forEach(SimNode::start);
     shop.cluster.awaitWhole();
-    Crew newcomer = shop.crew("newcomer", GroupSettings.DEFAULT).hire(1, 20_000);
+    Crew newcomer = shop.crew("newcomer", GroupSettings.DEFAULT);
     newcomer.group.owedSince(shop.world.now());
+    newcomer.hire(1, 20_000);
     Sent late = asleep.send(HOT, "order");
     shop.close();
     assertThat(newcomer.hasHandled(late)).isTrue();

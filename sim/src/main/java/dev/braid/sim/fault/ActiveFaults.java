@@ -1,0 +1,52 @@
+package dev.braid.sim.fault;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+
+import dev.braid.sim.world.Dice;
+import dev.braid.sim.world.World;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The faults that are in force, each with the task that heals it. */
+final class ActiveFaults {
+  private final World world;
+  private final Dice dice;
+  private final long longestNanos;
+  private final Set<Runnable> heals = new LinkedHashSet<>();
+
+  ActiveFaults(World world, Dice dice, long longestNanos) {
+    this.world = world;
+    this.dice = dice;
+    this.longestNanos = longestNanos;
+  }
+
+  /** A random length for a fault. */
+  long duration() {
+    long least = dice.pick(List.of(MILLISECOND, longestNanos / 20, longestNanos / 3));
+    return dice.scale(least, longestNanos);
+  }
+
+  void healLater(Runnable heal) {
+    healAfter(duration(), heal);
+  }
+
+  void healAfter(long nanos, Runnable heal) {
+    heals.add(heal);
+    world.after(nanos, () -> heal(heal));
+  }
+
+  void healAll() {
+    List.copyOf(heals).forEach(this::heal);
+  }
+
+  boolean isEmpty() {
+    return heals.isEmpty();
+  }
+
+  private void heal(Runnable heal) {
+    if (heals.remove(heal)) {
+      heal.run();
+    }
+  }
+}
