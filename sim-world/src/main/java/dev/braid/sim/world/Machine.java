@@ -3,6 +3,7 @@ package dev.braid.sim.world;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ public final class Machine {
   private final SimDisk disk;
   private SimProcess process;
   private Bottleneck bottleneck;
+  private long nanosPerEvent;
   private boolean powered = true;
   private long wallSkewMillis;
   private Consumer<Throwable> onPanic = this::failTheRun;
@@ -103,6 +105,17 @@ public final class Machine {
   /** Limits what it can send and receive, together. By default there is no limit. */
   public void narrow(long packetsPerSecond, long bytesPerSecond) {
     bottleneck = new Bottleneck(packetsPerSecond, bytesPerSecond);
+  }
+
+  /**
+   * Limits the frames, timers and disk events that it handles a second. 0, the default, is none.
+   */
+  public void limitCpu(long eventsPerSecond) {
+    nanosPerEvent = eventsPerSecond == 0 ? 0 : Clock.SECOND / eventsPerSecond;
+  }
+
+  long nanosPerEvent() {
+    return nanosPerEvent;
   }
 
   /** What follows once a throwable has ended the process. By default, the run fails. */

@@ -29,6 +29,7 @@ final class SimProcess implements Loop, Network {
   private Connection.Listener acceptor;
   private boolean alive = true;
   private boolean paused;
+  private long busyUntil;
 
   SimProcess(World world, Machine machine, Dice dice, long wallSkewMillis) {
     this.world = world;
@@ -92,7 +93,17 @@ final class SimProcess implements Loop, Network {
     runOrQueue(event, missedEvents);
   }
 
+  /** On a machine of limited CPU, an event waits for those before it, and then takes its time. */
   private void runOrQueue(Runnable task, Queue<Runnable> missed) {
+    if (machine.nanosPerEvent() == 0 && busyUntil <= world.now()) {
+      runUnlessPaused(task, missed);
+    } else {
+      busyUntil = Math.max(busyUntil, world.now()) + machine.nanosPerEvent();
+      world.after(busyUntil - world.now(), () -> runUnlessPaused(task, missed));
+    }
+  }
+
+  private void runUnlessPaused(Runnable task, Queue<Runnable> missed) {
     if (alive && (paused || !missed.isEmpty())) {
       missed.add(task);
     } else if (alive) {

@@ -33,6 +33,7 @@ public final class World {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<BiConsumer<Machine, String>> watchers = new ArrayList<>();
+  private final long seed;
   private final Dice dice;
   private final SimNetwork network;
   private Consumer<String> narrator;
@@ -45,6 +46,7 @@ public final class World {
   private long trace;
 
   public World(long seed) {
+    this.seed = seed;
     dice = new Dice(seed);
     network = new SimNetwork(this, dice.fork());
   }
@@ -61,6 +63,10 @@ public final class World {
 
   public SimNetwork network() {
     return network;
+  }
+
+  public long seed() {
+    return seed;
   }
 
   public Dice dice() {

@@ -1,0 +1,19 @@
+package dev.braid.sim.scorecard;
+
+/**
+ * How one load went on one seed. Times are in milliseconds, and NaN where they do not apply.
+ *
+ * @param timeToSplit from a sale's start until its key's lane split; the slowest of those that did
+ * @param worstSecond the highest p99 of any second, to acknowledgement or delivery, of the
+ *     lane-mates or of the other quiet keys
+ * @param hotMedian of the sales' deliveries
+ * @param needlessSeals those in starting lanes that held no sale of a tenth of a second or more
+ * @param longestWait of any send, for its acknowledgement
+ */
+record Score(
+    double timeToSplit,
+    double worstSecond,
+    double hotMedian,
+    int seals,
+    int needlessSeals,
+    double longestWait) {}
