@@ -15,6 +15,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage
 - [A node's threads](node-threads.md), and [clocks](clocks.md) that are wrong, or that move
+- [A log's time](log-time.md): why nothing expires by a wall clock, or by a stale directory
 - [Security](security.md), and [the console](console.md)
 - [The house](house.md): which classes were parted or renamed, and which were left
 

@@ -106,3 +106,7 @@
 | `sim scale` gave a split a negative cost. It compared two seconds, and what an idle controller sends repeats every two. | [Running the docs' commands](fresh-machine.md). | Nothing |
 | After an outage, a few producers with long backlogs took seconds to widen their windows, while every node rehearsed and took its logs back ([cold-nodes.md](cold-nodes.md)). | The hour of chaos; then that one fault, cut out. | `WindowTest`, `SpareCoresTest`, `HandBackTest.aNodeGetsNoLog…` |
 | Resending from the failure callback reversed an order, and a `send` that was blocked on a full buffer was stored after a gap ([failed-sends.md](failed-sends.md)). | Following the guarantees' own advice. | `FailedSendsOrderTest`, `ThreadedProducerSeedsTest` |
+| One node that restarted 25 hours ahead deleted a day's messages from every replica, and its time spread to child lanes ([log-time.md](log-time.md)). | A review, with a script. | `WrongClocksTest.aClockThat…DeletesNothing` |
+| After a seek to a time, a group skipped new messages that a slow clock had stamped. | A review, with a script. | `SlowClockSeekTest` |
+| One append stamped in the far future kept its lane, and so all its descendants, from being retired. | A review, with a script. | `FutureStampTest` |
+| A log that was cut off from the controller trimmed in spite of a new group or a longer retention, both of which had been answered. | A review, with a script. | `UnheardGroupTest` |

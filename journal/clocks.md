@@ -2,6 +2,8 @@
 
 ## Whose clock forgets a producer
 
+*Since replaced by [a log's uptime](log-time.md), all but the median in `Welcome`.*
+
 **The problem.** A lane forgets silent producers, and then refuses any stamp from before that horizon. This is safe whatever the
 clocks say. But a send that is refused so, after an answer was lost, can only end as "unknown". Two seeds in 100,000 got there in
 under a second. In 6058 the stamp came from the producer's own slow clock. In 94215 a node restarted 55 minutes ahead, was elected,

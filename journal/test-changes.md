@@ -214,3 +214,15 @@ The benchmark's and the audit's producers call `resume` after they record a fail
 
 `LateCommandTest` delayed the first frame that carried the operation. That frame now only asks for a ticket, so delaying it would test nothing.
 It delays the first frame that has a ticket instead, by the same times and with the same assertions, and has five more cases.
+## With [a log's time](log-time.md)
+
+Yet to be checked by someone else.
+
+| Change | Why |
+| --- | --- |
+| Nodes, real and simulated, now read the wall clock all the time | The audit's `clock-ahead` and `clock-behind` stepped a running node's clock, which nothing read. They are unchanged, and now have an effect. `WrongClocksTest` has new cases that step a running clock |
+| `LongRunTest.oneFastClockDeletesNothing` is `WrongClocksTest.aClockThatIsFastAfterARestart…` | The same steps and bound, and also with two and three fast clocks. `SlowClockSeekTest` also runs with three slow ones |
+| `GroupStartTest.withALogDownOnlyAStartAtTheEndIsRefused` is `aLogThatIsDownHoldsUpOnly…` | It asserted the bug: that a group at the beginning is confirmed without its logs. Now both kinds are refused if the log has a lane of the topic, and both succeed if not |
+| `GroupStartTest.aSeekWaitsForALogThatStillFeeds…` does not await the seek's answer | That answer now waits for the log that the test has deafened. Its assertions are the same |
+| `LagTest.whenTheTimeIsYetToCome` is `aTimeThatIsYetToComeMeansTheEnd` | A group no longer skips what is sent after it was created |
+| `MovedTest.aProducerWhoseClockHasFallenBehind…` waits two windows, not one and 20 s | A jump now takes up to 1.25 windows to make stamps too old. With the old wait, the test could pass without a refusal |

@@ -14,6 +14,7 @@ tests:
       - {series: 'braid_elections_total{job="braid"}', values: 2x60 2+2x30}
       - {series: 'braid_disk_free_bytes{job="braid"}', values: 9e10x60 9e10-2e9x30}
       - {series: 'braid_disk_damage_total{job="braid"}', values: 0x60 1x30}
+      - {series: 'braid_clock_skew_seconds{job="braid"}', values: 0.01x60 -90x30}
       - {series: 'braid_save_duration_seconds_bucket{job="braid", le="0.05"}', values: 0+100x60 6000+50x30}
       - {series: 'braid_save_duration_seconds_bucket{job="braid", le="0.1"}', values: 0+100x90}
       - {series: 'braid_save_duration_seconds_bucket{job="braid", le="+Inf"}', values: 0+100x90}
@@ -34,6 +35,7 @@ tests:
           - {value: 1, labels: '{alertname="BraidElectionsFrequent"}'}
           - {value: 1, labels: '{alertname="BraidDiskFilling"}'}
           - {value: 1, labels: '{alertname="BraidDiskDamaged"}'}
+          - {value: 1, labels: '{alertname="BraidClockSkewed"}'}
           - {value: 1, labels: '{alertname="BraidSavesSlow"}'}
           - {value: 1, labels: '{alertname="BraidPushingBack"}'}
           - {value: 1, labels: '{alertname="BraidLaneStaysHot"}'}

@@ -50,6 +50,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found a failed checksum on its disk."}
 
+      - alert: BraidClockSkewed
+        expr: abs(braid_clock_skew_seconds) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value }} s from its peers'."}
+
       - alert: BraidSavesSlow
         expr: histogram_quantile(0.99, rate(braid_save_duration_seconds_bucket[5m])) > 0.05
         for: 5m

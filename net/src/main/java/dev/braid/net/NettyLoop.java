@@ -15,7 +15,6 @@ final class NettyLoop implements Loop {
   private static final long FIRST_NANOS = TimeUnit.DAYS.toNanos(1);
 
   private static final long ORIGIN_NANOS = System.nanoTime() - FIRST_NANOS;
-  private static final long ORIGIN_MILLIS = System.currentTimeMillis() - FIRST_NANOS / MILLISECOND;
 
   final SingleThreadIoEventLoop thread;
   final DirectWriter directWriter = new DirectWriter();
@@ -75,7 +74,7 @@ final class NettyLoop implements Loop {
 
   @Override
   public long wallMillis() {
-    return ORIGIN_MILLIS + nanos() / MILLISECOND;
+    return System.currentTimeMillis();
   }
 
   @Override

@@ -23,6 +23,7 @@ import dev.braid.sim.cluster.SimWorker;
 import dev.braid.sim.cluster.Trap;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,16 +70,26 @@ class GroupStartTest {
     assertThat(group.handled()).isNotEmpty();
   }
 
-  @Test
-  void withALogDownOnlyAStartAtTheEndIsRefused() {
+  @ParameterizedTest(name = "it has a lane of the topic: {0}")
+  @ValueSource(booleans = {true, false})
+  void aLogThatIsDownHoldsUpOnlyTheNewGroupsOfItsTopics(boolean hasLane) {
+    if (hasLane) {
+      admin.move(root.id(), remote.id());
+    }
     remote.voters().stream()
         .map(ReplicaId::node)
         .filter(node -> !governs(node))
         .forEach(node -> cluster.nodes().get(node - 1).machine().kill());
 
-    Result refused = admin.call(new Operation.EnsureGroup(TOPIC, "late", AT_THE_END));
-    assertThat(Result.problemOf(refused).code()).isEqualTo(Problem.Code.UNAVAILABLE);
-    admin.call(new Operation.EnsureGroup(TOPIC, GROUP, GroupSettings.DEFAULT), Result.Done.class);
+    for (GroupSettings settings : List.of(AT_THE_END, GroupSettings.DEFAULT)) {
+      String name = "from" + settings.startMillis();
+      Result result = admin.call(new Operation.EnsureGroup(TOPIC, name, settings));
+      if (hasLane) {
+        assertThat(Result.problemOf(result).code()).isEqualTo(Problem.Code.UNAVAILABLE);
+      } else {
+        assertThat(result).isInstanceOf(Result.Done.class);
+      }
+    }
   }
 
   @ParameterizedTest(name = "by a seek: {0}")
@@ -144,7 +155,7 @@ class GroupStartTest {
     cluster.worker(group);
     world.runFor(SECOND);
     Trap news = deafenTheRemoteLog();
-    rewind();
+    admin.start(new Operation.SeekGroup(TOPIC, GROUP, GroupSettings.BEGINNING), _ -> {});
     world.runFor(5 * SECOND);
     assertThat(news.hasSprung()).isTrue();
     assertThat(group.redeliveries()).isZero();

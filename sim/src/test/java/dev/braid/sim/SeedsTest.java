@@ -59,7 +59,8 @@ class SeedsTest {
         .contains("answer NOT_WRITTEN", "answer UNKNOWN")
         .contains("group.read_by_follower", "lane.waited_for_parent_to_expire")
         .contains("group.moved", "group.rejoined", "group.released", "group.resent", "group.sliced")
-        .contains("intake.duplicate", "intake.out_of_order", "intake.pushed_back", "intake.too_old")
+        .contains(
+            "intake.duplicate", "intake.out_of_order", "intake.pushed_back", "intake.bad_stamp")
         .contains("intake.redirected", "intake.redirected_from_retired", "intake.released")
         .contains("lane.retired", "lane.trimmed", "node destroyed")
         .contains("log.lead_declined", "log.term_learned_on_trial", "log.witness_gone")

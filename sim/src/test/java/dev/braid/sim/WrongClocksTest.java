@@ -3,22 +3,29 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.Trap;
 import dev.braid.sim.world.Machine;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A send whose answer is lost is settled, and does not end as "unknown", though a clock is off. */
+/** A wrong clock deletes nothing, outlives no correction, and leaves no send "unknown". */
 class WrongClocksTest {
   private static final long HOUR_MILLIS = 3_600_000;
   private static final long TWO_WINDOWS = 2 * Tuning.DEFAULT.producerWindowMillis() * MILLISECOND;
@@ -87,6 +94,86 @@ class WrongClocksTest {
 
     cluster.finish();
     assertThat(sent.answer()).isEqualTo(Sent.Answer.SAVED);
+  }
+
+  @ParameterizedTest(name = "{0} clocks of three")
+  @ValueSource(ints = {1, 2, 3})
+  void aClockThatIsFastAfterARestartDeletesNothing(int fast) {
+    save(100);
+    restart(leaderFirst(fast), 25 * HOUR_MILLIS);
+    cluster.world().runFor(60 * SECOND);
+    assertThat(cluster.admin().read(lane.id())).hasSize(100);
+  }
+
+  @ParameterizedTest(name = "{0} clocks of three")
+  @ValueSource(ints = {1, 2, 3})
+  void aClockThatJumpsAheadDeletesNothing(int fast) {
+    save(100);
+    leaderFirst(fast).forEach(node -> node.machine().skewWallClock(25 * HOUR_MILLIS));
+    cluster.world().runFor(60 * SECOND);
+    assertThat(cluster.admin().read(lane.id())).hasSize(100);
+  }
+
+  @ParameterizedTest(name = "off by {0} hours")
+  @ValueSource(ints = {-25, 25})
+  void oneWrongClockStampsNothingEvenWithAPeerDown(int hours) {
+    followers.getFirst().machine().kill();
+    cluster.world().runFor(15 * SECOND);
+    leader.machine().skewWallClock(hours * HOUR_MILLIS);
+    cluster.world().runFor(5 * SECOND);
+    LaneInfo child = cluster.admin().move(lane.id(), lane.log() % 3 + 1);
+    save(1);
+
+    assertThat(cluster.admin().read(child.id()).getFirst().timeMillis())
+        .isCloseTo(cluster.world().wallMillis(), within(2_000L));
+    assertThat(cluster.admin().view().seals().getFirst().timeMillis())
+        .isCloseTo(cluster.world().wallMillis(), within(5_000L));
+  }
+
+  @Test
+  void aNodeReportsItsSkewUntilItIsCorrected() {
+    leader.machine().skewWallClock(HOUR_MILLIS);
+    cluster.world().runFor(3 * SECOND);
+    assertThat(leader.broker().report().clockSkewMillis()).isCloseTo(HOUR_MILLIS, within(100L));
+    followers.forEach(
+        node -> assertThat(node.broker().report().clockSkewMillis()).isBetween(-100L, 100L));
+
+    leader.machine().skewWallClock(0);
+    cluster.world().runFor(3 * SECOND);
+    assertThat(leader.broker().report().clockSkewMillis()).isBetween(-100L, 100L);
+  }
+
+  @Test
+  void afterEveryClockWasAheadRetentionIsOnTimeAndTheLogsClockRecovers() {
+    TopicSettings brief =
+        TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofMinutes(1));
+    cluster.admin().call(new Operation.AlterTopic("orders", brief), Result.Done.class);
+    restart(cluster.nodes(), HOUR_MILLIS / 6);
+    save(10);
+    restart(cluster.nodes(), 0);
+    save(10);
+    cluster.world().runFor(50 * SECOND);
+    assertThat(cluster.admin().read(lane.id())).hasSize(20);
+    cluster.world().runFor(30 * SECOND);
+    assertThat(cluster.admin().read(lane.id())).isEmpty();
+
+    cluster.world().runFor(1_200 * SECOND);
+    save(1);
+    assertThat(cluster.admin().read(lane.id()).getFirst().timeMillis())
+        .isCloseTo(cluster.world().wallMillis(), within(1_000L));
+  }
+
+  private List<SimNode> leaderFirst(int count) {
+    return Stream.concat(Stream.of(leader), followers.stream()).limit(count).toList();
+  }
+
+  private void save(int messages) {
+    SimProducer producer = cluster.producer("orders");
+    for (int i = 0; i < messages; i++) {
+      producer.send("m" + i, "");
+    }
+    cluster.await("they are answered", () -> producer.pending() == 0);
+    assertThat(cluster.history().sends()).allMatch(Sent::isSaved);
   }
 
   private void restart(List<SimNode> nodes, long skewMillis) {

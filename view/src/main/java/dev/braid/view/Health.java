@@ -48,6 +48,7 @@ public record Health(
     nodes.forEach(node -> checkNode(node, problems));
     now.view.logs().forEach(log -> checkLog(log, row(now, log), problems));
     now.reports.forEach(report -> checkReplicas(report, problems));
+    now.reports.forEach(report -> checkClock(report, problems));
 
     Status status = problems.isEmpty() ? Status.HEALTHY : Status.DEGRADED;
     if (logs.isEmpty() || logs.stream().anyMatch(log -> log.leader == null)) {
@@ -98,6 +99,15 @@ public record Health(
       problems.add("node " + node.id() + " does not answer at " + node.address());
     } else if (node.freeBytes() != null && node.freeBytes() < LOW_DISK_BYTES) {
       problems.add("node " + node.id() + " has only " + Units.bytes(node.freeBytes()) + " free");
+    }
+  }
+
+  private static void checkClock(NodeReport report, List<String> problems) {
+    long skew = report.clockSkewMillis();
+    if (Math.abs(skew) > NodeReport.MAX_CLOCK_SKEW_MILLIS) {
+      problems.add(
+          "node %d's clock is %d s %s its peers'"
+              .formatted(report.node(), Math.abs(skew) / 1_000, skew > 0 ? "ahead of" : "behind"));
     }
   }
 

@@ -123,6 +123,7 @@ class ViewsTest {
         node,
         1,
         1L << 40,
+        0,
         List.of(replica),
         role == Role.LEADER ? lanes : List.of(),
         List.of(),

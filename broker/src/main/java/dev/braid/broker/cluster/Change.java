@@ -54,4 +54,8 @@ public sealed interface Change {
   /** No worker of a deleted group can hold a lease any longer. */
   @Tag(12)
   record LeasesEnded(Directory.Departure departure) implements Change {}
+
+  /** Every log that has a lane of the topic has adopted the change. */
+  @Tag(20)
+  record Confirmed(Directory.Unconfirmed change) implements Change {}
 }

@@ -34,6 +34,16 @@ public final class Directory {
     }
   }
 
+  /**
+   * A new group or a longer retention, made at this version, that the topic's logs are not yet
+   * known to have adopted. Until they have, they may drop messages that it would keep.
+   *
+   * @param group {@link #RETENTION} if it is not a group
+   */
+  public record Unconfirmed(int topic, int group, long version) {
+    public static final int RETENTION = 0;
+  }
+
   /** The whole of a directory. */
   public record Image(
       Change.Founded founding,
@@ -42,6 +52,7 @@ public final class Directory {
       long lastLaneNumber,
       List<Change.LogLed> reports,
       List<Departure> departures,
+      List<Unconfirmed> unconfirmed,
       ClusterView view) {
     public static final Codec<Image> CODEC = Codec.of(Image.class);
   }
@@ -60,6 +71,7 @@ public final class Directory {
   private final Map<Integer, Change.LogLed> reports = new TreeMap<>();
 
   private final List<Departure> departures = new ArrayList<>();
+  private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final ArrayDeque<Change> recent = new ArrayDeque<>();
   private Change.Founded founding = new Change.Founded(0, 0, 0);
   private long version;
@@ -74,6 +86,8 @@ public final class Directory {
     image.reports.forEach(led -> reports.put(led.log(), led));
     departures.clear();
     departures.addAll(image.departures);
+    unconfirmed.clear();
+    unconfirmed.addAll(image.unconfirmed);
     ClusterView view = image.view;
     view.nodes().forEach(node -> nodes.put(node.id(), node));
     view.logs().forEach(log -> logs.put(log.id(), log));
@@ -96,6 +110,7 @@ public final class Directory {
         lastLaneNumber,
         List.copyOf(reports.values()),
         departures(),
+        unconfirmed(),
         view());
   }
 
@@ -162,6 +177,7 @@ public final class Directory {
       case Change.LanesSealed sealed when isNews(sealed) -> lineage.seal(sealed.seal());
       case Change.LaneRetired retired when isNews(retired) -> lineage.retire(retired.lane());
       case Change.LeasesEnded ended -> departures.remove(ended.departure());
+      case Change.Confirmed confirmed -> unconfirmed.remove(confirmed.change());
       case Change.LogLed _, Change.LanesSealed _, Change.LaneRetired _ -> {}
       default -> changeCatalog(change);
     }
@@ -192,7 +208,10 @@ public final class Directory {
     catalogVersion = version;
     switch (change) {
       case Change.TopicChanged(TopicInfo topic, List<LaneInfo> starting) -> {
-        topics.put(topic.id(), topic);
+        TopicInfo old = topics.put(topic.id(), topic);
+        if (old != null && topic.settings().keepsMoreThan(old.settings())) {
+          awaitLogs(topic.id(), Unconfirmed.RETENTION);
+        }
         starting.forEach(lineage::add);
         starting.forEach(
             lane -> lastLaneNumber = Math.max(lastLaneNumber, Ids.numberOf(lane.id())));
@@ -202,19 +221,27 @@ public final class Directory {
         topics.remove(topic);
 
         groups.values().removeIf(group -> group.topic() == topic);
+        unconfirmed.removeIf(it -> it.topic == topic);
         lineage.deleteTopic(topic);
       }
       case Change.GroupCreated(GroupInfo group) -> {
         groups.put(group.id(), group);
         lastId = group.id();
+        awaitLogs(group.topic(), group.id());
       }
       case Change.GroupDeleted(int id) -> {
         GroupInfo group = groups.remove(id);
+        unconfirmed.removeIf(it -> it.group == id);
         departures.removeIf(earlier -> earlier.isOf(group));
         departures.add(new Departure(group.topic(), group.name(), version));
       }
       default -> throw new AssertionError(change);
     }
+  }
+
+  private void awaitLogs(int topic, int group) {
+    unconfirmed(topic, group).ifPresent(unconfirmed::remove);
+    unconfirmed.add(new Unconfirmed(topic, group, version));
   }
 
   /** The changes since an earlier version, if they are still remembered. */
@@ -301,6 +328,14 @@ public final class Directory {
 
   public List<Departure> departures() {
     return List.copyOf(departures);
+  }
+
+  public List<Unconfirmed> unconfirmed() {
+    return List.copyOf(unconfirmed);
+  }
+
+  public Optional<Unconfirmed> unconfirmed(int topic, int group) {
+    return unconfirmed.stream().filter(it -> it.topic == topic && it.group == group).findAny();
   }
 
   /** Whether the group is known here, and no earlier one of its name may still be at work. */

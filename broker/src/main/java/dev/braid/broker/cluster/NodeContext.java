@@ -16,6 +16,7 @@ public record NodeContext(
     Marks marks,
     Directory directory,
     Peers peers,
+    ClusterClock clock,
     Stalls stalls) {
   /** For about this long, a node that has started is compiling, and slow. */
   public static final long COLD_NANOS = 7 * Clock.SECOND;
@@ -34,20 +35,6 @@ public record NodeContext(
 
   public long nanos() {
     return host.loop().nanos();
-  }
-
-  /** The time that producers are to stamp by, which one wrong clock in three does not change. */
-  public long medianMillis() {
-    long[] clocks = peers.wallClocks();
-    return clocks[clocks.length / 2];
-  }
-
-  /**
-   * The earliest of the clocks that this node knows. Producers are forgotten by it, since it is
-   * behind their stamps whichever node gave them the time.
-   */
-  public long slowestMillis() {
-    return peers.wallClocks()[0];
   }
 
   /** Whether the disk is down to the room that is kept for progress, seals and votes. */

@@ -27,9 +27,10 @@ public sealed interface PeerMessage {
   /**
    * A log has committed the directory's topics and groups as of this version.
    *
+   * @param sealsKnown whether the directory has heard of all its seals, and so of their children
    * @param recalled whether the workers of every group that it has dropped have let go
    */
-  record Adopted(int log, long version, boolean recalled) {}
+  record Adopted(int log, long version, boolean sealsKnown, boolean recalled) {}
 
   /** The first message on a connection. */
   @Tag(1)
@@ -47,6 +48,10 @@ public sealed interface PeerMessage {
   /** Says whether the sender's loop has been late lately. */
   @Tag(4)
   record Echo(boolean stalled) implements PeerMessage {}
+
+  /** What the sender's own wall clock shows. */
+  @Tag(9)
+  record WallClock(long millis) implements PeerMessage {}
 
   /**
    * To the controller, with news of the logs that the sender leads. Any node answers it with {@link
@@ -140,9 +145,13 @@ public sealed interface PeerMessage {
     public static final int NOT_SENT = -1;
   }
 
-  /** Asks for {@link Expired} once no message is left in this parent or its ancestors. */
+  /**
+   * Asks for {@link Expired} once no message is left in this parent or its ancestors.
+   *
+   * @param catalogVersion the catalog by which the child has something to drop
+   */
   @Tag(34)
-  record Expire(int log, long lane, int fromLog) implements ToLeader {}
+  record Expire(int log, long lane, int fromLog, long catalogVersion) implements ToLeader {}
 
   @Tag(35)
   record Expired(int log, long lane) implements ToLeader {}

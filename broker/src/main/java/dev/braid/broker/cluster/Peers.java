@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -136,17 +135,6 @@ public final class Peers {
     return List.copyOf(byNode.keySet());
   }
 
-  /** What this node's wall clock shows, and that of each node it is connected to, in order. */
-  public long[] wallClocks() {
-    LongStream leads =
-        byNode.values().stream()
-            .filter(line -> line.connection != null && line.welcomed)
-            .filter(line -> directory.node(line.node).isPresent())
-            .mapToLong(line -> line.clockLeadMillis);
-    long own = host.loop().wallMillis();
-    return LongStream.concat(LongStream.of(0), leads).map(lead -> own + lead).sorted().toArray();
-  }
-
   /**
    * Notes a node's address. It is not changed while the old one answers, so a second node that
    * claims the same ID is sent nothing.
@@ -190,7 +178,7 @@ public final class Peers {
     private long redialAt;
     private long sentAt;
     private long unansweredSince;
-    private long clockLeadMillis;
+    private long sendClockAt;
     private boolean welcomed;
     private boolean warned;
 
@@ -224,13 +212,24 @@ public final class Peers {
         dial();
       }
       if (connection != null && connection.isWritable()) {
+        sendClockIfDue(now);
         connection.send(frame);
+      }
+    }
+
+    /** Only along with other traffic, so that it wakes no idle node. */
+    private void sendClockIfDue(long now) {
+      if (now >= sendClockAt) {
+        sendClockAt = now + ClusterClock.READING_NANOS;
+        connection.send(
+            PeerMessage.CODEC.encode(new PeerMessage.WallClock(host.loop().wallMillis())));
       }
     }
 
     private void dial() {
       dialledAt = host.loop().nanos();
       unansweredSince = dialledAt;
+      sendClockAt = dialledAt;
       welcomed = false;
       connection = connect(address, this);
       connection.send(PeerMessage.CODEC.encode(new PeerMessage.Introduce(self)));
@@ -243,7 +242,7 @@ public final class Peers {
           case Reply.Welcome welcome when node == Ids.NO_NODE || welcome.node() == node -> {
             welcomed = true;
             answeredAs = welcome.node();
-            clockLeadMillis = welcome.wallMillis() - host.loop().wallMillis();
+
             learn(new NodeInfo(answeredAs, address, "", ""));
           }
           case Reply.Goodbye goodbye -> refuse(from, goodbye.problem().message());

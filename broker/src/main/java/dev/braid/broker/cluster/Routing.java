@@ -58,10 +58,12 @@ public final class Routing {
     return new Routes(lanes, directory.logs().stream().map(Routing::toLog).toList(), toAllNodes());
   }
 
+  /** A group is left out until it is confirmed, so that a worker asks the controller, and waits. */
   public Result.TopicMap mapOf(TopicInfo topic) {
     List<String> groups =
         directory.groups().stream()
             .filter(group -> group.topic() == topic.id())
+            .filter(group -> directory.unconfirmed(topic.id(), group.id()).isEmpty())
             .map(GroupInfo::name)
             .toList();
     return new Result.TopicMap(directory.clusterId(), topic.id(), groups, toTopic(topic.id()));

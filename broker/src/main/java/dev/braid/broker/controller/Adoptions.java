@@ -4,6 +4,7 @@ import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,10 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 
-/** How far each log has adopted the directory's groups, as heard in one term of the controller. */
+/** How far each log has adopted the directory's catalog, as heard in one term of the controller. */
 final class Adoptions {
   private final Directory directory;
   private final Map<Integer, Long> versions = new HashMap<>();
+
+  /** The versions that logs had adopted at moments when the directory knew of all their seals. */
+  private final Map<Integer, Long> withSealsKnown = new HashMap<>();
+
   private final Map<Integer, Long> recalled = new HashMap<>();
 
   /** When each deleted group was first known to have been dropped by every log. */
@@ -24,14 +29,40 @@ final class Adoptions {
     this.directory = directory;
   }
 
-  void hear(PeerMessage.Adopted adopted) {
+  /** Says whether it may confirm something that could not be confirmed before. */
+  boolean hear(PeerMessage.Adopted adopted) {
     versions.merge(adopted.log(), adopted.version(), Math::max);
     if (adopted.recalled()) {
       recalled.merge(adopted.log(), adopted.version(), Math::max);
     }
+    boolean news =
+        adopted.sealsKnown() && adopted.version() > withSealsKnown.getOrDefault(adopted.log(), 0L);
+    if (news) {
+      withSealsKnown.put(adopted.log(), adopted.version());
+    }
+    return news;
   }
 
-  OptionalInt firstLogBehind(long version) {
+  List<Change> confirmations() {
+    return directory.unconfirmed().stream()
+        .filter(change -> firstLogBehind(change).isEmpty())
+        .<Change>map(Change.Confirmed::new)
+        .toList();
+  }
+
+  /**
+   * The directory may lack lanes, but only children of seals that were made after their logs
+   * adopted the change. Those carry its version, and drop nothing by an older one.
+   */
+  OptionalInt firstLogBehind(Directory.Unconfirmed change) {
+    return directory.lineage().lanes().stream()
+        .filter(lane -> lane.topic() == change.topic())
+        .mapToInt(LaneInfo::log)
+        .filter(log -> withSealsKnown.getOrDefault(log, 0L) < change.version())
+        .findFirst();
+  }
+
+  private OptionalInt firstLogBehind(long version) {
     return firstLogBehind(versions, version);
   }
 

@@ -5,7 +5,6 @@ import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.replica.Replica;
-import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
@@ -35,8 +34,9 @@ final class ControllerLeader {
 
   private record Asked(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {}
 
-  /** An answer that waits until every log has adopted this version of the directory. */
-  private record Held(long version, long until, Consumer<Result> done) {}
+  /** An answer that waits until the topic's logs have adopted the change. */
+  private record Held(
+      Directory.Unconfirmed change, long until, Result result, Consumer<Result> done) {}
 
   private final NodeContext node;
   private final Replica replica;
@@ -48,12 +48,13 @@ final class ControllerLeader {
   private final Set<Change> news = new LinkedHashSet<>();
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
   private final List<Runnable> answers = new ArrayList<>();
-  private final ArrayDeque<Held> held = new ArrayDeque<>();
+  private final List<Held> held = new ArrayList<>();
 
   /** Each node's latest question, which the next commit answers. */
   private final Map<Integer, PeerMessage.ReadIndex> readIndexes = new TreeMap<>();
 
   private long reviewAt;
+  private boolean confirmationsDue;
   private boolean pushing;
   private boolean deposed;
 
@@ -74,7 +75,7 @@ final class ControllerLeader {
     if (!liveness.hear(heartbeat.node(), node.nanos())) {
       return;
     }
-    heartbeat.adopted().forEach(adoptions::hear);
+    heartbeat.adopted().forEach(adopted -> confirmationsDue |= adoptions.hear(adopted));
     releaseHeld();
     heartbeat.loads().forEach(hints::hear);
     heartbeat.news().stream().filter(directory::isNews).forEach(news::add);
@@ -122,6 +123,7 @@ final class ControllerLeader {
       boolean founding = directory.logs().size() == 1;
       reviewAt = node.nanos() + (founding ? PUSH_NANOS : REVIEW_NANOS);
       changes.addAll(review());
+      confirmationsDue = true;
     }
     List<Receipts.Receipt> outcomes = new ArrayList<>();
     while (changes.isEmpty() && !requests.isEmpty()) {
@@ -132,6 +134,10 @@ final class ControllerLeader {
     }
     readIndexes.forEach((from, question) -> answers.add(() -> answerReadIndex(from, question)));
     readIndexes.clear();
+    if (confirmationsDue) {
+      confirmationsDue = false;
+      changes.addAll(adoptions.confirmations());
+    }
     news.stream().filter(directory::isNews).forEach(changes::add);
     news.clear();
     if (!changes.isEmpty() || !answers.isEmpty()) {
@@ -146,7 +152,7 @@ final class ControllerLeader {
     if (earlier.isPresent()) {
       return new Decisions.Decision(List.of(), earlier.get());
     }
-    var decision = new Decisions(directory, node.loop().wallMillis()).decide(asked.operation);
+    var decision = new Decisions(directory, node.clock().millis()).decide(asked.operation);
     asked
         .ticket
         .map(it -> Receipts.Receipt.of(it, decision.result()))
@@ -168,43 +174,56 @@ final class ControllerLeader {
   private void answer(Asked asked, Result result) {
     if (deposed) {
       asked.done.accept(interrupted());
-    } else if (result instanceof Result.Done && startsAtTheEnd(asked.operation)) {
-      hold(asked.done);
-    } else {
-      asked.done.accept(result);
+      return;
     }
+    Optional<Directory.Unconfirmed> change =
+        result instanceof Result.Failed ? Optional.empty() : unconfirmed(asked.operation);
+    change.ifPresentOrElse(
+        it -> held.add(new Held(it, node.nanos() + HOLD_NANOS, result, asked.done)),
+        () -> asked.done.accept(result));
   }
 
-  private static boolean startsAtTheEnd(Operation operation) {
+  /** What the operation's answer must wait for, be it of this attempt or of an earlier one. */
+  private Optional<Directory.Unconfirmed> unconfirmed(Operation operation) {
     return switch (operation) {
-      case Operation.EnsureGroup ensure -> ensure.settings().startMillis() == GroupSettings.END;
-      case Operation.SeekGroup seek -> seek.startMillis() == GroupSettings.END;
-      default -> false;
+      case Operation.EnsureGroup ensure -> unconfirmedGroup(ensure.topic(), ensure.group());
+      case Operation.SeekGroup seek -> unconfirmedGroup(seek.topic(), seek.group());
+      case Operation.AlterTopic alter ->
+          directory
+              .topic(alter.topic())
+              .flatMap(topic -> directory.unconfirmed(topic.id(), Directory.Unconfirmed.RETENTION));
+      default -> Optional.empty();
     };
   }
 
-  /**
-   * A group that starts at the end starts in each log when that adopts it. So the answer waits
-   * until all have.
-   */
-  private void hold(Consumer<Result> done) {
-    held.add(new Held(directory.catalogVersion(), node.nanos() + HOLD_NANOS, done));
-    releaseHeld();
+  private Optional<Directory.Unconfirmed> unconfirmedGroup(String topic, String name) {
+    return directory
+        .topic(topic)
+        .flatMap(it -> directory.group(it.id(), name))
+        .flatMap(group -> directory.unconfirmed(group.topic(), group.id()));
   }
 
   private void releaseHeld() {
-    while (!held.isEmpty()) {
-      OptionalInt laggard = adoptions.firstLogBehind(held.peek().version);
-      if (laggard.isPresent() && !deposed && node.nanos() < held.peek().until) {
-        return;
-      }
-      held.poll().done.accept(laggard.isEmpty() ? new Result.Done() : notBegun(laggard.getAsInt()));
-    }
+    held.removeIf(this::tryToAnswer);
   }
 
-  private static Result notBegun(int log) {
+  private boolean tryToAnswer(Held it) {
+    if (directory.unconfirmed(it.change.topic(), it.change.group()).isEmpty()) {
+      it.done.accept(it.result);
+    } else if (deposed || node.nanos() >= it.until) {
+      it.done.accept(notAdopted(it.change));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private Result notAdopted(Directory.Unconfirmed change) {
+    OptionalInt log = adoptions.firstLogBehind(change);
     return Result.Failed.of(
-        Problem.Code.UNAVAILABLE, "log " + log + " has yet to mark the end for the group");
+        Problem.Code.UNAVAILABLE,
+        (log.isPresent() ? "log " + log.getAsInt() : "a log")
+            + " has yet to adopt the change, and may not keep messages for it until it has");
   }
 
   private List<Change> review() {
@@ -239,6 +258,7 @@ final class ControllerLeader {
   void onApplied() {
     answers.forEach(Runnable::run);
     answers.clear();
+    releaseHeld();
     if (!pushing) {
       pushing = true;
       // A little later, so that a burst of changes goes out to each node as one.

@@ -109,7 +109,7 @@ final class BacklogReader {
             flows.stream().map(flow -> flow.range).toList(),
             from,
             to,
-            feed.group.settings().startMillis(),
+            feed.sinceMillis,
             2 * Stretch.BYTES));
   }
 

@@ -32,6 +32,7 @@ final class Feed {
   final Lane lane;
   final GroupInfo group;
   final BacklogReader backlog;
+  final long sinceMillis;
 
   /** The parents that the group is not yet known to have finished. */
   final Set<Long> waitingFor = new TreeSet<>();
@@ -56,7 +57,8 @@ final class Feed {
         new BacklogReader(term, this, new StretchReader(term.replica(), roster), throttle);
     this.lane = lane;
     this.group = group;
-    this.start = new TimeSearch(term.replica(), lane.index(), group.settings().startMillis());
+    this.sinceMillis = cursor().sinceMillis();
+    this.start = new TimeSearch(term.replica(), lane.index(), sinceMillis);
     if (!cursor().released()) {
       waitingFor.addAll(lane.info().parents());
     }

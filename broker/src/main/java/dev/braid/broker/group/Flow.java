@@ -204,8 +204,9 @@ final class Flow {
       if (reads > 0 || !hasRoom()) {
         return;
       }
-      long since = feed.group.settings().startMillis();
-      PageRequest request = PageRequest.onePage(feed.lane.id(), range, sent, limit, since);
+
+      PageRequest request =
+          PageRequest.onePage(feed.lane.id(), range, sent, limit, feed.sinceMillis);
       deliver(reader.fromMemory(feed.lane, request).first());
     }
     behind = sent < limit;

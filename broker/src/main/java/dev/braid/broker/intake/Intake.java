@@ -111,9 +111,18 @@ public final class Intake {
       hold(arrival);
     } else if (append.resent() && append.sequence() < lane.sequences().next(arrival.producer)) {
       arrival.onVerdict(Verdict.ALREADY_SAVED);
+    } else if (isStampedAhead(append)
+        && append.sequence() >= lane.sequences().next(arrival.producer)) {
+      arrival.refuseStamp();
     } else {
       admit(arrival, lane);
     }
+  }
+
+  /** A lane must remember a producer until its latest stamp is old, so a stamp has a limit. */
+  private boolean isStampedAhead(Request.Append append) {
+    long limit = append.stampMillis() - term.tuning().producerWindowMillis();
+    return limit > term.lanes().clock().timeMillis() && limit > term.logMillis();
   }
 
   private void admit(Arrival arrival, Lane lane) {
@@ -286,10 +295,7 @@ public final class Intake {
           term.mark("intake.out_of_order");
           refuse(new Refusal.OutOfOrder());
         }
-        case TOO_OLD -> {
-          term.mark("intake.too_old");
-          refuse(new Refusal.TooOld(term.logMillis()));
-        }
+        case TOO_OLD -> refuseStamp();
       }
     }
 
@@ -307,6 +313,11 @@ public final class Intake {
           mayBeWritten
               ? new Refusal.InDoubt(leaderHint.get())
               : new Refusal.NotLeader(leaderHint.get()));
+    }
+
+    void refuseStamp() {
+      term.mark("intake.bad_stamp");
+      refuse(new Refusal.BadStamp(term.logMillis()));
     }
 
     void refuseUnopened() {

@@ -10,13 +10,16 @@ import dev.braid.protocol.wire.Request;
  * small and so that the index can point at their records.
  *
  * <pre>
- * baseMillis ( 0 lane sequence sequence-floor stamp-baseMillis record | command )*
+ * timeMillis uptimeMillis ( 0 lane sequence sequence-floor stamp-timeMillis record | command )*
  * </pre>
  */
 public final class Batch {
   private static final int APPEND = 0;
 
   interface Visitor {
+    /** Comes first. */
+    void onClock(LogClock clock);
+
     void onAppend(
         long lane, long sequence, long floor, long stampMillis, int recordAt, int recordLength);
 
@@ -26,9 +29,9 @@ public final class Batch {
   private final ByteWriter out;
   private final long baseMillis;
 
-  public Batch(long baseMillis) {
-    this.out = new ByteWriter().varint(baseMillis);
-    this.baseMillis = baseMillis;
+  public Batch(LogClock clock) {
+    this.out = new ByteWriter().varint(clock.timeMillis()).varint(clock.uptimeMillis());
+    this.baseMillis = clock.timeMillis();
   }
 
   public void add(Request.Append append) {
@@ -55,6 +58,7 @@ public final class Batch {
     ByteReader in = new ByteReader(frame);
     in.skip(Entry.HEADER_BYTES);
     long baseMillis = in.varint();
+    visitor.onClock(new LogClock(baseMillis, in.varint()));
     while (in.remaining() > 0) {
       if (frame[in.at()] != APPEND) {
         visitor.onCommand(Command.CODEC.read(in));

@@ -5,7 +5,9 @@ import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicInfo;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A change to a log's lanes, other than an append. Each is checked as it is applied, and does
@@ -38,25 +40,28 @@ public sealed interface Command {
   record Adopt(
       long version,
       int lastId,
-      List<Integer> topics,
+      List<TopicInfo> topics,
       List<GroupInfo> groups,
       List<LaneInfo> starting)
       implements Command {
     static final Adopt NOTHING = new Adopt(0, 0, List.of(), List.of(), List.of());
+
+    public Optional<TopicInfo> topic(int id) {
+      return topics.stream().filter(topic -> topic.id() == id).findAny();
+    }
   }
 
   /** Sets aside IDs for another log's children. Its result, the first ID, names the reservation. */
   @Tag(2)
   record Reserve(Claim claim, int count) implements Command {}
 
-  /**
-   * Uses up a reservation, so a replay revives nothing. With no children, it cancels it.
-   *
-   * @param knownId the parents' log had adopted every group with an ID up to this
-   */
+  /** Uses up a reservation, so a replay revives nothing. With no children, it cancels it. */
   @Tag(3)
-  record Open(long reservation, Seal.Kind kind, List<Child> children, long timeMillis, int knownId)
-      implements Command {}
+  record Open(long reservation, List<Child> children, Lane.Birth birth) implements Command {
+    public static Open cancel(long reservation) {
+      return new Open(reservation, List.of(), new Lane.Birth(Optional.empty(), 0, 0, 0));
+    }
+  }
 
   /**
    * Ends lanes. Children with ID 0 open here and now; the rest are in the reservations' logs. Its
@@ -87,15 +92,18 @@ public sealed interface Command {
   @Tag(8)
   record Reslice(long lane, int group, List<Long> grants, List<Slice> slices) implements Command {}
 
-  /** Forgets the messages below an offset that every group has read. */
+  /**
+   * Forgets the messages below an offset that every group has read. It does nothing if the log has
+   * adopted another catalog since it was decided.
+   */
   @Tag(9)
-  record Trim(long lane, long offset) implements Command {}
+  record Trim(long lane, long offset, long catalogVersion) implements Command {}
 
   /** Forgets a sealed lane that has no messages left. */
   @Tag(10)
   record Retire(long lane) implements Command {}
 
-  /** Forgets the producers that have been silent since a time. */
+  /** Forgets the producers that have been silent for a whole window. */
   @Tag(11)
-  record Forget(long beforeMillis) implements Command {}
+  record Forget(long windowMillis) implements Command {}
 }

@@ -12,9 +12,10 @@ import java.util.function.LongSupplier;
  * One group's committed place in one lane.
  *
  * @param released whether the group has finished the lane's parents
+ * @param sinceMillis messages that are older than this are skipped
  * @param slices in range order; they cover the lane
  */
-public record Cursor(int group, boolean released, List<Slice> slices) {
+public record Cursor(int group, boolean released, long sinceMillis, List<Slice> slices) {
   /** Everything below this has been handled. */
   public long offset() {
     return slices.stream().mapToLong(Slice::offset).min().orElseThrow();
@@ -26,7 +27,7 @@ public record Cursor(int group, boolean released, List<Slice> slices) {
   }
 
   Cursor release() {
-    return new Cursor(group, true, slices);
+    return new Cursor(group, true, sinceMillis, slices);
   }
 
   Cursor advance(long grant, long offset) {
@@ -36,7 +37,7 @@ public record Cursor(int group, boolean released, List<Slice> slices) {
             slice.grant() == grant && offset > slice.offset()
                 ? new Slice(grant, slice.range(), offset, slice.worker())
                 : slice);
-    return new Cursor(group, released, next);
+    return new Cursor(group, released, sinceMillis, next);
   }
 
   /** Unchanged, if the grants are not those of adjacent slices. */
@@ -56,6 +57,6 @@ public record Cursor(int group, boolean released, List<Slice> slices) {
         slice ->
             old.add(
                 new Slice(newGrant.getAsLong(), slice.range(), slice.offset(), slice.worker())));
-    return new Cursor(group, released, next);
+    return new Cursor(group, released, sinceMillis, next);
   }
 }

@@ -34,12 +34,13 @@ public final class Evictions {
       return;
     }
     bytes = 0;
-    boolean flood = entry.timeMillis() - beganMillis <= FLOOD_MILLIS;
-    beganMillis = entry.timeMillis();
+    long nowMillis = lanes.clock().timeMillis();
+    boolean flood = nowMillis - beganMillis <= FLOOD_MILLIS;
+    beganMillis = nowMillis;
     if (!flood) {
       return;
     }
-    strides.add(new Stride(entry.timeMillis(), entry.segment(), entry.at()));
+    strides.add(new Stride(nowMillis, entry.segment(), entry.at()));
     if (strides.size() > MOST_STRIDES) {
       strides.poll();
     }

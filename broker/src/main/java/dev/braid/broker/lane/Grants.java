@@ -26,13 +26,14 @@ final class Grants {
   }
 
   /** A cursor of one slice, for each of the topic's groups that has none. */
-  void addCursors(Lane lane, List<GroupInfo> groups, List<Command.Reader> readers) {
+  void addCursors(Lane lane, List<GroupInfo> groups, List<Command.Reader> readers, long nowMillis) {
     boolean released = lane.info().parents().isEmpty();
     for (GroupInfo group : groups) {
       if (group.topic() == lane.info().topic() && lane.cursor(group.id()) == null) {
-        Slice whole =
-            new Slice(next(), lane.info().range(), startOf(lane, group), workerOf(group, readers));
-        lane.cursors.put(group.id(), new Cursor(group.id(), released, List.of(whole)));
+        long since = sinceMillis(lane, group, nowMillis);
+        long offset = since == GroupSettings.END ? lane.end() : lane.index().offsetBefore(since);
+        Slice whole = new Slice(next(), lane.info().range(), offset, workerOf(group, readers));
+        lane.cursors.put(group.id(), new Cursor(group.id(), released, since, List.of(whole)));
       }
     }
   }
@@ -45,11 +46,15 @@ final class Grants {
         .orElse(0);
   }
 
-  private static long startOf(Lane lane, GroupInfo group) {
-    if (group.settings().startMillis() != GroupSettings.END) {
-      return lane.index().offsetBefore(group.settings().startMillis());
+  /**
+   * A group skips only what was stored before the log adopted it, whatever the clocks say. So a
+   * start in the future is the end, and a group that began in an ancestor skips nothing here.
+   */
+  private static long sinceMillis(Lane lane, GroupInfo group, long nowMillis) {
+    if (group.id() <= lane.birth().knownId()) {
+      return GroupSettings.BEGINNING;
     }
-    // If the group began in an ancestor, all of this lane comes after its start.
-    return group.id() <= lane.birth().knownId() ? lane.index().start() : lane.end();
+    long start = group.settings().startMillis();
+    return start > nowMillis ? GroupSettings.END : start;
   }
 }

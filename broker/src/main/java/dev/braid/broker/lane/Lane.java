@@ -19,13 +19,19 @@ public final class Lane {
    *
    * @param cause empty for a starting lane
    * @param knownId groups with IDs up to this existed before it did
+   * @param knownVersion its ancestors' logs had adopted this version of the catalog
    */
-  public record Birth(Optional<Seal.Kind> cause, long timeMillis, int knownId) {}
+  public record Birth(Optional<Seal.Kind> cause, long timeMillis, int knownId, long knownVersion) {
+    Birth at(long millis) {
+      return new Birth(cause, millis, knownId, knownVersion);
+    }
+  }
 
   record Image(
       LaneInfo info,
       Birth birth,
       Optional<Seal> seal,
+      long sealedUptimeMillis,
       long end,
       List<Run.Summary> runs,
       List<Cursor> cursors,
@@ -36,16 +42,18 @@ public final class Lane {
   private final LaneIndex index;
   private final Sequences sequences = new Sequences();
   final Map<Integer, Cursor> cursors = new TreeMap<>();
-  Seal seal;
+  private Seal seal;
+  private long sealedUptimeMillis;
 
   Lane(LaneInfo info, Birth birth) {
-    this(new Image(info, birth, Optional.empty(), 0, List.of(), List.of(), new byte[0]));
+    this(new Image(info, birth, Optional.empty(), 0, 0, List.of(), List.of(), new byte[0]));
   }
 
   Lane(Image image) {
     info = image.info;
     birth = image.birth;
     seal = image.seal.orElse(null);
+    sealedUptimeMillis = image.sealedUptimeMillis;
     index = new LaneIndex(image.end, image.runs);
     image.cursors.forEach(cursor -> cursors.put(cursor.group(), cursor));
     sequences.restore(image.sequences);
@@ -56,6 +64,7 @@ public final class Lane {
         info,
         birth,
         seal(),
+        sealedUptimeMillis,
         index.end(),
         index.runs(),
         List.copyOf(cursors.values()),
@@ -63,16 +72,16 @@ public final class Lane {
   }
 
   /** Gives the next offset to the record at this place in an entry's frame. */
-  void add(Entry entry, byte[] frame, int at, int length, long timeMillis) {
+  void add(Entry entry, byte[] frame, int at, int length, LogClock clock) {
     long position = Records.position(frame, at, length);
     check(info.range().contains(position), "a message is in its lane's range");
     index.add(
-        entry.segment(),
-        position,
-        entry.at() + at,
-        length,
-        timeMillis,
-        Records.checksum(frame, at));
+        entry.segment(), position, entry.at() + at, length, clock, Records.checksum(frame, at));
+  }
+
+  void seal(Seal by, LogClock clock) {
+    seal = by;
+    sealedUptimeMillis = clock.uptimeMillis();
   }
 
   public long id() {
@@ -110,6 +119,10 @@ public final class Lane {
 
   public Optional<Seal> seal() {
     return Optional.ofNullable(seal);
+  }
+
+  public long sealedUptimeMillis() {
+    return sealedUptimeMillis;
   }
 
   /** Null if the log has not adopted the group. */

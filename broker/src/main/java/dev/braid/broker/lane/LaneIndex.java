@@ -32,11 +32,11 @@ public final class LaneIndex {
     return runs.stream().map(Run::summary).toList();
   }
 
-  void add(int segment, long position, int at, int length, long millis, int checksum) {
+  void add(int segment, long position, int at, int length, LogClock clock, int checksum) {
     if (runs.isEmpty() || runs.getLast().segment() != segment) {
-      runs.add(new Run(segment, end, millis));
+      runs.add(new Run(segment, end, clock));
     }
-    runs.getLast().add(position, at, length, millis, checksum);
+    runs.getLast().add(position, at, length, clock, checksum);
     end++;
   }
 

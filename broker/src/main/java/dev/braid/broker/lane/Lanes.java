@@ -39,8 +39,8 @@ public final class Lanes {
   }
 
   private record Image(
-      long timeMillis,
-      long forgottenBeforeMillis,
+      LogClock clock,
+      ProducerWindow.Image window,
       long lastNumber,
       long lastStartingNumber,
       long lastGrant,
@@ -49,20 +49,29 @@ public final class Lanes {
       List<LaneIds.Reservation> reservations,
       List<Command.Open> openings) {
     static final Image EMPTY =
-        new Image(0, 0, 0, 0, 0, Command.Adopt.NOTHING, List.of(), List.of(), List.of());
+        new Image(
+            LogClock.ZERO,
+            ProducerWindow.Image.EMPTY,
+            0,
+            0,
+            0,
+            Command.Adopt.NOTHING,
+            List.of(),
+            List.of(),
+            List.of());
   }
 
   private final int log;
   private final Map<Long, Lane> lanes = new TreeMap<>();
   private final LaneIds ids;
   private final Grants grants;
+  private final ProducerWindow window;
 
   /** What other logs have yet to be told to open, by reservation. */
   private final Map<Long, Command.Open> openings = new TreeMap<>();
 
   private Command.Adopt catalog;
-  private long timeMillis;
-  private long forgottenBeforeMillis;
+  private LogClock clock;
   private long shape;
 
   public Lanes(int log, byte[] state) {
@@ -70,8 +79,8 @@ public final class Lanes {
     this.log = log;
     ids = new LaneIds(log, image.lastNumber, image.lastStartingNumber, image.reservations);
     grants = new Grants(log, image.lastGrant);
-    timeMillis = image.timeMillis;
-    forgottenBeforeMillis = image.forgottenBeforeMillis;
+    clock = image.clock;
+    window = new ProducerWindow(image.window);
     catalog = image.catalog;
     image.lanes.forEach(lane -> lanes.put(lane.info().id(), new Lane(lane)));
     image.openings.forEach(open -> openings.put(open.reservation(), open));
@@ -91,8 +100,8 @@ public final class Lanes {
             .collect(Collectors.toSet());
     Image image =
         new Image(
-            timeMillis,
-            forgottenBeforeMillis,
+            clock,
+            window.image(),
             ids.lastNumber(),
             ids.lastStartingNumber(),
             grants.last(),
@@ -108,10 +117,15 @@ public final class Lanes {
   }
 
   public void apply(Entry entry, byte[] frame, Outcomes outcomes) {
-    timeMillis = Math.max(timeMillis, entry.timeMillis());
+
     Batch.read(
         frame,
         new Batch.Visitor() {
+          @Override
+          public void onClock(LogClock stamped) {
+            clock = stamped.noEarlierThan(clock.timeMillis());
+          }
+
           @Override
           public void onAppend(
               long id, long sequence, long floor, long stampMillis, int at, int length) {
@@ -124,9 +138,14 @@ public final class Lanes {
             Verdict verdict =
                 lane.sequences()
                     .admit(
-                        producer, sequence, floor, stampMillis, timeMillis, forgottenBeforeMillis);
+                        producer,
+                        sequence,
+                        floor,
+                        stampMillis,
+                        clock.timeMillis(),
+                        window.startMillis());
             if (verdict == Verdict.SAVED) {
-              lane.add(entry, frame, at, length, timeMillis);
+              lane.add(entry, frame, at, length, clock);
             }
             outcomes.onAppend(verdict);
           }
@@ -158,17 +177,22 @@ public final class Lanes {
               it.lane(),
               it.group(),
               cursor -> cursor.reslice(it.grants(), it.slices(), grants::next));
-      case Command.Trim trim ->
-          find(trim.lane())
-              .ifPresent(lane -> lane.index().trim(Math.min(trim.offset(), lane.readByAll())));
+      case Command.Trim trim -> trim(trim);
       case Command.Retire retire ->
           find(retire.lane()).filter(Lane::isSpent).ifPresent(lane -> lanes.remove(lane.id()));
       case Command.Forget forget -> {
-        forgottenBeforeMillis = Math.max(forgottenBeforeMillis, forget.beforeMillis());
-        lanes.values().forEach(lane -> lane.sequences().forgetBefore(forgottenBeforeMillis));
+        window.slide(clock, forget.windowMillis());
+        lanes.values().forEach(lane -> lane.sequences().forgetBefore(window.startMillis()));
       }
     }
     return 0;
+  }
+
+  private void trim(Command.Trim trim) {
+    if (trim.catalogVersion() == catalog.version()) {
+      find(trim.lane())
+          .ifPresent(lane -> lane.index().trim(Math.min(trim.offset(), lane.readByAll())));
+    }
   }
 
   private void update(long lane, int group, UnaryOperator<Cursor> change) {
@@ -187,14 +211,14 @@ public final class Lanes {
     lanes.values().removeIf(lane -> isDeleted(lane.info().topic()));
     for (Lane lane : lanes.values()) {
       lane.cursors.keySet().retainAll(adopt.groups().stream().map(GroupInfo::id).toList());
-      grants.addCursors(lane, catalog.groups(), List.of());
+      grants.addCursors(lane, catalog.groups(), List.of(), clock.timeMillis());
     }
     for (LaneInfo starting : adopt.starting()) {
       if (starting.topic() > knownId) {
         ids.onStartingLane(starting.id());
         openLane(
             new Command.Child(starting, List.of()),
-            new Lane.Birth(Optional.empty(), timeMillis, 0));
+            new Lane.Birth(Optional.empty(), clock.timeMillis(), 0, 0));
       }
     }
   }
@@ -202,8 +226,8 @@ public final class Lanes {
   private void open(Command.Open open) {
     if (ids.useUp(open.reservation())) {
       // Time runs on through lineage, so that a group that starts at a time meets no gap.
-      timeMillis = Math.max(timeMillis, open.timeMillis());
-      openAll(open.children(), open.kind(), open.knownId());
+      clock = clock.noEarlierThan(open.birth().timeMillis());
+      open.children().forEach(child -> openLane(child, open.birth().at(clock.timeMillis())));
     }
   }
 
@@ -220,24 +244,26 @@ public final class Lanes {
             command.parents(),
             children.stream().map(Command.Child::lane).toList(),
             command.reason(),
-            timeMillis);
-    int knownId =
-        Math.max(
-            catalog.lastId(),
-            parents.stream().mapToInt(parent -> parent.birth().knownId()).max().orElseThrow());
-    parents.forEach(parent -> parent.seal = seal);
-    openAll(inLog(children, log), seal.kind(), knownId);
+            clock.timeMillis());
+    Lane.Birth birth = birthAfter(parents, seal.kind());
+    parents.forEach(parent -> parent.seal(seal, clock));
+    inLog(children, log).forEach(child -> openLane(child, birth));
     for (long reservation : command.reservations()) {
       openings.put(
           reservation,
-          new Command.Open(
-              reservation,
-              seal.kind(),
-              inLog(children, Ids.logOf(reservation)),
-              timeMillis,
-              knownId));
+          new Command.Open(reservation, inLog(children, Ids.logOf(reservation)), birth));
     }
     return seal.children().getFirst().id();
+  }
+
+  private Lane.Birth birthAfter(List<Lane> parents, Seal.Kind cause) {
+    int knownId = catalog.lastId();
+    long knownVersion = catalog.version();
+    for (Lane parent : parents) {
+      knownId = Math.max(knownId, parent.birth().knownId());
+      knownVersion = Math.max(knownVersion, parent.birth().knownVersion());
+    }
+    return new Lane.Birth(Optional.of(cause), clock.timeMillis(), knownId, knownVersion);
   }
 
   private static void checkTiling(List<Lane> parents, List<Command.Child> children) {
@@ -257,16 +283,11 @@ public final class Lanes {
     return child.lane().id() == 0 ? child.withId(ids.next()) : child;
   }
 
-  private void openAll(List<Command.Child> children, Seal.Kind cause, int knownId) {
-    Lane.Birth birth = new Lane.Birth(Optional.of(cause), timeMillis, knownId);
-    children.forEach(child -> openLane(child, birth));
-  }
-
   private void openLane(Command.Child child, Lane.Birth birth) {
     if (!isDeleted(child.lane().topic())) {
       Lane lane = new Lane(child.lane(), birth);
       check(lanes.put(lane.id(), lane) == null, "a lane is born once");
-      grants.addCursors(lane, catalog.groups(), child.readers());
+      grants.addCursors(lane, catalog.groups(), child.readers(), clock.timeMillis());
     }
   }
 
@@ -296,7 +317,7 @@ public final class Lanes {
   }
 
   public boolean isDeleted(int topic) {
-    return topic <= catalog.lastId() && !catalog.topics().contains(topic);
+    return topic <= catalog.lastId() && catalog.topic(topic).isEmpty();
   }
 
   /** The topics and groups that this log has adopted from the directory. */
@@ -312,13 +333,17 @@ public final class Lanes {
     return Collections.unmodifiableMap(openings);
   }
 
-  /** The log's clock: the latest that any of its leaders has said. */
-  public long timeMillis() {
-    return timeMillis;
+  /** As of the last entry. */
+  public LogClock clock() {
+    return clock;
+  }
+
+  public ProducerWindow window() {
+    return window;
   }
 
   public long forgottenBeforeMillis() {
-    return forgottenBeforeMillis;
+    return window.startMillis();
   }
 
   /**

@@ -27,6 +27,8 @@ public final class Run {
       long indexAt,
       long firstMillis,
       long lastMillis,
+      long firstUptimeMillis,
+      long lastUptimeMillis,
       long bytes) {
     public long endOffset() {
       return firstOffset + count;
@@ -36,16 +38,19 @@ public final class Run {
   private final int segment;
   private final long firstOffset;
   private final long firstMillis;
+  private final long firstUptimeMillis;
   private int count;
   private long indexAt;
   private long lastMillis;
+  private long lastUptimeMillis;
   private long bytes;
 
   /** Null once they are left to the disk. Items never change, so readers may share the arrays. */
   private List<byte[]> blocks;
 
-  Run(int segment, long firstOffset, long firstMillis) {
-    this(new Summary(segment, firstOffset, 0, 0, firstMillis, firstMillis, 0));
+  Run(int segment, long firstOffset, LogClock first) {
+    this(
+        new Summary(segment, firstOffset, 0, 0, first.timeMillis(), 0, first.uptimeMillis(), 0, 0));
     blocks = new ArrayList<>();
   }
 
@@ -56,11 +61,22 @@ public final class Run {
     indexAt = summary.indexAt;
     firstMillis = summary.firstMillis;
     lastMillis = summary.lastMillis;
+    firstUptimeMillis = summary.firstUptimeMillis;
+    lastUptimeMillis = summary.lastUptimeMillis;
     bytes = summary.bytes;
   }
 
   public Summary summary() {
-    return new Summary(segment, firstOffset, count, indexAt, firstMillis, lastMillis, bytes);
+    return new Summary(
+        segment,
+        firstOffset,
+        count,
+        indexAt,
+        firstMillis,
+        lastMillis,
+        firstUptimeMillis,
+        lastUptimeMillis,
+        bytes);
   }
 
   int segment() {
@@ -75,14 +91,14 @@ public final class Run {
     return 4 + item % BLOCK_ITEMS * ITEM_BYTES;
   }
 
-  void add(long position, int at, int length, long millis, int checksum) {
+  void add(long position, int at, int length, LogClock clock, int checksum) {
     int itemAt = itemAt(count);
     if (count % BLOCK_ITEMS == 0) {
       blocks.add(new byte[count == 0 ? itemAt(8) : BLOCK_BYTES]);
     } else if (itemAt == blocks.getLast().length) {
       blocks.set(blocks.size() - 1, Arrays.copyOf(blocks.getLast(), 2 * itemAt - 4));
     }
-    int sinceFirst = (int) Math.min(Integer.MAX_VALUE, millis - firstMillis);
+    int sinceFirst = (int) Math.min(Integer.MAX_VALUE, clock.timeMillis() - firstMillis);
     ByteBuffer.wrap(blocks.getLast())
         .putLong(itemAt, position)
         .putInt(itemAt + 8, at)
@@ -91,7 +107,8 @@ public final class Run {
         .putInt(itemAt + 20, checksum);
     count++;
     bytes += length;
-    lastMillis = millis;
+    lastMillis = clock.timeMillis();
+    lastUptimeMillis = clock.uptimeMillis();
   }
 
   /**

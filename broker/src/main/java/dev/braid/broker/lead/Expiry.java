@@ -4,8 +4,10 @@ import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
 import dev.braid.protocol.model.Ids;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -18,8 +20,8 @@ import java.util.Set;
 public final class Expiry {
   private final Term term;
 
-  /** Lanes of this log that a child has asked to expire. */
-  private final Set<Long> doomed = new HashSet<>();
+  /** Lanes of this log that a child has asked to expire, and by which version of the catalog. */
+  private final Map<Long, Long> doomed = new HashMap<>();
 
   /** Parents, in any log, that have answered. */
   private final Set<Long> expired = new HashSet<>();
@@ -28,8 +30,11 @@ public final class Expiry {
     this.term = term;
   }
 
+  /**
+   * A request by an older catalog than this log's is void, since retention may have been raised.
+   */
   boolean isDoomed(Lane lane) {
-    return doomed.contains(lane.id());
+    return doomed.getOrDefault(lane.id(), -1L) >= term.lanes().catalog().version();
   }
 
   /** Asks each parent that has yet to expire, and says whether there was none. */
@@ -39,7 +44,9 @@ public final class Expiry {
       term.mark("lane.waited_for_parent_to_expire");
       term.node()
           .peers()
-          .sendToLeader(new PeerMessage.Expire(Ids.logOf(parent), parent, term.log()));
+          .sendToLeader(
+              new PeerMessage.Expire(
+                  Ids.logOf(parent), parent, term.log(), term.lanes().catalog().version()));
     }
     return parents.isEmpty();
   }
@@ -63,7 +70,7 @@ public final class Expiry {
       term.node().peers().send(from, new PeerMessage.Expired(question.fromLog(), question.lane()));
     }
     if (lane != null) {
-      doomed.add(lane.id());
+      doomed.merge(lane.id(), question.catalogVersion(), Math::max);
     }
   }
 
@@ -73,7 +80,7 @@ public final class Expiry {
 
   /** Forgets the lanes that are gone. */
   void prune() {
-    doomed.removeIf(lane -> term.lanes().get(lane) == null);
+    doomed.keySet().removeIf(lane -> term.lanes().get(lane) == null);
     expired.removeIf(lane -> !term.directory().lineage().hasLane(lane));
   }
 }

@@ -7,7 +7,6 @@ import dev.braid.broker.lane.Command;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicInfo;
-import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,14 +15,14 @@ public final class Housekeeper {
   private final Term term;
   private final Expiry expiry;
   private final Retention retention;
-  private final long ledSince;
+  private final Runnable onAdopted;
   private long adopting;
 
-  public Housekeeper(Term term) {
+  public Housekeeper(Term term, Runnable onAdopted) {
     this.term = term;
     this.expiry = new Expiry(term);
     this.retention = new Retention(term, expiry);
-    this.ledSince = term.nanos();
+    this.onAdopted = onAdopted;
   }
 
   public Expiry expiry() {
@@ -44,18 +43,18 @@ public final class Housekeeper {
                           && lane.parents().isEmpty()
                           && lane.topic() > adopted.lastId())
               .toList();
-      List<Integer> topics = directory.topics().stream().map(TopicInfo::id).toList();
+      List<TopicInfo> topics = List.copyOf(directory.topics());
       boolean deletes =
           term.lanes().all().stream()
               .anyMatch(
                   lane ->
                       lane.info().topic() <= directory.lastId()
-                          && !topics.contains(lane.info().topic()));
+                          && directory.topic(lane.info().topic()).isEmpty());
       term.proposals()
           .hurry(
               new Command.Adopt(
                   adopting, directory.lastId(), topics, List.copyOf(directory.groups()), starting),
-              result -> {});
+              _ -> onAdopted.run());
       if (deletes) {
         retention.freeSoon();
       }
@@ -64,19 +63,23 @@ public final class Housekeeper {
 
   public void tick() {
     forgetSilentProducers();
-    retention.tick(term.logMillis());
+    retention.tick(term.clock().now().uptimeMillis());
   }
 
-  /** Not in a term's first window, since every clock may have jumped between terms. */
+  /** On an idle log this also commits the uptime, so that a restart loses little of it. */
   private void forgetSilentProducers() {
     long window = term.tuning().producerWindowMillis();
-    if (term.lanes().all().isEmpty() || term.nanos() - ledSince < window * Clock.MILLISECOND) {
-      return;
+    if (!term.lanes().all().isEmpty()
+        && term.lanes().window().isDueToSlide(term.clock().now(), window)) {
+      term.proposals().add(new Command.Forget(window));
     }
-    long horizon = term.node().slowestMillis() - window;
-    if (horizon - term.lanes().forgottenBeforeMillis() > window / 4) {
-      term.proposals().add(new Command.Forget(horizon));
-    }
+  }
+
+  /** Whether the directory has heard of every seal in this log. */
+  public boolean areSealsKnown() {
+    Lineage lineage = term.directory().lineage();
+    return term.lanes().all().stream()
+        .allMatch(lane -> !lane.isSealed() || lineage.sealOf(lane.id()).isPresent());
   }
 
   /** What this log knows that the directory does not. */

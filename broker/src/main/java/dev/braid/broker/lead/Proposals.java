@@ -44,6 +44,7 @@ public final class Proposals implements Lanes.Outcomes {
 
   private final NodeContext node;
   private final Replica replica;
+  private final LeaderClock clock;
 
   /** Each is a {@link Pending} or a {@link PendingCommand}. */
   private final ArrayDeque<Object> queued = new ArrayDeque<>();
@@ -65,9 +66,10 @@ public final class Proposals implements Lanes.Outcomes {
   private long confirmedAt;
   private boolean closed;
 
-  public Proposals(NodeContext node, Replica replica) {
+  public Proposals(NodeContext node, Replica replica, LeaderClock clock) {
     this.node = node;
     this.replica = replica;
+    this.clock = clock;
   }
 
   /** Adds an append. If it is deferred, anything that is not may overtake it. */
@@ -131,7 +133,7 @@ public final class Proposals implements Lanes.Outcomes {
     }
     check(proposed.isEmpty(), "one entry is in flight at a time");
     queueDeferredShare();
-    Batch batch = new Batch(node.loop().wallMillis());
+    Batch batch = new Batch(clock.now());
     while (isAnyQueued() && batch.size() < ENTRY_BYTES) {
       proposed.add(queued.isEmpty() ? deferred.poll() : queued.poll());
       if (proposed.getLast() instanceof Pending pending) {

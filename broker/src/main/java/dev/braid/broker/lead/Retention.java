@@ -13,6 +13,10 @@ import java.util.stream.Collectors;
 
 /**
  * Drops the messages that every group has read and the topic no longer keeps, and then their lanes.
+ *
+ * <p>It goes by what the log has committed: groups and settings by its catalog, and ages by its
+ * uptime. The controller does not confirm a new group or a longer retention until that catalog has
+ * it.
  */
 final class Retention {
   private static final long MAX_OPEN_MILLIS = 3_600_000;
@@ -29,18 +33,20 @@ final class Retention {
     this.expiry = expiry;
   }
 
-  /** At this time by the log's clock. */
+  /** At this uptime of the log. */
   void tick(long now) {
-    // A group that the log has yet to adopt must not lose what it has yet to read.
-    if (term.lanes().catalog().version() >= term.directory().catalogVersion()) {
+    Command.Adopt catalog = term.lanes().catalog();
+    // A change that is on its way may keep more, so it is worth waiting for.
+    if (catalog.version() >= term.directory().catalogVersion()) {
       Map<Integer, List<Lane>> byTopic =
           term.lanes().all().stream()
+              .filter(lane -> lane.birth().knownVersion() <= catalog.version())
               .collect(
                   Collectors.groupingBy(
                       lane -> lane.info().topic(), TreeMap::new, Collectors.toList()));
       byTopic.forEach(
           (topic, lanes) ->
-              term.directory().topic(topic).ifPresent(info -> retain(info.settings(), lanes, now)));
+              catalog.topic(topic).ifPresent(info -> retain(info.settings(), lanes, now)));
     }
     expiry.prune();
     if (term.nanos() >= freeAt || (freeAt != Long.MAX_VALUE && term.node().isDiskFull())) {
@@ -58,26 +64,29 @@ final class Retention {
       int lastUnwanted = expiry.isDoomed(lane) ? openSegment : lastOversize;
       for (Run.Summary run : lane.index().runs()) {
         if (run.segment() >= openSegment) {
-          if (now - run.firstMillis() > Math.min(settings.retentionMillis(), MAX_OPEN_MILLIS)
+          if (now - run.firstUptimeMillis() > Math.min(settings.retentionMillis(), MAX_OPEN_MILLIS)
               || run.segment() <= lastUnwanted) {
             closeSegment();
           }
         } else if (run.endOffset() <= readByAll
-            && (now - run.lastMillis() > settings.retentionMillis()
-                || run.segment() <= lastUnwanted)) {
+            && (hasExpired(run, settings, now) || run.segment() <= lastUnwanted)) {
           trimTo = run.endOffset();
         }
       }
       boolean cleared = (trimTo > 0 || expiry.isDoomed(lane)) && expiry.clearParents(lane);
       if (trimTo > 0 && cleared) {
         term.mark("lane.trimmed");
-        term.proposals().add(new Command.Trim(lane.id(), trimTo));
+        term.proposals().add(new Command.Trim(lane.id(), trimTo, term.lanes().catalog().version()));
         freeSoon();
       } else if (mayRetire(lane, settings, now)) {
         term.mark("lane.retired");
         term.proposals().add(new Command.Retire(lane.id()));
       }
     }
+  }
+
+  private boolean hasExpired(Run.Summary run, TopicSettings settings, long now) {
+    return now - run.lastUptimeMillis() > settings.retentionMillis();
   }
 
   /**
@@ -113,10 +122,10 @@ final class Retention {
         && lane.sequences().isEmpty()
         && lineage.sealOf(lane.id()).isPresent()
         && lane.info().parents().stream().noneMatch(lineage::hasLane)
-        && lane.seal().orElseThrow().timeMillis()
-            < Math.min(
-                term.lanes().forgottenBeforeMillis(),
-                now - (lane.end() == 0 && !expiry.isDoomed(lane) ? settings.retentionMillis() : 0));
+        && lane.seal().orElseThrow().timeMillis() < term.lanes().forgottenBeforeMillis()
+        && (lane.end() > 0
+            || expiry.isDoomed(lane)
+            || now - lane.sealedUptimeMillis() > settings.retentionMillis());
   }
 
   void freeSoon() {

@@ -8,7 +8,13 @@ import dev.braid.log.replica.Replica;
 
 /** One Raft term as the leader of a log of lanes, and all that a leader's duties share. */
 public record Term(
-    NodeContext node, int log, int number, Replica replica, Lanes lanes, Proposals proposals) {
+    NodeContext node,
+    int log,
+    int number,
+    Replica replica,
+    Lanes lanes,
+    LeaderClock clock,
+    Proposals proposals) {
   public long nanos() {
     return node.nanos();
   }
@@ -31,7 +37,7 @@ public record Term(
 
   /** The time by the log's clock, which never goes back when the leader changes. */
   public long logMillis() {
-    return Math.max(lanes.timeMillis(), node.loop().wallMillis());
+    return clock.now().timeMillis();
   }
 
   /** Runs the task after a delay, unless the term is over by then. */

@@ -3,6 +3,7 @@ package dev.braid.broker.node;
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.access.AccessControl;
 import dev.braid.broker.access.Rules;
+import dev.braid.broker.cluster.ClusterClock;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.InboundLoad;
 import dev.braid.broker.cluster.NetworkProbe;
@@ -64,7 +65,14 @@ public final class Broker implements Connection.Listener {
     Peers peers = new Peers(host, settings.self(), directory, this::onOwnMessage, this::onRefused);
     node =
         new NodeContext(
-            host, settings, disk, new Marks(), directory, peers, new Stalls(host.loop()));
+            host,
+            settings,
+            disk,
+            new Marks(),
+            directory,
+            peers,
+            new ClusterClock(host.loop(), settings.self().id()),
+            new Stalls(host.loop()));
     networkProbe = new NetworkProbe(node, inboundLoad);
     access = new AccessControl(node);
     roster = new Roster(node);
@@ -158,6 +166,7 @@ public final class Broker implements Connection.Listener {
 
   private void tidy() {
     dispatcher.closeIdle();
+    node.clock().tick();
     node.loop().schedule(node.loop().untilNext(TIDY_NANOS), this::tidy);
   }
 

@@ -159,6 +159,7 @@ public final class Dispatcher {
       }
       case PeerMessage.Introduce introduce -> node.peers().onIntroduced(introduce.node());
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
+      case PeerMessage.WallClock reading -> node.clock().onReading(from, reading.millis());
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);
       case PeerMessage.ReadIndex question ->

@@ -6,6 +6,7 @@ import dev.braid.broker.group.Roster;
 import dev.braid.broker.group.StretchReader;
 import dev.braid.broker.lane.Evictions;
 import dev.braid.broker.lane.Lanes;
+import dev.braid.broker.lead.LeaderClock;
 import dev.braid.broker.lead.Proposals;
 import dev.braid.broker.lead.Term;
 import dev.braid.log.replica.Replica;
@@ -25,6 +26,7 @@ final class LaneLog implements StateMachine {
   private final Evictions evictions = new Evictions();
   private Lanes lanes;
   private Leader leader;
+  private long appliedAt;
 
   LaneLog(
       NodeContext node,
@@ -37,6 +39,7 @@ final class LaneLog implements StateMachine {
     this.roster = roster;
     this.directoryCopy = directoryCopy;
     this.lanes = new Lanes(id, new byte[0]);
+    this.appliedAt = node.nanos();
     this.replica = replicas.apply(this);
   }
 
@@ -66,10 +69,12 @@ final class LaneLog implements StateMachine {
   @Override
   public void restore(byte[] state) {
     lanes = new Lanes(id, state);
+    appliedAt = node.nanos();
   }
 
   @Override
   public void apply(Entry entry, byte[] frame) {
+    appliedAt = node.nanos();
     if (leader == null) {
       lanes.apply(entry, frame, Lanes.Outcomes.IGNORED);
     } else {
@@ -90,7 +95,10 @@ final class LaneLog implements StateMachine {
 
   @Override
   public void onLeading() {
-    Term term = new Term(node, id, replica.term(), replica, lanes, new Proposals(node, replica));
+    LeaderClock clock = new LeaderClock(node, lanes, appliedAt);
+    Term term =
+        new Term(
+            node, id, replica.term(), replica, lanes, clock, new Proposals(node, replica, clock));
     leader =
         new Leader(
             term, roster, directoryCopy, () -> Replicas.routeTo(node, id, Optional.of(replica)));

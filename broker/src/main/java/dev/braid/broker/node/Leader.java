@@ -49,7 +49,7 @@ final class Leader {
     this.planner =
         new SealPlanner(term, meters, feeds, directoryCopy::quietestLogs, directoryCopy::beatSoon);
     this.intake = new Intake(term, meters, planner, leaderHint);
-    this.housekeeper = new Housekeeper(term);
+    this.housekeeper = new Housekeeper(term, directoryCopy::beatSoon);
   }
 
   void start() {
@@ -183,7 +183,10 @@ final class Leader {
 
   PeerMessage.Adopted adopted() {
     return new PeerMessage.Adopted(
-        term.log(), term.lanes().catalog().version(), feeds.hasRecalledAll());
+        term.log(),
+        term.lanes().catalog().version(),
+        housekeeper.areSealsKnown(),
+        feeds.hasRecalledAll());
   }
 
   Stream<NodeReport.OfLane> report() {

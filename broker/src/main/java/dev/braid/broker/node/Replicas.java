@@ -232,6 +232,7 @@ public final class Replicas {
         node.id(),
         node.directory().version(),
         node.disk().freeBytes(),
+        node.clock().skewMillis(),
         all().map(Replica::report).toList(),
         leaders().flatMap(Leader::report).toList(),
         roster.report(),

@@ -153,8 +153,7 @@ public final class Session implements Client {
     }
     greeted = true;
     peer = hello.node();
-    long millis = peer == Ids.NO_NODE ? node.medianMillis() : node.loop().wallMillis();
-    send(new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), clusterId, millis));
+    send(new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), clusterId, node.clock().millis()));
   }
 
   public void end(Problem.Code code, String message) {

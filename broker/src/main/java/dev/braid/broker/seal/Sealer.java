@@ -219,7 +219,7 @@ public final class Sealer {
 
   /** Opens the children that a seal put in the reservation, or cancels it if none did. */
   private void resolve(long reservation) {
-    Command.Open cancel = new Command.Open(reservation, Seal.Kind.MOVE, List.of(), 0, 0);
+    Command.Open cancel = Command.Open.cancel(reservation);
     term.node()
         .peers()
         .sendToLeader(

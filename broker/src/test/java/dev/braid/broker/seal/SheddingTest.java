@@ -84,8 +84,15 @@ class SheddingTest {
     var settings = new BrokerSettings(null, List.of(), 0, LogSettings.DEFAULT, Tuning.DEFAULT);
     var node =
         new NodeContext(
-            new Host(loop, null, new Random(1)), settings, null, new Marks(), null, null, null);
-    return new Term(node, 1, 1, null, null, null);
+            new Host(loop, null, new Random(1)),
+            settings,
+            null,
+            new Marks(),
+            null,
+            null,
+            null,
+            null);
+    return new Term(node, 1, 1, null, null, null, null);
   }
 
   /** Its timers never fire, so a lane that was let in is still arriving. */

@@ -277,8 +277,8 @@ public final class ProducerCore implements Link.Listener {
       onNotLeader(outbox, notLeader.routes());
     } else if (refusal instanceof Refusal.InDoubt inDoubt) {
       onNotLeader(outbox, inDoubt.routes());
-    } else if (refusal instanceof Refusal.TooOld tooOld) {
-      onTooOld(outbox, refused.sequence(), tooOld);
+    } else if (refusal instanceof Refusal.BadStamp badStamp) {
+      onBadStamp(outbox, refused.sequence(), badStamp);
     } else if (refusal instanceof Refusal.Rejected rejected) {
       fail(outbox, rejected.problem().message());
     } else if (refusal instanceof Refusal.Busy busy) {
@@ -336,12 +336,12 @@ public final class ProducerCore implements Link.Listener {
     retryLater(outbox, "log " + outbox.log() + " has no leader");
   }
 
-  private void onTooOld(Outbox outbox, long sequence, Refusal.TooOld tooOld) {
-    stamps.correct(outbox.log(), tooOld.logMillis());
+  private void onBadStamp(Outbox outbox, long sequence, Refusal.BadStamp badStamp) {
+    stamps.correct(outbox.log(), badStamp.logMillis());
     if (outbox.first().sequence == sequence && outbox.first().doubts > 0) {
       fail(outbox, "its lane no longer remembers it");
     } else {
-      retryLater(outbox, "its lane's clock is ahead");
+      retryLater(outbox, "its lane's clock differs");
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.Map;
 final class Stamps {
   private final Clock clock;
 
-  /** For the logs that have said that their clocks are ahead of the rest. */
+  /** For the logs that have said that their clocks differ from the rest. */
   private final Map<Integer, Long> logOffsetsMillis = new HashMap<>();
 
   private long offsetMillis;
@@ -27,15 +27,19 @@ final class Stamps {
 
   void set(long brokersMillis) {
     set = true;
-    offsetMillis = brokersMillis - clock.wallMillis();
+    offsetMillis = brokersMillis - monotonicMillis();
   }
 
   void correct(int log, long logMillis) {
-    logOffsetsMillis.put(log, logMillis - clock.wallMillis());
+    logOffsetsMillis.put(log, logMillis - monotonicMillis());
   }
 
   long nowIn(int log) {
     Long own = logOffsetsMillis.get(log);
-    return clock.wallMillis() + (own == null ? offsetMillis : own);
+    return monotonicMillis() + (own == null ? offsetMillis : own);
+  }
+
+  private long monotonicMillis() {
+    return clock.nanos() / Clock.MILLISECOND;
   }
 }

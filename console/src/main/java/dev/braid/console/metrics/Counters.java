@@ -32,7 +32,7 @@ final class Counters {
     name("intake.duplicate", "duplicate.appends", "Retries of messages that were saved already.");
     name("intake.redirected", "redirected.appends", "Appends sent on from a sealed lane.");
     name("intake.pushed_back", "pushed.back.appends", "Appends refused for now, to be retried.");
-    name("intake.too_old", "expired.appends", "Retries too old to settle, answered 'unknown'.");
+    name("intake.bad_stamp", "expired.appends", "Appends stamped too far from their log's clock.");
     name("log.elected", "elections", "Elections that this node has won.");
     name("log.file_repaired", "repairs", "Damaged files that were fetched again from a peer.");
     name("node.connection_refused", "refused.connections", "Connections ended for a fault.");

@@ -64,6 +64,11 @@ final class Gauges {
     Tags node = Tags.of("node", Integer.toString(report.node()));
     gauge("ready", node, ready ? 1 : 0, "1 if the node has joined and caught up.");
     gauge("disk.free.bytes", Tags.empty(), report.freeDiskBytes(), "Free space under the data.");
+    gauge(
+        "clock.skew.seconds",
+        Tags.empty(),
+        report.clockSkewMillis() / 1e3,
+        "How far the wall clock is ahead of the median of its peers'.");
     for (Role role : Role.values()) {
       long count = report.replicas().stream().filter(it -> it.role() == role).count();
       Tags tags = Tags.of("role", role.name().toLowerCase(Locale.ROOT));

@@ -33,6 +33,9 @@ class LaneFuzzTest {
           frame,
           new Batch.Visitor() {
             @Override
+            public void onClock(LogClock clock) {}
+
+            @Override
             public void onAppend(
                 long lane, long sequence, long floor, long stamp, int at, int length) {
               assertThat(at + length).isBetween(Entry.HEADER_BYTES, frame.length);
@@ -52,7 +55,7 @@ class LaneFuzzTest {
   @ArgumentsSource(Corpus.class)
   @FuzzTest(maxDuration = Decoders.DURATION)
   void index(byte[] damage) {
-    Run run = new Run(1, 0, 0);
+    Run run = new Run(1, 0, LogClock.ZERO);
     ByteWriter records = new ByteWriter();
     for (int i = 0; i < MESSAGES; i++) {
       byte[] record =
@@ -61,7 +64,7 @@ class LaneFuzzTest {
           Records.position(record, 0, record.length),
           records.size(),
           record.length,
-          i,
+          new LogClock(i, i),
           Records.checksum(record, 0));
       records.raw(record, 0, record.length);
     }

@@ -3,7 +3,8 @@ package dev.braid.protocol.model;
 /**
  * Where a group starts, and how it treats lineage.
  *
- * @param startMillis {@link #BEGINNING}, {@link #END}, or the time of the first messages to read
+ * @param startMillis {@link #BEGINNING}, {@link #END}, or the time of the first messages to read. A
+ *     time in the future means the end.
  * @param strict if false, a child waits only for its own range of each parent
  */
 public record GroupSettings(long startMillis, boolean strict) {

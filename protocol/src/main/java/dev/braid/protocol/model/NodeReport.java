@@ -7,10 +7,14 @@ public record NodeReport(
     int node,
     long directoryVersion,
     long freeDiskBytes,
+    long clockSkewMillis,
     List<OfReplica> replicas,
     List<OfLane> lanes,
     List<OfWorker> workers,
     List<Count> counts) {
+  /** A wall clock that is further than this from the median of the nodes' is reported. */
+  public static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
+
   public enum Role {
     /** Reading its disk. */
     RECOVERING,

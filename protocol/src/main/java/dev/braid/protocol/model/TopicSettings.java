@@ -18,6 +18,11 @@ public record TopicSettings(long retentionMillis, long retentionBytes, boolean s
     }
   }
 
+  /** Whether it may keep a message that the other would drop. */
+  public boolean keepsMoreThan(TopicSettings other) {
+    return retentionMillis > other.retentionMillis || retentionBytes > other.retentionBytes;
+  }
+
   public TopicSettings withRetention(Duration age) {
     return new TopicSettings(age.toMillis(), retentionBytes, splitting);
   }

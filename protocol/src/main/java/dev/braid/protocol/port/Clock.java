@@ -17,8 +17,6 @@ public interface Clock {
     return periodNanos - nanos() % periodNanos;
   }
 
-  /**
-   * Since 1970. Read from the wall at start and then advanced by {@link #nanos}: it never jumps.
-   */
+  /** This machine's wall clock, since 1970. It may be wrong, and may jump either way. */
   long wallMillis();
 }

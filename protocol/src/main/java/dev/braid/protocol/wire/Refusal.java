@@ -37,9 +37,9 @@ public sealed interface Refusal {
   @Tag(5)
   record OutOfOrder() implements Refusal {}
 
-  /** The stamp is too old for the lane to know whether an earlier attempt was written. */
+  /** The stamp is too far from the log's clock: too old to deduplicate by, or in the future. */
   @Tag(6)
-  record TooOld(long logMillis) implements Refusal {}
+  record BadStamp(long logMillis) implements Refusal {}
 
   /** It will never be accepted. */
   @Tag(7)

@@ -47,7 +47,7 @@ public final class Machine {
     check(!isUp(), this + " is already running");
     world.say("boot " + this);
     powered = true;
-    process = new SimProcess(world, this, dice.fork(), wallSkewMillis);
+    process = new SimProcess(world, this, dice.fork());
     return new Host(process, process, dice.fork());
   }
 
@@ -97,9 +97,13 @@ public final class Machine {
     }
   }
 
-  /** Sets how wrong the wall clock is. A process reads it only as it starts. */
+  /** Sets how wrong the wall clock is. A running process sees it jump. */
   public void skewWallClock(long millis) {
     wallSkewMillis = millis;
+  }
+
+  public long wallSkewMillis() {
+    return wallSkewMillis;
   }
 
   /** Limits what it can send and receive, together. By default there is no limit. */

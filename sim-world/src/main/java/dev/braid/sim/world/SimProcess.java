@@ -21,7 +21,7 @@ final class SimProcess implements Loop, Network {
   private final Dice dice;
   private final long origin;
   private final long driftPpm;
-  private final long wallOffsetMillis;
+
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> missedEvents = new ArrayDeque<>();
   private final Queue<Runnable> missedTimers = new ArrayDeque<>();
@@ -31,13 +31,12 @@ final class SimProcess implements Loop, Network {
   private boolean paused;
   private long busyUntil;
 
-  SimProcess(World world, Machine machine, Dice dice, long wallSkewMillis) {
+  SimProcess(World world, Machine machine, Dice dice) {
     this.world = world;
     this.machine = machine;
     this.dice = dice;
     this.origin = dice.scale(SECOND, 10_000_000 * SECOND);
     this.driftPpm = dice.between(0, DRIFT_PPM);
-    this.wallOffsetMillis = world.wallMillis() + wallSkewMillis - nanos() / MILLISECOND;
   }
 
   @Override
@@ -47,7 +46,7 @@ final class SimProcess implements Loop, Network {
 
   @Override
   public long wallMillis() {
-    return wallOffsetMillis + nanos() / MILLISECOND;
+    return world.wallMillis() + machine.wallSkewMillis();
   }
 
   @Override

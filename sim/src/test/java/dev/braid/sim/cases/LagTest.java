@@ -48,13 +48,12 @@ class LagTest {
   }
 
   @Test
-  void whenTheTimeIsYetToCome() {
-    shop.crew("ledger", new GroupSettings(shop.world.wallMillis() + 3_000, true));
+  void aTimeThatIsYetToComeMeansTheEnd() {
     traffic.burst(500);
     shop.run(2);
+    shop.crew("ledger", new GroupSettings(shop.world.wallMillis() + 60_000, true));
     assertThat(shop.cursorOf(lane).lagMessages()).isZero();
 
-    shop.run(2);
     traffic.burst(20);
     shop.run(2);
     assertThat(shop.cursorOf(lane).lagMessages()).isEqualTo(20);

@@ -86,7 +86,7 @@ class MovedTest {
       node.machine().skewWallClock(3_600_000);
       node.start();
     }
-    shop.world.runFor((Tuning.DEFAULT.producerWindowMillis() + 20_000) * MILLISECOND);
+    shop.world.runFor(2 * Tuning.DEFAULT.producerWindowMillis() * MILLISECOND);
     moveBoth();
     List<Sent> sends = List.of(producer.send(first, "order"), producer.send(second, "order"));
     shop.cluster.finish();
