@@ -226,3 +226,14 @@ Yet to be checked by someone else.
 | `GroupStartTest.aSeekWaitsForALogThatStillFeeds…` does not await the seek's answer | That answer now waits for the log that the test has deafened. Its assertions are the same |
 | `LagTest.whenTheTimeIsYetToCome` is `aTimeThatIsYetToComeMeansTheEnd` | A group no longer skips what is sent after it was created |
 | `MovedTest.aProducerWhoseClockHasFallenBehind…` waits two windows, not one and 20 s | A jump now takes up to 1.25 windows to make stamps too old. With the old wait, the test could pass without a refusal |
+
+## A replacement promotes first
+
+See [membership.md](membership.md). No limit, timing or seed changed.
+
+| Change | Why |
+| --- | --- |
+| `GuardsTest.aReplacementNeverHasFourVoters` is now `…NeverHasTwoVoters`, and expects 3, 4, 3 voters | It asserted the old design. What it protected, that four voters never commit on two copies, is now in `MembershipTest.fourVotersCommitOnlyOnThreeCopies` |
+| `RegressionsTest.nobodyWaitsForAWitness…` waits for the old voter's removal, not for two voters, and its directory names that entry | The same moment in the new order of steps |
+| `ReplacementTest.theNewcomerIsKeptUntil…` is gone | The directory no longer guesses that a newcomer votes. `MembershipTest.aReplicaThatTheDirectoryDrops…` and `ReplacementTest.aNewcomerThatVotesAlready…` test what protects it now. In `anAccountThatIsOvertaken…`, the stale report has three voters, not two |
+| `EndlessElectionsTest` runs only with `-Dbraid.slow=true` | It takes 48 s. `RingTest` has quick versions |

@@ -61,7 +61,7 @@ final class Cluster {
     this.settings = settings;
     IntStream.range(0, size).forEach(_ -> add());
     List<ReplicaId> founders = nodes.stream().map(node -> node.id).toList();
-    info = new LogInfo(LOG, founders, founders, 0, 0);
+    info = LogInfo.founding(LOG, founders);
     nodes.forEach(Node::start);
     await("the first leader", () -> node(1).isServing());
     want(List.of());
@@ -88,7 +88,8 @@ final class Cluster {
 
   /** Speaks for the controller. With no replicas named, it leaves the log as it is. */
   void want(List<Node> replicas) {
-    info = new LogInfo(LOG, replicas.stream().map(node -> node.id).toList(), info.voters(), 0, 1);
+    info =
+        new LogInfo(LOG, replicas.stream().map(node -> node.id).toList(), info.voters(), 0, 0, 1);
     infoVersion++;
     nodes.forEach(this::direct);
   }

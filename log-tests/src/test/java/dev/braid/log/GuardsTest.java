@@ -23,7 +23,7 @@ class GuardsTest {
   private static final long SLOW_SYNC_NANOS = 200 * MILLISECOND;
 
   @Test
-  void aReplacementNeverHasFourVoters() {
+  void aReplacementNeverHasTwoVoters() {
     Cluster cluster = new Cluster(CRAMPED);
     Node leader = cluster.node(1);
     Node fresh = cluster.add();
@@ -38,9 +38,9 @@ class GuardsTest {
           if (leader.replica.voters().size() != sizes.getLast()) {
             sizes.add(leader.replica.voters().size());
           }
-          return leader.replica.voters().contains(fresh.id);
+          return !leader.replica.voters().contains(cluster.node(3).id);
         });
-    assertThat(sizes).containsExactly(3, 2, 3);
+    assertThat(sizes).containsExactly(3, 4, 3);
 
     leader.machine.kill();
     cluster.node(3).machine.kill();

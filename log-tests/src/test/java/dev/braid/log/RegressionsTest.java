@@ -84,12 +84,14 @@ class RegressionsTest {
     List<Node> staying = List.of(cluster.node(1), cluster.node(2), fresh);
     cluster.want(staying);
     fresh.start();
-    cluster.await("the removal", () -> cluster.node(1).replica.voters().size() == 2);
+    cluster.await(
+        "the removal", () -> !cluster.node(1).replica.voters().contains(cluster.node(3).id));
+    long removal = cluster.node(1).replica.views().getFirst().index();
 
     cluster.node(3).machine.kill();
     restart(cluster.node(1), cluster.node(2));
     List<ReplicaId> wanted = staying.stream().map(node -> node.id).toList();
-    LogInfo info = new LogInfo(Cluster.LOG, wanted, wanted.subList(0, 2), 1, 1);
+    LogInfo info = new LogInfo(Cluster.LOG, wanted, wanted, removal, 1, 1);
     staying.forEach(node -> node.replica.direct(info, 100));
 
     cluster.write(1);

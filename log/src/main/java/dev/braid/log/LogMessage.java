@@ -43,7 +43,7 @@ public sealed interface LogMessage {
   @Tag(6)
   record TakeOver(int term, Point last) implements OfRaft {}
 
-  /** The follower is alive, and its answer is waiting for its disk. It promises nothing. */
+  /** The follower is alive, and its answer awaits an fsync or a refill. It promises nothing. */
   @Tag(7)
   record Syncing(int term) implements OfRaft {}
 
@@ -58,7 +58,11 @@ public sealed interface LogMessage {
    *     empty
    */
   @Tag(11)
-  record Testimony(long nonce, int term, Point last, List<Members> members) implements LogMessage {}
+  record Testimony(long nonce, int term, Point last, List<Members> members) implements LogMessage {
+    public static Testimony ofEmpty(long nonce, int term) {
+      return new Testimony(nonce, term, Point.START, List.of());
+    }
+  }
 
   @Tag(20)
   record FetchCheckpoint() implements LogMessage {}

@@ -4,7 +4,8 @@ package dev.braid.log;
  * The limits of a replica.
  *
  * @param segmentBytes the size at which a leader closes a segment
- * @param tailEntries the most entries between checkpoints; the same on every node
+ * @param tailEntries the most entries between checkpoints. Only tests change it: it must be the
+ *     same on every node, for the life of a log
  * @param cacheBytes how much of the applied log a leader keeps in memory, for workers and slow
  *     followers
  * @param copyBytesPerSecond the pace at which a replica copies files from a peer

@@ -12,7 +12,7 @@ import java.util.Locale;
 public record Setting(String name, String label, String fallback, String meaning) {
   public static final String DEFAULT_ADDRESS = "127.0.0.1:7400";
 
-  /** Those that describe a node, and then every field of {@link Tuning} and {@link LogSettings}. */
+  /** Those that describe a node, and then the fields of {@link Tuning} and {@link LogSettings}. */
   public static final List<Setting> ALL = all();
 
   private static List<Setting> all() {
@@ -34,6 +34,8 @@ public record Setting(String name, String label, String fallback, String meaning
     all.add(new Setting("max-connections", "N", "by open files", "Of clients with credentials."));
     all.addAll(fieldsOf(Tuning.DEFAULT));
     all.addAll(fieldsOf(LogSettings.DEFAULT));
+    // Checkpoints must fall at the same entries on every replica, for the life of a log.
+    all.removeIf(setting -> setting.name.equals("tail-entries"));
     return List.copyOf(all);
   }
 

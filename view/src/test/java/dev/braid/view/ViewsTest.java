@@ -101,7 +101,7 @@ class ViewsTest {
             .mapToObj(
                 id -> new NodeStatus(new NodeInfo(id, new Address("n", id), "z", "m"), true, false))
             .toList(),
-        List.of(new LogInfo(1, replicas, replicas, 1, 1)),
+        List.of(new LogInfo(1, replicas, replicas, 0, 1, 1)),
         List.of(TOPIC),
         List.of(GROUP),
         List.of(ROOT, LEFT, RIGHT, MERGED),

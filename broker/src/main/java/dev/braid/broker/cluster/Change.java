@@ -27,9 +27,9 @@ public sealed interface Change {
   @Tag(4)
   record LogPlaced(int log, List<ReplicaId> wanted) implements Change {}
 
-  /** A leader's report of its log, whose members last changed at entry {@code since}. */
+  /** A leader's report of its log, whose members last changed at {@code membersIndex}. */
   @Tag(5)
-  record LogLed(int log, int leader, int term, long since, List<ReplicaId> voters)
+  record LogLed(int log, int leader, int term, long membersIndex, List<ReplicaId> voters)
       implements Change {}
 
   /** Creates a topic, or with no lanes, alters it. */

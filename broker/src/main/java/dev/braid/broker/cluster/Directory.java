@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,7 +51,6 @@ public final class Directory {
       long catalogVersion,
       int lastId,
       long lastLaneNumber,
-      List<Change.LogLed> reports,
       List<Departure> departures,
       List<Unconfirmed> unconfirmed,
       ClusterView view) {
@@ -63,13 +63,6 @@ public final class Directory {
   private final Map<Integer, GroupInfo> groups = new TreeMap<>();
   private final Lineage lineage = new Lineage();
   private final Routing routing = new Routing(this);
-
-  /**
-   * Each log's latest report of its leader and voters. An earlier one may yet arrive, by another
-   * connection.
-   */
-  private final Map<Integer, Change.LogLed> reports = new TreeMap<>();
-
   private final List<Departure> departures = new ArrayList<>();
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final ArrayDeque<Change> recent = new ArrayDeque<>();
@@ -81,9 +74,8 @@ public final class Directory {
   private long lastLaneNumber = -1;
 
   public void restore(Image image) {
-    Stream.of(nodes, logs, topics, groups, reports).forEach(Map::clear);
+    Stream.of(nodes, logs, topics, groups).forEach(Map::clear);
     recent.clear();
-    image.reports.forEach(led -> reports.put(led.log(), led));
     departures.clear();
     departures.addAll(image.departures);
     unconfirmed.clear();
@@ -104,14 +96,7 @@ public final class Directory {
 
   public Image image() {
     return new Image(
-        founding,
-        catalogVersion,
-        lastId,
-        lastLaneNumber,
-        List.copyOf(reports.values()),
-        departures(),
-        unconfirmed(),
-        view());
+        founding, catalogVersion, lastId, lastLaneNumber, departures(), unconfirmed(), view());
   }
 
   public ClusterView view() {
@@ -143,10 +128,9 @@ public final class Directory {
     if (Collections.disjoint(log.replicas(), led.voters())) {
       return false; // The log has since been founded afresh.
     }
+    // An earlier report may yet arrive, by another connection.
     return led.term() > log.term()
-        || (led.term() == log.term()
-            && led.since() >= reports.get(led.log()).since()
-            && !led.voters().equals(log.voters()));
+        || (led.term() == log.term() && led.membersIndex() > log.membersIndex());
   }
 
   public void apply(Change change) {
@@ -168,12 +152,10 @@ public final class Directory {
       case Change.LogPlaced placed ->
           logs.merge(
               placed.log(),
-              new LogInfo(placed.log(), placed.wanted(), placed.wanted(), Ids.NO_NODE, 0),
-              (old, afresh) -> old.term() == 0 ? afresh : asPlaced(old, placed.wanted()));
-      case Change.LogLed led when isNews(led) -> {
-        logs.put(led.log(), asLed(logs.get(led.log()), led));
-        reports.put(led.log(), led);
-      }
+              LogInfo.founding(placed.log(), placed.wanted()),
+              (old, afresh) -> old.term() == 0 ? afresh : old.withWanted(placed.wanted()));
+      case Change.LogLed led when isNews(led) ->
+          logs.put(led.log(), asLed(logs.get(led.log()), led));
       case Change.LanesSealed sealed when isNews(sealed) -> lineage.seal(sealed.seal());
       case Change.LaneRetired retired when isNews(retired) -> lineage.retire(retired.lane());
       case Change.LeasesEnded ended -> departures.remove(ended.departure());
@@ -183,25 +165,22 @@ public final class Directory {
     }
   }
 
-  /**
-   * If a move is called off, its new replica may be voting already. So that counts as a voter until
-   * the log's leader reports.
-   */
-  private static LogInfo asPlaced(LogInfo log, List<ReplicaId> wanted) {
-    List<ReplicaId> voters =
-        log.voters().containsAll(wanted) && !log.isSettled() ? log.replicas() : log.voters();
-    return new LogInfo(log.id(), wanted, voters, log.leader(), log.term());
+  private LogInfo asLed(LogInfo log, Change.LogLed led) {
+    List<ReplicaId> wanted = log.wanted().stream().map(it -> reconcile(it, log, led)).toList();
+    return new LogInfo(
+        log.id(), wanted, led.voters(), led.membersIndex(), led.leader(), led.term());
   }
 
-  /** A replica that was wanted back too late has been removed, and can return only as a new one. */
-  private LogInfo asLed(LogInfo log, Change.LogLed led) {
-    List<ReplicaId> wanted = new ArrayList<>(log.wanted());
-    wanted.replaceAll(
-        it ->
-            log.voters().contains(it) && !led.voters().contains(it)
-                ? new ReplicaId(it.node(), version)
-                : it);
-    return new LogInfo(log.id(), List.copyOf(wanted), led.voters(), led.leader(), led.term());
+  /**
+   * The controller may change its mind after the leader has acted. If the node that it wants has a
+   * voter already, that is the one to keep. If the voter that it wants back has been removed, that
+   * can return only as a new replica.
+   */
+  private ReplicaId reconcile(ReplicaId wanted, LogInfo log, Change.LogLed led) {
+    return led.voters().stream()
+        .filter(voter -> voter.node() == wanted.node())
+        .max(Comparator.naturalOrder())
+        .orElse(log.voters().contains(wanted) ? new ReplicaId(wanted.node(), version) : wanted);
   }
 
   private void changeCatalog(Change change) {

@@ -167,6 +167,7 @@ public final class Broker implements Connection.Listener {
   private void tidy() {
     dispatcher.closeIdle();
     node.clock().tick();
+    replicas.deleteReplaced();
     node.loop().schedule(node.loop().untilNext(TIDY_NANOS), this::tidy);
   }
 

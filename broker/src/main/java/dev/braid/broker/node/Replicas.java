@@ -1,12 +1,12 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
 import dev.braid.broker.group.Roster;
 import dev.braid.log.LogMessage;
+import dev.braid.log.Members;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
@@ -68,32 +68,41 @@ public final class Replicas {
       hosted
           .get(Ids.CONTROLLER_LOG)
           .replica
-          .direct(new LogInfo(Ids.CONTROLLER_LOG, founders, founders, Ids.NO_NODE, 0), 0);
+          .direct(LogInfo.founding(Ids.CONTROLLER_LOG, founders), 0);
     }
   }
 
   public void onDirectoryChanged() {
-    Directory directory = node.directory();
-    for (LogInfo log : directory.logs()) {
-      for (ReplicaId replica : log.replicas()) {
-        if (replica.node() == node.id()) {
-          host(log.id(), replica.generation());
-        }
-      }
-      Hosted here = hosted.get(log.id());
-      // Until its log has settled without it, a replica may be a voter that the directory has yet
-      // to hear of.
-      if (here != null
-          && here.id.generation() <= directory.version()
-          && log.isSettled()
-          && !log.voters().contains(here.id)) {
-        drop(log.id());
-      } else if (here != null && (log.term() > 0 || here.id.generation() <= directory.version())) {
-        // A directory that is older than the replica may name founders that were since given up on.
-        here.replica.direct(log, directory.version());
+    node.directory().logs().forEach(this::follow);
+    leaders().forEach(Leader::onDirectoryChanged);
+  }
+
+  /** A replica's own log decides whether it may be deleted, so that is asked again and again. */
+  void deleteReplaced() {
+    List.copyOf(hosted.keySet()).forEach(id -> node.directory().log(id).ifPresent(this::follow));
+  }
+
+  /** A node has one replica of a log at most, so a new one waits until the old one may go. */
+  private void follow(LogInfo log) {
+    direct(log);
+    if (hosted.containsKey(log.id()) && hosted.get(log.id()).replica.mayBeDeleted()) {
+      drop(log.id());
+    }
+    for (ReplicaId replica : log.replicas()) {
+      if (replica.node() == node.id() && !hosted.containsKey(log.id())) {
+        host(log.id(), replica.generation());
+        direct(log);
       }
     }
-    leaders().forEach(Leader::onDirectoryChanged);
+  }
+
+  private void direct(LogInfo log) {
+    Hosted here = hosted.get(log.id());
+    long version = node.directory().version();
+    // A directory that is older than the replica may name founders that were since given up on.
+    if (here != null && (log.term() > 0 || here.id.generation() <= version)) {
+      here.replica.direct(log, version);
+    }
   }
 
   private void host(int log, long generation) {
@@ -148,7 +157,24 @@ public final class Replicas {
     Hosted here = hosted.get(message.log());
     if (here != null && here.id.generation() == message.toGeneration()) {
       here.replica.receive(new ReplicaId(from, message.fromGeneration()), message.message());
+    } else if (message.message() instanceof LogMessage.Inquire inquire && wasDeleted(message)) {
+      // A learner may be deleted while it is still a member, and so a witness.
+      var empty = LogMessage.Testimony.ofEmpty(inquire.nonce(), 0);
+      node.peers()
+          .send(
+              from,
+              new PeerMessage.OfLog(
+                  message.log(), message.toGeneration(), message.fromGeneration(), empty));
     }
+  }
+
+  private boolean wasDeleted(PeerMessage.OfLog message) {
+    ReplicaId addressee = new ReplicaId(node.id(), message.toGeneration());
+    return addressee.generation() <= node.directory().version()
+        && node.directory()
+            .log(message.log())
+            .filter(log -> log.term() > 0 && !log.replicas().contains(addressee))
+            .isPresent();
   }
 
   /** Null unless this node leads the log. */
@@ -200,31 +226,19 @@ public final class Replicas {
     Stream<Change> led =
         hosted.entrySet().stream()
             .filter(it -> it.getValue().replica.isServing())
-            .map(
-                it ->
-                    new Change.LogLed(
-                        it.getKey(),
-                        node.id(),
-                        it.getValue().replica.term(),
-                        it.getValue().replica.views().getFirst().index(),
-                        votersOf(it.getKey(), it.getValue().replica)));
+            .flatMap(it -> reportOf(it.getKey(), it.getValue().replica));
     return Stream.concat(led, leaders().flatMap(Leader::news))
         .filter(node.directory()::isNews)
         .toList();
   }
 
-  /**
-   * The log's voters, and any other member that the directory lists as one, or it would be deleted
-   * too soon.
-   */
-  private List<ReplicaId> votersOf(int log, Replica replica) {
-    List<ReplicaId> members =
-        replica.views().stream().flatMap(view -> view.all().stream()).toList();
-    Stream<ReplicaId> listed =
-        node.directory().log(log).stream().flatMap(it -> it.voters().stream());
-    return Stream.concat(replica.voters().stream(), listed.filter(members::contains))
-        .distinct()
-        .toList();
+  /** Four voters last for one commit, which is not worth a change to every node's directory. */
+  private Stream<Change> reportOf(int log, Replica leader) {
+    Members members = leader.views().getFirst();
+    return members.voters().size() > node.directory().founding().replicas()
+        ? Stream.empty()
+        : Stream.of(
+            new Change.LogLed(log, node.id(), leader.term(), members.index(), members.voters()));
   }
 
   public NodeReport report() {

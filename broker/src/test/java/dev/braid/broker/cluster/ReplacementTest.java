@@ -24,13 +24,12 @@ class ReplacementTest {
   }
 
   @Test
-  void theNewcomerIsKeptUntilALeaderSaysThatItDoesNotVote() {
-    assertThat(log().isSettled()).isFalse();
-    assertThat(log().replicas()).contains(NEWCOMER);
+  void aNewcomerThatVotesAlreadyIsKeptWhenItsNodeIsChosenAgain() {
+    directory.apply(new Change.LogPlaced(1, List.of(A, B, new ReplicaId(NEWCOMER.node(), 5))));
 
-    directory.apply(new Change.LogLed(1, 1, 1, 0, List.of(A, B, OUTGOING)));
+    directory.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
 
-    assertThat(log().isSettled()).isTrue();
+    assertThat(log().replicas()).containsExactly(A, B, NEWCOMER);
   }
 
   @Test
@@ -46,7 +45,7 @@ class ReplacementTest {
     directory.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
     directory.restore(directory.image());
 
-    directory.apply(new Change.LogLed(1, 1, 1, 20, List.of(A, B)));
+    directory.apply(new Change.LogLed(1, 1, 1, 20, List.of(A, B, OUTGOING)));
 
     assertThat(log().wanted()).containsExactly(A, B, NEWCOMER);
     assertThat(log().isSettled()).isTrue();

@@ -31,6 +31,9 @@ final class Followers {
   private final Consumer<Entry> onUnreadable;
   private final Map<ReplicaId, Follower> followers = new HashMap<>();
 
+  /** Null unless a learner has yet to acknowledge its promotion. */
+  Promotion promotion;
+
   Followers(ReplicaContext context, Tail tail, Archive archive, Consumer<Entry> onUnreadable) {
     this.context = context;
     this.tail = tail;
@@ -59,7 +62,10 @@ final class Followers {
                     request.getTerm(), previous, request.getCommitIndex(), flow, false, frames));
     Entry first = tail.entry(previous.index() + 1);
     // Guard: MicroRaft would send the same entries every 100 ms, and jam a slow link for good.
-    if (count == 0 || follower.loading || follower.unansweredTerm == request.getTerm()) {
+    if (count == 0
+        || follower.loading
+        || follower.unansweredTerm == request.getTerm()
+        || isWithheldFrom(to)) {
       send.accept(List.of());
     } else if (first == null || (first.frame() == null && !archive.keeps(first.segment()))) {
       sendGap(to, request.getTerm(), archive.latest().point(), flow);
@@ -83,6 +89,10 @@ final class Followers {
             }
           });
     }
+  }
+
+  boolean isWithheldFrom(ReplicaId follower) {
+    return promotion != null && promotion.isWithheldFrom(follower);
   }
 
   /** Whether it is answering, and so is another, with which entries can commit. */

@@ -76,7 +76,7 @@ final class Outgoing implements Transport {
                   success.getLastLogIndex(),
                   success.getFlowControlSequenceNumber(),
                   owner.standing()));
-      case AppendEntriesFailureResponse _ when probedByGap -> owner.onGap(to);
+      case AppendEntriesFailureResponse _ when probedByGap -> onGap(to, term);
       case AppendEntriesFailureResponse failure ->
           sendOnceDurable(
               to,
@@ -94,6 +94,12 @@ final class Outgoing implements Transport {
         }
       }
     }
+  }
+
+  /** A leader that heard nothing during the refill would step down, and be elected again. */
+  private void onGap(ReplicaId leader, int term) {
+    context.send(leader, new LogMessage.Syncing(term));
+    owner.onGap(leader);
   }
 
   /** A leader's chosen heir is known to have a sound disk, so it syncs while its voters do. */

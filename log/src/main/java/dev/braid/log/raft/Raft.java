@@ -27,6 +27,7 @@ import io.microraft.report.RaftNodeReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 
 /**
@@ -71,8 +72,8 @@ public final class Raft {
   private final Followers followers;
   private final Outgoing outgoing;
   private long syncAskedUpTo;
-
   private boolean stopped;
+  private boolean needsRestart;
 
   public Raft(ReplicaContext context, Tail tail, Archive archive, Owner owner) {
     this.context = context;
@@ -80,19 +81,16 @@ public final class Raft {
 
     this.owner = owner;
     this.followers = new Followers(context, tail, archive, this::onUnreadable);
-    this.timekeeper = new Timekeeper(context, this::afterTasks, this::transfer);
+    this.timekeeper = new Timekeeper(context, this::afterTasks, this::node);
     this.storage = new RaftStorage(tail, this::commitIndex, this::commit);
     this.outgoing = new Outgoing(context, this, owner, tail, storage, followers);
-    long restored = tail.last().index() - archive.latest().point().index();
-    check(
-        restored <= context.settings().tailEntries() + Timekeeper.PENDING_ENTRIES,
-        "the tail fits MicroRaft's ring");
+    int restored = tail.entriesAfter(archive.latest().point().index()).size();
     this.node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
                 .setGroupId(context.log())
                 .setRestoredState(storage.restore(context.self(), archive.latest()))
-                .setConfig(Timekeeper.config(context.settings()))
+                .setConfig(Timekeeper.config(context.settings(), restored))
                 .setClock(timekeeper)
                 .setExecutor(timekeeper)
                 .setRandom(context.host().random())
@@ -107,10 +105,19 @@ public final class Raft {
     this.earlyElection = new EarlyElection(context, timekeeper, node);
   }
 
+  private RaftNodeImpl node() {
+    return node;
+  }
+
   private void onReport(RaftNodeReport report) {
-    if (report.getReason() == RaftNodeReport.RaftNodeReportReason.TAKE_SNAPSHOT) {
-      ringGuard.afterSnapshot();
-    }
+    storage.guarded(
+        () -> {
+          RaftNodeReport.RaftNodeReportReason reason = report.getReason();
+          check(reason != RaftNodeReport.RaftNodeReportReason.FATAL_FAILURE, "MicroRaft runs");
+          if (reason == RaftNodeReport.RaftNodeReportReason.TAKE_SNAPSHOT) {
+            ringGuard.afterSnapshot();
+          }
+        });
   }
 
   private void onUnreadable(Entry entry) {
@@ -126,6 +133,11 @@ public final class Raft {
   public void stop() {
     stopped = true;
     timekeeper.stop();
+  }
+
+  /** Whether it has stopped itself, and should be replaced by a new one on the same log. */
+  public boolean needsRestart() {
+    return needsRestart;
   }
 
   public boolean isLeader() {
@@ -185,25 +197,39 @@ public final class Raft {
   public void propose(byte[] body) {
     check(isAtRest(), "one entry is proposed at a time");
     storage.proposing = body;
-    check(
-        !node.replicate(Entry.Kind.DATA).isCompletedExceptionally(),
-        "a leader at rest takes an entry");
+    check(isAccepted(node.replicate(Entry.Kind.DATA)), "a leader at rest takes an entry");
   }
 
   /** Does nothing, and returns false, while another change is uncommitted. */
   public boolean changeMembers(MemberChange.Step step, ReplicaId subject) {
     RaftGroupMembersState members = state.committedGroupMembers();
-    if (members == state.effectiveGroupMembers() && transfer() == null) {
-      // Guard: with four voters MicroRaft commits on two copies, which need not meet an election's
-      // three.
-      check(
-          step != MemberChange.Step.PROMOTE || members.votingMemberCount() < 3,
-          "a log never has four voters");
-      return !node.changeMembership(
-              new Endpoint(subject), RaftStorage.modeOf(step), members.getLogIndex())
-          .isCompletedExceptionally();
+    if (members != state.effectiveGroupMembers() || transfer() != null) {
+      return false;
+    } else if (members.isVotingMember(new Endpoint(subject))) {
+      check(members.votingMemberCount() == 4, "a voter leaves only after its replacement votes");
+    } else if (step == MemberChange.Step.PROMOTE) {
+      check(isAtRest() && members.votingMemberCount() == 3, "three voters at rest gain a fourth");
+      Point entry = new Point(state.term(), tail.last().index() + 1);
+      followers.promotion = new Promotion(subject, entry, context.nanos());
     }
-    return false;
+    boolean accepted =
+        isAccepted(
+            node.changeMembership(
+                new Endpoint(subject), RaftStorage.modeOf(step), members.getLogIndex()));
+    check(accepted || step != MemberChange.Step.PROMOTE, "a leader at rest takes a promotion");
+    return accepted;
+  }
+
+  /** Guard: an exception in a call comes back as the cause of an ordinary refusal. */
+  private boolean isAccepted(CompletableFuture<?> call) {
+    if (call.isCompletedExceptionally() && call.exceptionNow().getCause() != null) {
+      throw failure(call.exceptionNow());
+    }
+    return !call.isCompletedExceptionally();
+  }
+
+  private AssertionError failure(Throwable cause) {
+    return new AssertionError("log " + context.log() + " failed inside MicroRaft", cause);
   }
 
   /**
@@ -212,7 +238,7 @@ public final class Raft {
    */
   public void tryTransfer(ReplicaId target) {
     if (isAtRest() && matchIndex(target) == tail.last().index()) {
-      var _ = node.transferLeadership(new Endpoint(target));
+      var _ = isAccepted(node.transferLeadership(new Endpoint(target)));
     }
   }
 
@@ -312,8 +338,29 @@ public final class Raft {
       follower(from).unfitAt = appended.standing().fit() ? follower(from).unfitAt : context.nanos();
       follower(from).onAnswer(appended.flow());
     }
+    if (isLeader() && wouldCommitOnAMinority()) {
+      context.marks().hit("log.commit_awaits_three");
+      tail.whenDurable(() -> countCopy(from, appended));
+    } else {
+      countCopy(from, appended);
+    }
+  }
+
+  /**
+   * Guard: with four voters MicroRaft commits on two copies, which the next membership's majority
+   * need not include. So it is not told of the leader's copy, and is told of a follower's only once
+   * the leader's is synced. Its two copies are then three.
+   */
+  private boolean wouldCommitOnAMinority() {
+    return state.logReplicationQuorumSize() < state.leaderElectionQuorumSize();
+  }
+
+  private void countCopy(ReplicaId from, LogMessage.Appended appended) {
     hand(from, appended, List.of());
-    if (isLeader() && matchIndex(from) > 0 && matchIndex(from) < tail.last().index()) {
+    if (isLeader()
+        && matchIndex(from) > 0
+        && matchIndex(from) < tail.last().index()
+        && !followers.isWithheldFrom(from)) {
       // The answer to a resend frees the follower, but MicroRaft would wait for a heartbeat.
       timekeeper.execute(() -> node.sendAppendEntriesRequest(new Endpoint(from)));
     }
@@ -341,8 +388,12 @@ public final class Raft {
 
   private void afterTasks() {
     if (storage.failure != null) {
-      throw new AssertionError(
-          "log " + context.log() + " failed inside MicroRaft", storage.failure);
+      throw failure(storage.failure);
+    } else if (followers.promotion != null) {
+      settle(followers.promotion);
+    } else if (isRingFull()) {
+      context.marks().hit("log.ring_grown");
+      stopForRestart();
     }
     timekeeper.observe(state.term(), state.leader() != null, isLeader());
     if (isLeader()
@@ -353,14 +404,45 @@ public final class Raft {
     } else if (!isLeader()) {
       syncAskedUpTo = 0;
     }
-    if (!stopped) {
+    if (!stopped || needsRestart) {
       owner.onChange();
     }
   }
 
+  private void settle(Promotion promotion) {
+    if (state.term() > promotion.entry().term()) {
+      followers.promotion = null; // A later leader may have counted this copy.
+    } else if (isLeader() && matchIndex(promotion.learner()) >= promotion.entry().index()) {
+      followers.promotion = null;
+      timekeeper.execute(node::broadcastAppendEntriesRequest);
+    } else if (!isLeader() || promotion.hasTimedOut(context.nanos())) {
+      check(tail.last().equals(promotion.entry()), "nothing follows a withheld promotion");
+      check(commitIndex() < promotion.entry().index(), "a withheld promotion is uncommitted");
+      context.marks().hit("log.promotion_dropped");
+      followers.promotion = null;
+      stopForRestart();
+      tail.truncateFrom(promotion.entry().index());
+    }
+  }
+
+  /**
+   * Guard: each term that fails to commit adds an entry to MicroRaft's ring, and once that is full
+   * no leader can ever write another. A restart allocates a larger one.
+   */
+  private boolean isRingFull() {
+    return state.log().availableCapacity() == 0;
+  }
+
+  private void stopForRestart() {
+    stop();
+    needsRestart = true;
+  }
+
   private void countOwnCopy() {
     LeaderState leader = state.leaderState();
-    if (leader != null && tail.durableIndex() > leader.flushedLogIndex()) {
+    if (leader != null
+        && tail.durableIndex() > leader.flushedLogIndex()
+        && !wouldCommitOnAMinority()) {
       leader.flushedLogIndex(tail.durableIndex());
       node.tryAdvanceCommitIndex();
     }

@@ -6,6 +6,7 @@ import dev.braid.log.Ticks;
 import dev.braid.protocol.port.Clock;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeadershipTransferState;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.HeartbeatTask;
@@ -33,12 +34,12 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   /** Longer than the heartbeat's period, so a task is due in any such time. */
   private static final long STALL_NANOS = 150 * Clock.MILLISECOND;
 
-  /** The most entries that may be uncommitted. One is usual. */
-  static final int PENDING_ENTRIES = 256;
+  /** The room in MicroRaft's ring for more uncommitted entries. One is usual. */
+  private static final int PENDING_ENTRIES = 256;
 
   private final ReplicaContext context;
   private final Runnable afterTasks;
-  private final Supplier<LeadershipTransferState> transfer;
+  private final Supplier<RaftNodeImpl> node;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private int term;
   private int failedTerms;
@@ -52,26 +53,26 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   private boolean running;
   private boolean stopped;
 
-  Timekeeper(
-      ReplicaContext context, Runnable afterTasks, Supplier<LeadershipTransferState> transfer) {
+  Timekeeper(ReplicaContext context, Runnable afterTasks, Supplier<RaftNodeImpl> node) {
     this.context = context;
     this.afterTasks = afterTasks;
-    this.transfer = transfer;
+    this.node = node;
     this.readAt = context.nanos();
   }
 
   /**
    * In our time: a heartbeat every 100 ms, an election after 700 ms without one, and 200 ms for
-   * each.
+   * each. The ring has room for the entries that are restored, however many.
    */
-  static RaftConfig config(LogSettings settings) {
+  static RaftConfig config(LogSettings settings, int restoredEntries) {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
         .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_SECONDS)
         .setLeaderElectionTimeoutMillis(ELECTION_MILLIS * SPEED)
         .setRaftNodeReportPublishPeriodSecs(86_400)
         .setCommitCountToTakeSnapshot(settings.tailEntries())
-        .setMaxPendingLogEntryCount(PENDING_ENTRIES)
+        .setMaxPendingLogEntryCount(
+            PENDING_ENTRIES + Math.max(0, restoredEntries - settings.tailEntries()))
         .setAppendEntriesRequestBatchSize(256)
         .setTransferSnapshotsFromFollowersEnabled(false)
         .build();
@@ -126,13 +127,33 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
     advance();
     tasks.add(task);
     if (!running) {
-      running = true;
-      while (!tasks.isEmpty()) {
-        tasks.poll().run();
+      try {
+        running = true;
+        while (!tasks.isEmpty()) {
+          TaskRunner.run(tasks.poll(), node.get());
+        }
+        running = false;
+        afterTasks.run();
+      } catch (Throwable cause) {
+        throw fail(cause);
       }
-      running = false;
-      afterTasks.run();
     }
+  }
+
+  /** The caller may be MicroRaft, which would catch the error. So the loop throws it too. */
+  private Error fail(Throwable cause) {
+    Error error =
+        cause instanceof Error it
+            ? it
+            : new AssertionError("log " + context.log() + " failed: " + cause, cause);
+    stop();
+    context
+        .loop()
+        .execute(
+            () -> {
+              throw error;
+            });
+    return error;
   }
 
   @Override
@@ -174,9 +195,9 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
 
   /** Guard: a transfer's retry outlives it, and would then report an error or drive the next. */
   private Runnable tied(Runnable retry) {
-    LeadershipTransferState own = transfer.get();
+    LeadershipTransferState own = node.get().state().leadershipTransferState();
     return () -> {
-      if (transfer.get() == own) {
+      if (node.get().state().leadershipTransferState() == own) {
         retry.run();
       }
     };

@@ -1,6 +1,6 @@
 package dev.braid.log.replica;
 
-import dev.braid.protocol.model.Ids;
+import dev.braid.log.Members;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
@@ -12,12 +12,28 @@ import java.util.List;
  */
 record Directive(LogInfo info, long version) {
   static Directive none(int log) {
-    return new Directive(new LogInfo(log, List.of(), List.of(), Ids.NO_NODE, 0), 0);
+    return new Directive(LogInfo.founding(log, List.of()), 0);
   }
 
   /** Whether the log has yet to form, and is to be founded by this replica among others. */
   boolean isFounder(ReplicaId replica) {
     return info.term() == 0 && info.voters().contains(replica);
+  }
+
+  /** Whether the directory has known of the replica, and no longer lists it. */
+  boolean hasDropped(ReplicaId replica) {
+    return replica.generation() <= version && !info.replicas().contains(replica);
+  }
+
+  /**
+   * Whether a replica's removal is committed: it is missing from a membership that is later than
+   * each of these that has it. Being dropped proves nothing, since the controller may give up on a
+   * learner just as its leader promotes it.
+   */
+  boolean provesRemoved(ReplicaId replica, List<Members> views) {
+    return hasDropped(replica)
+        && views.stream()
+            .noneMatch(it -> it.all().contains(replica) && it.index() >= info.membersIndex());
   }
 
   /** Where a log with these members should be; or nothing, if the directory is too old to say. */

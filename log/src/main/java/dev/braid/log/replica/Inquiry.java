@@ -93,17 +93,12 @@ final class Inquiry {
       boolean majority =
           2 * members.voters().stream().filter(this::knows).count() > members.voters().size();
       if (mayHaveVoted || !majority) {
-        // Two voters are halfway through a replacement, and the learner may already be the third.
-        witnesses.addAll(members.voters().size() == 2 ? members.all() : members.voters());
+        // A learner hears of its promotion first, and so may already have stood for election.
+        witnesses.addAll(members.all());
       }
     }
     // A removal that the directory knows of is committed, and that replica may have been deleted.
-    if (info.term() > 0
-        && witnesses.removeIf(
-            it ->
-                it.generation() <= directive.version()
-                    && !hints.contains(it)
-                    && views.stream().anyMatch(members -> !members.all().contains(it)))) {
+    if (witnesses.removeIf(it -> !views.isEmpty() && directive.provesRemoved(it, views))) {
       context.marks().hit("log.witness_gone");
       witnesses.addAll(info.voters());
     }

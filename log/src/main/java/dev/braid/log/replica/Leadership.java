@@ -9,8 +9,8 @@ import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
 
 /**
- * What a leader does for its log during one term, besides replicating entries. It either hands the
- * lead to a better replica or changes the log's members, and never both at once.
+ * What a leader does for its log during one term, besides replicating entries. It hands the lead to
+ * a better replica, or changes the log's members. It begins no change during a hand-over.
  */
 final class Leadership {
   private final Tail tail;
@@ -38,10 +38,9 @@ final class Leadership {
 
   /** The commit index or a follower's progress may have changed. */
   void onChange(Members members) {
+    membership.stepIfAtRest(members);
     if (handOver.isUnderWay()) {
       handOver.tryToFinish();
-    } else {
-      membership.promoteIfAtRest(members);
     }
   }
 
@@ -49,11 +48,11 @@ final class Leadership {
     followers.tick(members, lastIndexAtTick);
     handOver.observeLoad(lastIndexAtTick);
     lastIndexAtTick = tail.last().index();
-    membership.cancelPromotion();
+    membership.setWanted(wanted);
     if (handOver.isUnderWay()) {
       handOver.abandonIfLate();
-    } else if (!handOver.beginIfWorthwhile(members, wanted, own, slowDisk) && !wanted.isEmpty()) {
-      membership.stepTowards(members, wanted);
+    } else if (!handOver.beginIfWorthwhile(members, wanted, own, slowDisk)) {
+      membership.step(members);
     }
   }
 }

@@ -6,16 +6,21 @@ import dev.braid.log.raft.Raft;
 import dev.braid.log.store.MemberChange;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a log's members towards those that the controller wants, one step at a time.
+ * Moves a log's members towards those that the controller wants, by single-server changes.
  *
- * <p>A replacement never has four voters: add a learner, catch it up, remove the old voter,
- * promote.
+ * <pre>
+ * 3 voters ─ADD_LEARNER─▶ 3 voters and a learner ─PROMOTE─▶ 4 voters ─REMOVE─▶ 3 voters
+ * </pre>
+ *
+ * <p>Every step survives the loss of one node or one zone ({@code models/membership.pml}). For a
+ * zone, that needs the removal to be written in the same task that commits the promotion.
  */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -24,6 +29,9 @@ final class Membership {
   private final ReplicaContext context;
   private final Raft raft;
   private final FollowerProgress followers;
+
+  /** Empty while the directory is too old to say. */
+  private List<ReplicaId> wanted = List.of();
 
   /** The learner to promote once nothing is uncommitted; or null. */
   private ReplicaId promoting;
@@ -34,45 +42,65 @@ final class Membership {
     this.followers = followers;
   }
 
-  void stepTowards(Members members, List<ReplicaId> wanted) {
-    Optional<ReplicaId> stray =
-        members.learners().stream().filter(it -> !wanted.contains(it)).findFirst();
-    Optional<ReplicaId> absent =
-        wanted.stream().filter(it -> !members.all().contains(it)).findFirst();
-    Optional<ReplicaId> ready = members.learners().stream().filter(this::hasCaughtUp).findFirst();
-    Optional<ReplicaId> leaving =
-        members.voters().stream()
-            .filter(it -> !wanted.contains(it) && !it.equals(context.self()))
-            .findFirst();
-    if (stray.isPresent()) {
-      change(MemberChange.Step.REMOVE, stray.get());
+  /** At each tick. A promotion is decided afresh each time. */
+  void setWanted(List<ReplicaId> replicas) {
+    wanted = replicas;
+    promoting = null;
+  }
+
+  /** Adds or removes a learner, or decides to promote one. */
+  void step(Members members) {
+    if (wanted.isEmpty() || hasSurplusVoter(members)) {
+      return;
     } else if (members.learners().isEmpty()) {
-      absent.ifPresent(it -> change(MemberChange.Step.ADD_LEARNER, it));
-    } else if (ready.isPresent() && members.voters().size() < wanted.size()) {
-      promoting = ready.get();
-    } else if (ready.isPresent() && leaving.isPresent() && othersKeepUp(members, leaving.get())) {
-      change(MemberChange.Step.REMOVE, leaving.get());
+      wanted.stream()
+          .filter(it -> !members.voters().contains(it))
+          .findFirst()
+          .ifPresent(it -> change(MemberChange.Step.ADD_LEARNER, it));
+      return;
+    }
+    ReplicaId learner = members.learners().getFirst();
+    if (!wanted.contains(learner)) {
+      change(MemberChange.Step.REMOVE, learner);
+    } else if (hasCaughtUp(learner) && canSpareAVoter(members)) {
+      promoting = learner;
     }
   }
 
-  /** Any sooner, an earlier entry could commit on a replica that thinks itself a learner. */
-  void promoteIfAtRest(Members members) {
-    if (promoting != null && raft.isAtRest() && members.learners().contains(promoting)) {
+  /**
+   * Promotes, or removes the outgoing voter, if nothing is uncommitted. Any sooner, an earlier
+   * entry could commit on a replica that thinks itself a learner.
+   */
+  void stepIfAtRest(Members members) {
+    if (hasSurplusVoter(members) && raft.isAtRest()) {
+      outgoing(members).ifPresent(it -> change(MemberChange.Step.REMOVE, it));
+    } else if (promoting != null && raft.isAtRest() && members.learners().contains(promoting)) {
       ReplicaId learner = promoting;
       promoting = null;
       change(MemberChange.Step.PROMOTE, learner);
     }
   }
 
-  /** A promotion is decided afresh at each tick. */
-  void cancelPromotion() {
-    promoting = null;
+  private boolean hasSurplusVoter(Members members) {
+    return !wanted.isEmpty() && members.voters().size() > wanted.size();
   }
 
-  /** Until the promotion, every commit needs both of the voters that are left. */
-  private boolean othersKeepUp(Members members, ReplicaId leaving) {
+  /** Of two unwanted voters, the one that lags. A leader hands over rather than remove itself. */
+  private Optional<ReplicaId> outgoing(Members members) {
     return members.voters().stream()
-        .allMatch(it -> it.equals(leaving) || it.equals(context.self()) || hasCaughtUp(it));
+        .filter(it -> !wanted.contains(it) && !it.equals(context.self()))
+        .min(Comparator.comparing(this::hasCaughtUp));
+  }
+
+  /** Whether there is a voter to remove, and the others are keeping up. */
+  private boolean canSpareAVoter(Members members) {
+    return outgoing(members)
+        .filter(
+            leaving ->
+                members.voters().stream()
+                    .allMatch(
+                        it -> it.equals(leaving) || it.equals(context.self()) || hasCaughtUp(it)))
+        .isPresent();
   }
 
   private boolean hasCaughtUp(ReplicaId peer) {

@@ -136,6 +136,9 @@ final class OpenLog implements Raft.Owner {
   }
 
   void tick() {
+    if (raft != null && raft.needsRestart()) {
+      join();
+    }
     lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
     scrubber.tick(applier.members().all());
     if (leadership != null) {

@@ -2,7 +2,6 @@ package dev.braid.log.replica;
 
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
-import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Standing;
 import dev.braid.log.Ticks;
@@ -88,6 +87,21 @@ public final class Replica {
     directive = new Directive(info, version);
   }
 
+  /**
+   * Whether the directory has dropped it, and it is no voter: either its own log has no entry that
+   * makes it one, or its removal is committed. A founder is dropped only once it has been removed,
+   * or its log has been founded afresh.
+   */
+  public boolean mayBeDeleted() {
+    ReplicaId self = context.self();
+    if (recovering || !directive.hasDropped(self)) {
+      return false;
+    }
+    List<Members> views = views();
+    return views.stream().noneMatch(it -> it.index() > 0 && it.voters().contains(self))
+        || directive.provesRemoved(self, views);
+  }
+
   /** Passes on what the node knows of itself. */
   public void setStanding(Standing value) {
     standing = value;
@@ -135,7 +149,7 @@ public final class Replica {
 
   private void testify(ReplicaId to, long nonce) {
     if (open == null) {
-      context.send(to, new LogMessage.Testimony(nonce, termWhileEmpty, Point.START, List.of()));
+      context.send(to, LogMessage.Testimony.ofEmpty(nonce, termWhileEmpty));
     } else {
       // Once synced, or a power cut could leave the asker waiting for an entry that nobody has.
       var testimony =

@@ -1,7 +1,5 @@
 package dev.braid.log.store;
 
-import static dev.braid.protocol.Invariant.check;
-
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.Ids;
@@ -20,10 +18,9 @@ public record Commit(long index, List<Synced> voters) {
   /** In a frame, each slot has a node, and how many entries that was behind the frame's own. */
   static final int SLOTS_BYTES = SLOTS * 2 * Integer.BYTES;
 
-  public Commit {
-    check(voters.size() <= SLOTS, "a log never has four voters");
-  }
-
+  /**
+   * A fourth voter is left out. It is recorded in the next entry, once another has been removed.
+   */
   void writeSlots(ByteWriter out, long entryIndex) {
     for (int slot = 0; slot < SLOTS; slot++) {
       Synced voter = slot < voters.size() ? voters.get(slot) : VACANT;

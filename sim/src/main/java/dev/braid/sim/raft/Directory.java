@@ -1,6 +1,6 @@
 package dev.braid.sim.raft;
 
-import dev.braid.protocol.model.Ids;
+import dev.braid.log.Members;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ final class Directory {
   private final List<LogInfo> versions = new ArrayList<>();
 
   Directory(List<ReplicaId> founders) {
-    versions.add(new LogInfo(LOG, founders, founders, Ids.NO_NODE, 0));
+    versions.add(LogInfo.founding(LOG, founders));
   }
 
   int version() {
@@ -29,8 +29,9 @@ final class Directory {
     return versions.getLast();
   }
 
-  void onReport(int leader, int term, List<ReplicaId> voters) {
-    LogInfo reported = new LogInfo(LOG, latest().wanted(), voters, leader, term);
+  void onReport(int leader, int term, Members members) {
+    LogInfo reported =
+        new LogInfo(LOG, latest().wanted(), members.voters(), members.index(), leader, term);
     if (term >= latest().term() && !reported.equals(latest())) {
       versions.add(reported);
     }
@@ -50,7 +51,6 @@ final class Directory {
   }
 
   private void want(List<ReplicaId> wanted) {
-    LogInfo info = latest();
-    versions.add(new LogInfo(LOG, wanted, info.voters(), info.leader(), info.term()));
+    versions.add(latest().withWanted(wanted));
   }
 }

@@ -82,7 +82,7 @@ final class LogNode implements Connection.Listener {
       Replica replica = tally.replica();
       replica.direct(info, version);
       if (replica.isServing()) {
-        directory.onReport(id, replica.term(), replica.voters());
+        directory.onReport(id, replica.term(), replica.views().getFirst());
       }
     }
     host.loop().schedule(TICK_NANOS, this::tick);

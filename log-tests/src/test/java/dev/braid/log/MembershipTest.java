@@ -1,0 +1,159 @@
+package dev.braid.log;
+
+import static dev.braid.log.Cluster.ROOMY;
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.log.store.Entry;
+import dev.braid.log.store.MemberChange;
+import dev.braid.log.store.MemberChange.Step;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.sim.world.SimDisk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 4 replaces node 3, which is in the same zone. Node 1 leads. */
+class MembershipTest {
+  /** More than a replacement sends between the first message of one step and that of the next. */
+  private static final int MESSAGES_PER_STEP = 24;
+
+  private Cluster cluster;
+
+  @ParameterizedTest(name = "nodes {0}")
+  @ValueSource(strings = {"1", "2", "3", "4", "3 4"})
+  void writesGoOnAfterTheLossOfANodeOrAZoneAtAnyMessage(String lost) {
+    for (Step step : Step.values()) {
+      for (int message = 0; message < MESSAGES_PER_STEP; message++) {
+        beginReplacement();
+        cluster.offer(Integer.MAX_VALUE);
+        List<Node> victims =
+            Arrays.stream(lost.split(" ")).map(id -> cluster.node(Integer.parseInt(id))).toList();
+        runUntilMessage(step, message, victims);
+        victims.forEach(node -> node.machine.losePower());
+
+        cluster.write(10);
+
+        assertThat(cluster.longestStallNanos)
+            .as("lost at message %d of %s", message, step)
+            .isLessThan(3 * SECOND);
+      }
+    }
+  }
+
+  /** That message and all later ones are lost, if they are from or to a victim. */
+  private void runUntilMessage(Step step, int number, List<Node> victims) {
+    int[] sent = {0};
+    cluster.lose =
+        letter -> {
+          sent[0] += sent[0] > 0 || carries(letter, step) ? 1 : 0;
+          return sent[0] > number
+              && (victims.contains(letter.from()) || victims.contains(letter.to()));
+        };
+    cluster.await("the message", () -> sent[0] > number);
+  }
+
+  @Test
+  void fourVotersCommitOnlyOnThreeCopies() {
+    stayAtFourVoters();
+    cluster.node(2).machine.kill();
+    cluster.node(3).machine.kill();
+    long before = cluster.acknowledged;
+
+    cluster.offer(1);
+    cluster.world.runFor(5 * SECOND);
+
+    assertThat(cluster.acknowledged).isEqualTo(before);
+  }
+
+  @Test
+  void theLeadersCopyIsOneOfTheThreeOnlyOnceSynced() {
+    stayAtFourVoters();
+    cluster.node(2).machine.kill();
+    cluster.node(1).disk.syncTime(80 * MILLISECOND);
+    List<byte[]> durable = new ArrayList<>();
+    cluster.node(1).disk.onDurable(durable::add);
+
+    cluster.write(1);
+
+    assertThat(durable).filteredOn(write -> write.length == Node.FRAME_BYTES).hasSize(1);
+  }
+
+  /** The directory says nothing once the promotion is written, so nobody is removed. */
+  private void stayAtFourVoters() {
+    beginReplacement();
+    awaitLetter(letter -> carries(letter, Step.PROMOTE));
+    cluster.node(4).disk.syncTime(300 * MILLISECOND);
+    cluster.want(List.of());
+    cluster.world.runFor(SECOND);
+    cluster.node(4).disk.syncTime(MILLISECOND);
+    cluster.write(3);
+    cluster.awaitAgreement();
+    assertThat(cluster.node(1).replica.voters()).hasSize(4);
+  }
+
+  /** Only the learner has its promotion, so only it can tell node 1 whom that has voted for. */
+  @Test
+  void aRestartedVoterWaitsForTheLearner() {
+    beginReplacement();
+    awaitLetter(letter -> carries(letter, Step.ADD_LEARNER));
+    cluster.world.runFor(20 * MILLISECOND);
+    Node voter = cluster.node(1);
+    SimDisk.Backup old = voter.disk.backUp();
+    awaitLetter(letter -> carries(letter, Step.PROMOTE));
+    cluster.isolate(cluster.node(4));
+    voter.machine.kill();
+    voter.disk.restore(old);
+    voter.start();
+    cluster.world.runFor(500 * MILLISECOND);
+
+    assertThat(voter.replica.report().detail()).endsWith("waits to hear from nodes [4]");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ADD_LEARNER", "PROMOTE"})
+  void aReplicaThatTheDirectoryDropsIsDeletedOnlyIfItIsNoVoter(Step reached) {
+    beginReplacement();
+    awaitLetter(letter -> carries(letter, reached));
+    cluster.world.runFor(20 * MILLISECOND);
+    List<ReplicaId> old = cluster.nodes.stream().limit(3).map(node -> node.id).toList();
+
+    cluster.node(4).replica.direct(new LogInfo(Cluster.LOG, old, old, 0, 1, 1), 100);
+
+    assertThat(cluster.node(4).replica.mayBeDeleted()).isEqualTo(reached == Step.ADD_LEARNER);
+  }
+
+  private void beginReplacement() {
+    cluster = new Cluster(ROOMY);
+    Node fresh = cluster.add();
+    cluster.want(List.of(cluster.node(1), cluster.node(2), fresh));
+    fresh.start();
+  }
+
+  private void awaitLetter(Predicate<Cluster.Letter> test) {
+    boolean[] seen = {false};
+    cluster.lose =
+        letter -> {
+          seen[0] |= test.test(letter);
+          return false;
+        };
+    cluster.await("the message", () -> seen[0]);
+  }
+
+  private static boolean carries(Cluster.Letter letter, Step step) {
+    return letter.message() instanceof LogMessage.Append append
+        && append.frames().stream()
+            .flatMap(
+                frame -> Optional.ofNullable(Entry.parse(Cluster.LOG, frame).change()).stream())
+            .map(MemberChange::step)
+            .anyMatch(step::equals);
+  }
+}
