@@ -23,6 +23,10 @@ public sealed interface Change {
   @Tag(3)
   record NodeRemoved(int node) implements Change {}
 
+  /** From now on, only the disk with this incarnation may act as the node: see {@link Fence}. */
+  @Tag(20)
+  record NodeAdmitted(int node, long incarnation) implements Change {}
+
   /** Creates a log, or changes where it should be. */
   @Tag(4)
   record LogPlaced(int log, List<ReplicaId> wanted) implements Change {}

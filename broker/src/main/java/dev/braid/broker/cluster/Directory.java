@@ -45,12 +45,17 @@ public final class Directory {
     public static final int RETENTION = 0;
   }
 
+  /** The disk that may act as a node, since this version. */
+  public record Admission(int node, long incarnation, long version) {}
+
   /** The whole of a directory. */
   public record Image(
       Change.Founded founding,
       long catalogVersion,
       int lastId,
       long lastLaneNumber,
+      long fenceVersion,
+      List<Admission> admissions,
       List<Departure> departures,
       List<Unconfirmed> unconfirmed,
       ClusterView view) {
@@ -58,6 +63,7 @@ public final class Directory {
   }
 
   private final Map<Integer, NodeStatus> nodes = new TreeMap<>();
+  private final Map<Integer, Admission> admissions = new TreeMap<>();
   private final Map<Integer, LogInfo> logs = new TreeMap<>();
   private final Map<Integer, TopicInfo> topics = new TreeMap<>();
   private final Map<Integer, GroupInfo> groups = new TreeMap<>();
@@ -70,12 +76,15 @@ public final class Directory {
   private long version;
   private long catalogVersion;
   private long nodesVersion;
+  private long fenceVersion;
   private int lastId;
   private long lastLaneNumber = -1;
 
   public void restore(Image image) {
-    Stream.of(nodes, logs, topics, groups).forEach(Map::clear);
+    Stream.of(nodes, admissions, logs, topics, groups).forEach(Map::clear);
     recent.clear();
+    image.admissions.forEach(admission -> admissions.put(admission.node, admission));
+    fenceVersion = image.fenceVersion;
     departures.clear();
     departures.addAll(image.departures);
     unconfirmed.clear();
@@ -96,7 +105,15 @@ public final class Directory {
 
   public Image image() {
     return new Image(
-        founding, catalogVersion, lastId, lastLaneNumber, departures(), unconfirmed(), view());
+        founding,
+        catalogVersion,
+        lastId,
+        lastLaneNumber,
+        fenceVersion,
+        List.copyOf(admissions.values()),
+        departures(),
+        unconfirmed(),
+        view());
   }
 
   public ClusterView view() {
@@ -145,7 +162,12 @@ public final class Directory {
         nodes.put(changed.node().id(), changed.node());
         nodesVersion = version;
       }
+      case Change.NodeAdmitted(int node, long incarnation) -> {
+        Admission replaced = admissions.put(node, new Admission(node, incarnation, version));
+        fenceVersion = replaced == null ? fenceVersion : version;
+      }
       case Change.NodeRemoved removed -> {
+        admissions.remove(removed.node());
         nodes.remove(removed.node());
         nodesVersion = version;
       }
@@ -242,6 +264,25 @@ public final class Directory {
 
   public long nodesVersion() {
     return nodesVersion;
+  }
+
+  /** The version at which a node's disk was last replaced by another. */
+  public long fenceVersion() {
+    return fenceVersion;
+  }
+
+  /** 0 if none has been admitted. */
+  public long incarnationOf(int node) {
+    Admission admission = admissions.get(node);
+    return admission == null ? 0 : admission.incarnation;
+  }
+
+  /** The nodes whose disks were admitted after that version. */
+  public List<Integer> admittedSince(long earlier) {
+    return admissions.values().stream()
+        .filter(it -> it.version > earlier)
+        .map(Admission::node)
+        .toList();
   }
 
   /** 0 until the cluster has been founded. */

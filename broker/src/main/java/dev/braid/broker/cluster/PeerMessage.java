@@ -3,6 +3,7 @@ package dev.braid.broker.cluster;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.PageRequest;
 import dev.braid.log.LogMessage;
+import dev.braid.log.Members;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupInfo;
@@ -32,9 +33,15 @@ public sealed interface PeerMessage {
    */
   record Adopted(int log, long version, boolean sealsKnown, boolean recalled) {}
 
-  /** The first message on a connection. */
+  /**
+   * The first message on a connection, and sent again whenever any of it changes. The receiver's
+   * {@link Fence} judges all that follows by it.
+   *
+   * @param fenceVersion the sender has fenced the disks that were replaced up to this version
+   */
   @Tag(1)
-  record Introduce(NodeInfo node) implements PeerMessage {}
+  record Introduce(NodeInfo node, long clusterId, long incarnation, long fenceVersion)
+      implements PeerMessage {}
 
   /** From one replica of a log to another. */
   @Tag(2)
@@ -59,7 +66,12 @@ public sealed interface PeerMessage {
    */
   @Tag(10)
   record Heartbeat(
-      NodeInfo node, long version, List<Change> news, List<Load> loads, List<Adopted> adopted)
+      NodeInfo node,
+      long incarnation,
+      long version,
+      List<Change> news,
+      List<Load> loads,
+      List<Adopted> adopted)
       implements PeerMessage {}
 
   /**
@@ -70,6 +82,7 @@ public sealed interface PeerMessage {
    */
   @Tag(11)
   record Update(
+      long clusterId,
       int controller,
       long since,
       List<Change> changes,
@@ -80,6 +93,7 @@ public sealed interface PeerMessage {
         Directory directory, long since, int controller, List<Load> quietest) {
       Optional<List<Change>> changes = directory.changesSince(Math.min(since, directory.version()));
       return new Update(
+          directory.clusterId(),
           controller,
           since,
           changes.orElse(List.of()),
@@ -89,15 +103,16 @@ public sealed interface PeerMessage {
   }
 
   /**
-   * Asks the controller how new a copy of the directory must be to reflect every command answered
-   * so far. The sender's copy is at {@code version}.
+   * Asks a replica of the controller how new a copy of the directory must be to reflect every
+   * command answered so far. The sender's copy is at {@code version}.
    */
   @Tag(17)
-  record ReadIndex(long id, long version) implements PeerMessage {}
+  record QuorumRead(long id, long version) implements PeerMessage {}
 
-  /** Answers {@link ReadIndex}, once a commit has shown that the sender still leads. */
+  /** Answers {@link QuorumRead}. Replies add up only if they agree on the last two fields. */
   @Tag(18)
-  record IndexRead(long id, long version) implements PeerMessage {}
+  record QuorumReply(long id, long version, Members members, long fenceVersion)
+      implements PeerMessage {}
 
   /** From the controller: move this whole lane to that log, for balance. */
   @Tag(12)

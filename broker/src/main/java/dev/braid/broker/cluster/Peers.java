@@ -34,6 +34,12 @@ public final class Peers {
    */
   private static final long SILENCE_NANOS = 2 * Clock.SECOND;
 
+  /** An address that has not answered a hello for this long gives way to another that claims it. */
+  private static final long WELCOME_NANOS = Clock.SECOND;
+
+  /** A node that is sent nothing introduces itself again within this time. */
+  private static final long CLAIM_NANOS = 2 * SILENCE_NANOS;
+
   /** A cluster this small keeps its connections, so that a split waits for no handshake. */
   private static final int FEW_NODES = 32;
 
@@ -42,6 +48,7 @@ public final class Peers {
   private final Host host;
   private final NodeInfo self;
   private final Directory directory;
+  private final Fence fence;
   private final Consumer<PeerMessage> toSelf;
   private final IntConsumer onRefused;
   private final Map<Integer, Line> byNode = new TreeMap<>();
@@ -56,8 +63,13 @@ public final class Peers {
     this.host = host;
     this.self = self;
     this.directory = directory;
+    this.fence = new Fence(directory);
     this.toSelf = toSelf;
     this.onRefused = onRefused;
+  }
+
+  public Fence fence() {
+    return fence;
   }
 
   public void send(int node, PeerMessage message) {
@@ -81,14 +93,32 @@ public final class Peers {
   }
 
   private void send(int node, byte[] frame) {
-    Line line = byNode.get(node);
-    if (line == null && directory.node(node).isPresent()) {
-      learn(directory.node(node).get().info());
-      line = byNode.get(node);
+    Line line = lineTo(node);
+    if (line != null && line.shouldYield()) {
+      PeerMessage.Introduce claimant = line.claimant;
+      line = redirect(node, claimant.node().address());
+      line.provisional = !fence.isAdmitted(claimant);
     }
     if (line != null) {
       line.send(frame);
     }
+  }
+
+  /** Null if the node's address is unknown. */
+  private Line lineTo(int node) {
+    Line line = byNode.get(node);
+    return line != null
+        ? line
+        : directory.node(node).map(it -> redirect(node, it.info().address())).orElse(null);
+  }
+
+  private Line redirect(int node, Address address) {
+    Line line = new Line(address, node);
+    Line earlier = byNode.put(node, line);
+    if (earlier != null) {
+      earlier.hangUp();
+    }
+    return line;
   }
 
   /** Sends to every replica of the log, so that it needs no word of who leads. */
@@ -112,8 +142,7 @@ public final class Peers {
   /** Dials another node, and says hello as this one. The caller owns the connection. */
   public Connection connect(Address address, Connection.Listener listener) {
     Connection connection = host.network().connect(address, listener);
-    Request hello =
-        new Request.Hello(Limits.PROTOCOL_VERSION, self.id(), directory.clusterId(), "");
+    Request hello = new Request.Hello(Limits.PROTOCOL_VERSION, self.id(), fence.clusterId(), "");
     connection.send(Request.CODEC.encode(hello));
     return connection;
   }
@@ -139,14 +168,39 @@ public final class Peers {
    * Notes a node's address. It is not changed while the old one answers, so a second node that
    * claims the same ID is sent nothing.
    */
-  public void learn(NodeInfo node) {
-    Line line = byNode.get(node.id());
+  public void learn(PeerMessage.Introduce peer) {
+    NodeInfo node = peer.node();
     if (node.id() == self.id()) {
       return;
-    } else if (line == null || (!line.address.equals(node.address()) && line.connection == null)) {
-      byNode.put(node.id(), new Line(node.address(), node.id()));
-    } else {
+    }
+    Line line = lineTo(node.id());
+    if (line == null) {
+      redirect(node.id(), node.address());
+    } else if (line.address.equals(node.address())) {
       line.redialAt = 0;
+    } else {
+      if (!peer.equals(line.claimant)) {
+        LOG.warn(
+            "node {} was at {}, and a node at {} now has its ID",
+            node.id(),
+            line.address,
+            node.address());
+      }
+      line.claimant = peer;
+      line.claimedAt = host.loop().nanos();
+    }
+  }
+
+  /** Sends to the node at the directory's address from now on. */
+  public void followDirectory(int node) {
+    Line line = byNode.get(node);
+    if (line != null) {
+      line.provisional = false;
+      directory
+          .node(node)
+          .map(it -> it.info().address())
+          .filter(address -> !address.equals(line.address))
+          .ifPresent(address -> redirect(node, address));
     }
   }
 
@@ -154,18 +208,30 @@ public final class Peers {
    * A peer that dials again may have stopped hearing this node, so the connection to it is renewed
    * too.
    */
-  public void onIntroduced(NodeInfo node) {
-    Line line = byNode.get(node.id());
-    if (line != null && host.loop().nanos() - line.dialledAt > SILENCE_NANOS) {
+  public void onDialled(PeerMessage.Introduce peer) {
+    Line line = byNode.get(peer.node().id());
+    if (line != null
+        && (fence.isAdmitted(peer) || line.address.equals(peer.node().address()))
+        && host.loop().nanos() - line.dialledAt > SILENCE_NANOS) {
       line.hangUp();
     }
-    learn(node);
   }
 
+  /** A message has come from the node's admitted incarnation. */
   public void onHeard(int node) {
     Line line = byNode.get(node);
     if (line != null) {
       line.unansweredSince = 0;
+      if (line.provisional) {
+        followDirectory(node);
+      }
+    }
+  }
+
+  private void onSeedAnswered(Address seed, Reply.Welcome welcome) {
+    fence.onSeedIn(welcome.clusterId());
+    if (welcome.node() != self.id() && lineTo(welcome.node()) == null) {
+      redirect(welcome.node(), seed);
     }
   }
 
@@ -181,10 +247,28 @@ public final class Peers {
     private long sendClockAt;
     private boolean welcomed;
     private boolean warned;
+    private PeerMessage.Introduce introducedAs;
+
+    /** The last node to introduce itself with this ID and another address; or null. */
+    private PeerMessage.Introduce claimant;
+
+    private long claimedAt;
+
+    /** It leads to a disk that is not admitted, because the one that is does not answer. */
+    private boolean provisional;
 
     Line(Address address, int node) {
       this.address = address;
       this.node = node;
+    }
+
+    boolean shouldYield() {
+      if (claimant == null || welcomed || introducedAs == null) {
+        return false;
+      }
+      long now = host.loop().nanos();
+      return now - claimedAt < CLAIM_NANOS
+          && (connection == null || now - dialledAt > WELCOME_NANOS);
     }
 
     void hangUp() {
@@ -212,6 +296,11 @@ public final class Peers {
         dial();
       }
       if (connection != null && connection.isWritable()) {
+        if (introducedAs.clusterId() != fence.clusterId()
+            || introducedAs.incarnation() != fence.incarnation()
+            || introducedAs.fenceVersion() != directory.fenceVersion()) {
+          introduce();
+        }
         sendClockIfDue(now);
         connection.send(frame);
       }
@@ -232,18 +321,28 @@ public final class Peers {
       sendClockAt = dialledAt;
       welcomed = false;
       connection = connect(address, this);
-      connection.send(PeerMessage.CODEC.encode(new PeerMessage.Introduce(self)));
+      introduce();
+    }
+
+    private void introduce() {
+      introducedAs =
+          new PeerMessage.Introduce(
+              self, fence.clusterId(), fence.incarnation(), directory.fenceVersion());
+      connection.send(PeerMessage.CODEC.encode(introducedAs));
     }
 
     @Override
     public void onFrame(Connection from, byte[] frame) {
       try {
         switch (Reply.CODEC.decode(frame)) {
+          case Reply.Welcome welcome when fence.isForeign(welcome.clusterId()) ->
+              refuse(from, "it is in another cluster");
           case Reply.Welcome welcome when node == Ids.NO_NODE || welcome.node() == node -> {
             welcomed = true;
             answeredAs = welcome.node();
-
-            learn(new NodeInfo(answeredAs, address, "", ""));
+            if (node == Ids.NO_NODE) {
+              onSeedAnswered(address, welcome);
+            }
           }
           case Reply.Goodbye goodbye -> refuse(from, goodbye.problem().message());
           default -> refuse(from, "it is not node " + node);

@@ -34,6 +34,7 @@ public final class Controller implements StateMachine {
   private final NodeContext node;
   private final Replica replica;
   private final Runnable onNews;
+  private final QuorumReadReplies readReplies;
   private Directory directory = new Directory();
   private Receipts receipts = new Receipts();
 
@@ -45,6 +46,7 @@ public final class Controller implements StateMachine {
     this.node = node;
     this.onNews = onNews;
     this.replica = replicas.apply(this);
+    this.readReplies = new QuorumReadReplies(node, this);
   }
 
   static byte[] encode(List<Change> changes, List<Receipts.Receipt> receipts) {
@@ -74,9 +76,8 @@ public final class Controller implements StateMachine {
     leader.perform(operation, ticket, done);
   }
 
-  /** Only while it leads. */
-  public void onReadIndex(int from, PeerMessage.ReadIndex question) {
-    leader.onReadIndex(from, question);
+  public void onQuorumRead(int from, PeerMessage.QuorumRead question) {
+    readReplies.onQuestion(from, question);
   }
 
   @Override
@@ -96,6 +97,7 @@ public final class Controller implements StateMachine {
         CHANGES.read(new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES));
     changes.list.forEach(directory::apply);
     changes.receipts.forEach(receipts::add);
+    readReplies.onApplied();
     if (leader != null) {
       leader.onApplied();
     }

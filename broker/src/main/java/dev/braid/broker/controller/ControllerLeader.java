@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -50,9 +49,6 @@ final class ControllerLeader {
   private final List<Runnable> answers = new ArrayList<>();
   private final List<Held> held = new ArrayList<>();
 
-  /** Each node's latest question, which the next commit answers. */
-  private final Map<Integer, PeerMessage.ReadIndex> readIndexes = new TreeMap<>();
-
   private long reviewAt;
   private boolean confirmationsDue;
   private boolean pushing;
@@ -72,22 +68,23 @@ final class ControllerLeader {
   }
 
   void onHeartbeat(PeerMessage.Heartbeat heartbeat) {
-    if (!liveness.hear(heartbeat.node(), node.nanos())) {
+    int from = heartbeat.node().id();
+    if (!liveness.hear(heartbeat.node(), heartbeat.incarnation(), node.nanos())
+        || heartbeat.incarnation() != directory.incarnationOf(from)) {
+      // Its news does not count, but it must learn which disk is admitted.
+      node.peers()
+          .send(
+              from, PeerMessage.Update.from(directory, heartbeat.version(), node.id(), List.of()));
+      propose();
       return;
     }
     heartbeat.adopted().forEach(adopted -> confirmationsDue |= adoptions.hear(adopted));
     releaseHeld();
     heartbeat.loads().forEach(hints::hear);
     heartbeat.news().stream().filter(directory::isNews).forEach(news::add);
-    int from = heartbeat.node().id();
     List<PeerMessage.Load> quietest = hints.takeFor(from, node.nanos());
     node.peers()
         .send(from, PeerMessage.Update.from(directory, heartbeat.version(), node.id(), quietest));
-    propose();
-  }
-
-  void onReadIndex(int from, PeerMessage.ReadIndex question) {
-    readIndexes.put(from, question);
     propose();
   }
 
@@ -132,8 +129,6 @@ final class ControllerLeader {
       changes.addAll(decision.changes());
       answers.add(() -> answer(asked, decision.result()));
     }
-    readIndexes.forEach((from, question) -> answers.add(() -> answerReadIndex(from, question)));
-    readIndexes.clear();
     if (confirmationsDue) {
       confirmationsDue = false;
       changes.addAll(adoptions.confirmations());
@@ -159,16 +154,6 @@ final class ControllerLeader {
         .filter(Receipts.Receipt::isFinal)
         .ifPresent(outcomes::add);
     return decision;
-  }
-
-  private void answerReadIndex(int to, PeerMessage.ReadIndex question) {
-    if (deposed) {
-      return;
-    } else if (question.version() < directory.catalogVersion()) {
-      node.peers()
-          .send(to, PeerMessage.Update.from(directory, question.version(), node.id(), List.of()));
-    }
-    node.peers().send(to, new PeerMessage.IndexRead(question.id(), directory.catalogVersion()));
   }
 
   private void answer(Asked asked, Result result) {

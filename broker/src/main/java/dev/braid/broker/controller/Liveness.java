@@ -28,6 +28,7 @@ final class Liveness {
   /** What a node's last heartbeat said. It is not worth a commit. */
   private static final class Heard {
     NodeInfo info;
+    long incarnation;
     long heardAt;
     long version = -1;
   }
@@ -42,23 +43,49 @@ final class Liveness {
     this.since = now;
   }
 
-  /** Takes the node to be up to date from now on. False for a second node with the same ID. */
-  boolean hear(NodeInfo node, long now) {
-    Heard last = heard.computeIfAbsent(node.id(), id -> new Heard());
-    if (last.info != null && !last.info.address().equals(node.address()) && isAlive(last, now)) {
+  /**
+   * Takes the node to be up to date from now on. False for a disk that has been replaced, and for a
+   * second node with a live one's ID.
+   */
+  boolean hear(NodeInfo node, long incarnation, long now) {
+    if (incarnation < directory.incarnationOf(node.id())
+        || isAliveElsewhere(node, incarnation, now)) {
       return false;
     }
+    Heard last = heard.computeIfAbsent(node.id(), id -> new Heard());
     last.info = node;
+    last.incarnation = incarnation;
     last.heardAt = now;
     last.version = directory.version();
     return true;
   }
 
-  /** The nodes that have come up or moved, and then those that have gone down. */
+  private boolean isAliveElsewhere(NodeInfo node, long incarnation, long now) {
+    Heard last = heard.get(node.id());
+    if (last != null) {
+      return !last.info.address().equals(node.address()) && isAlive(last, now);
+    }
+    // Early in a term, the admitted disk may simply not have been heard yet.
+    return incarnation != directory.incarnationOf(node.id())
+        && directory
+            .node(node.id())
+            .filter(it -> it.up() && now - since < DOWN_NANOS)
+            .filter(it -> !it.info().address().equals(node.address()))
+            .isPresent();
+  }
+
+  /**
+   * The nodes that have come up, moved or changed their disks, and then those that have gone down.
+   */
   List<Change> changes(long now) {
     List<Change> changes = new ArrayList<>();
     for (Heard last : heard.values()) {
       Optional<NodeStatus> known = directory.node(last.info.id());
+      if (isAlive(last, now) && last.incarnation > directory.incarnationOf(last.info.id())) {
+        known.ifPresent(
+            it -> LOG.warn("node {} has another disk, and its last one is fenced", it.id()));
+        changes.add(new Change.NodeAdmitted(last.info.id(), last.incarnation));
+      }
       if (isAlive(last, now)
           && known.filter(it -> it.up() && it.info().equals(last.info)).isEmpty()) {
         LOG.info("node {} is up at {}", last.info.id(), last.info.address());

@@ -65,7 +65,10 @@ final class ParentGate {
   /** Answers if it can, and says whether the question may be forgotten. */
   private boolean settle(PeerMessage.Await question, int from) {
     Feed parent = feeds.of(question.parent(), question.group());
-    boolean finished = parent == null ? wasRetired(question) : parent.hasFinished(question.range());
+    boolean finished =
+        parent == null
+            ? term.lanes().isGone(question.parent()) && !isGroupDeleted(question.group())
+            : parent.hasFinished(question.range());
     if (finished) {
       long child = question.child();
       var answer =
@@ -80,12 +83,9 @@ final class ParentGate {
    * A lane is retired only once every group has finished it. But it also goes with its topic, and
    * does not wait for a group that was deleted; and the child's log may not yet know of either.
    */
-  private boolean wasRetired(PeerMessage.Await question) {
+  private boolean isGroupDeleted(int group) {
     Command.Adopt catalog = term.lanes().catalog();
-    boolean groupDeleted =
-        question.group() <= catalog.lastId()
-            && catalog.groups().stream().noneMatch(group -> group.id() == question.group());
-    return term.lanes().isGone(question.parent()) && !groupDeleted;
+    return group <= catalog.lastId() && catalog.groups().stream().noneMatch(it -> it.id() == group);
   }
 
   /**

@@ -2,10 +2,12 @@ package dev.braid.broker.node;
 
 import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
 import dev.braid.log.disk.Folder;
+import dev.braid.log.replica.Replica;
 import dev.braid.log.store.SmallFile;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Address;
@@ -15,12 +17,17 @@ import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's copy of the directory up to date, and tells the controller the node's news. The
- * copy is saved now and then, so that a node that restarts can serve without the controller.
+ * copy is saved now and then, so that a node that restarts can serve without the controller. What
+ * the {@link Fence} depends on is saved at once.
  */
 public final class DirectoryCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryCopy.class);
+
   private static final long BEAT_NANOS = 250 * Clock.MILLISECOND;
   private static final long LOST_NANOS = 600 * Clock.MILLISECOND;
   private static final long SAVE_NANOS = Clock.SECOND;
@@ -32,6 +39,7 @@ public final class DirectoryCopy {
 
   private final NodeContext node;
   private final Directory directory;
+  private final Fence fence;
   private final Folder folder;
   private Replicas replicas;
   private List<PeerMessage.Load> quietest = List.of();
@@ -42,10 +50,15 @@ public final class DirectoryCopy {
   private int turn;
   private long savedVersion;
   private long saveAt;
+  private boolean saving;
+
+  /** The disk's incarnation. The {@link Fence} uses it once it has been saved. */
+  private long incarnation;
 
   public DirectoryCopy(NodeContext node) {
     this.node = node;
     this.directory = node.directory();
+    this.fence = node.peers().fence();
     this.folder = node.disk().open("node");
   }
 
@@ -60,16 +73,27 @@ public final class DirectoryCopy {
                   throw new WrongFolderException(it.node, node.id());
                 }
                 directory.restore(it.image);
+                incarnation = it.incarnation;
+                fence.onSaved(incarnation, directory.fenceVersion());
               });
           savedVersion = directory.version();
           SmallFile.discardDraft(folder, FILE);
-          replicas.start();
-          replicas.onDirectoryChanged();
-          started.run();
+          Runnable open =
+              () -> {
+                replicas.start();
+                replicas.onDirectoryChanged();
+                started.run();
+              };
+          if (saved.isPresent()) {
+            open.run();
+          } else {
+            incarnation = Fence.incarnationAbove(0, node.host().random());
+            save(open);
+          }
         });
   }
 
-  private record Saved(int node, Directory.Image image) {
+  private record Saved(int node, long incarnation, Directory.Image image) {
     static final Codec<Saved> CODEC = Codec.of(Saved.class);
   }
 
@@ -106,15 +130,34 @@ public final class DirectoryCopy {
    * log's replicas at once.
    */
   private void saveIfDue(long now) {
-    if (directory.version() > savedVersion && now >= saveAt) {
-      savedVersion = directory.version();
-      saveAt = Long.MAX_VALUE;
-      SmallFile.replace(
-          folder, FILE, SmallFile.encode(Saved.CODEC, new Saved(node.id(), directory.image())));
-      folder.sync(() -> saveAt = node.nanos() + SAVE_NANOS);
+    if (saving) {
+      return;
+    } else if (mustSave() || (directory.version() > savedVersion && now >= saveAt)) {
+      save(() -> saveIfDue(node.nanos()));
     } else if (directory.version() == savedVersion && savedVersion > 0) {
       saveAt = Math.max(saveAt, now + SETTLE_NANOS + node.id() % TURNS * TURN_NANOS);
     }
+  }
+
+  /** Whether the cluster's ID, a fence or this disk's incarnation has yet to be saved. */
+  private boolean mustSave() {
+    return (savedVersion == 0 && directory.version() > 0)
+        || fence.hasUnsavedFence()
+        || fence.incarnation() != incarnation;
+  }
+
+  private void save(Runnable then) {
+    Saved saved = new Saved(node.id(), incarnation, directory.image());
+    saving = true;
+    savedVersion = directory.version();
+    SmallFile.replace(folder, FILE, SmallFile.encode(Saved.CODEC, saved));
+    folder.sync(
+        () -> {
+          saving = false;
+          saveAt = node.nanos() + SAVE_NANOS;
+          fence.onSaved(saved.incarnation, saved.image.fenceVersion());
+          then.run();
+        });
   }
 
   private void format() {
@@ -143,6 +186,7 @@ public final class DirectoryCopy {
     PeerMessage heartbeat =
         new PeerMessage.Heartbeat(
             node.settings().self(),
+            fence.incarnation(),
             directory.version(),
             replicas.news(),
             replicas.leaders().map(Leader::load).toList(),
@@ -186,7 +230,9 @@ public final class DirectoryCopy {
   }
 
   void onUpdate(int from, PeerMessage.Update update) {
-    if (from == update.controller()) {
+    if (update.clusterId() != fence.clusterId()) {
+      return;
+    } else if (from == update.controller()) {
       answeredAt = node.nanos();
       controller = from;
       quietest = update.quietest().isEmpty() ? quietest : update.quietest();
@@ -204,7 +250,28 @@ public final class DirectoryCopy {
       update.changes().stream().skip(before - update.since()).forEach(directory::apply);
     }
     if (directory.version() != before) {
+      onAdmissions(before);
       replicas.onDirectoryChanged();
+    }
+  }
+
+  private void onAdmissions(long since) {
+    for (int admitted : directory.admittedSince(since)) {
+      node.peers().followDirectory(admitted);
+      if (directory.fenceVersion() > since) {
+        replicas.all().forEach(replica -> replica.onDiskReplaced(admitted));
+      }
+    }
+    long admitted = directory.incarnationOf(node.id());
+    if (admitted > incarnation) {
+      LOG.warn(
+          "another disk has acted as node {}: this one must be admitted, and catch up", node.id());
+      node.marks().hit("node.fenced");
+      replicas.all().toList().forEach(Replica::distrust);
+      incarnation = Fence.incarnationAbove(admitted, node.host().random());
+    }
+    if (mustSave()) {
+      saveIfDue(node.nanos());
     }
   }
 }

@@ -5,7 +5,6 @@ import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.InboundLoad;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.broker.controller.Controller;
 import dev.braid.broker.group.Roster;
 import dev.braid.broker.relay.Relays;
 import dev.braid.protocol.Limits;
@@ -148,7 +147,7 @@ public final class Dispatcher {
   }
 
   public void onPeerMessage(int from, PeerMessage message) {
-    node.peers().onHeard(from);
+
     switch (message) {
       case PeerMessage.OfLog ofLog -> replicas.onMessage(from, ofLog);
       case PeerMessage.ToLeader toLeader -> {
@@ -157,17 +156,14 @@ public final class Dispatcher {
           leader.onPeerMessage(from, toLeader);
         }
       }
-      case PeerMessage.Introduce introduce -> node.peers().onIntroduced(introduce.node());
+      case PeerMessage.Introduce introduce -> node.peers().learn(introduce);
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
       case PeerMessage.WallClock reading -> node.clock().onReading(from, reading.millis());
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);
-      case PeerMessage.ReadIndex question ->
-          replicas
-              .controller()
-              .filter(Controller::isLeading)
-              .ifPresent(it -> it.onReadIndex(from, question));
-      case PeerMessage.IndexRead answer -> reads.onAnswer(answer);
+      case PeerMessage.QuorumRead question ->
+          replicas.controller().ifPresent(it -> it.onQuorumRead(from, question));
+      case PeerMessage.QuorumReply reply -> reads.onReply(from, reply);
       case PeerMessage.ReadFor read -> onReadFor(from, read);
       case PeerMessage.OfRelay _ -> throw new MalformedException("only a relay hears that");
     }

@@ -3,13 +3,19 @@ package dev.braid.broker.node;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Holds a read until this node's copy of the directory reflects every command that was answered
- * before the read arrived. This is Raft's ReadIndex, served by a follower: the reads that arrive
- * together share one question to the controller, and the controller sends no maps.
+ * before the read arrived. It asks a majority of the controller's replicas, as in Paxos Quorum
+ * Reads (Charapko et al., 2019), so it needs no leader and no commit. The reads that arrive
+ * together share one question.
  */
 final class LinearizableReads {
   private static final long RETRY_NANOS = 50 * Clock.MILLISECOND;
@@ -22,6 +28,9 @@ final class LinearizableReads {
   private final NodeContext node;
   private final ArrayDeque<Read> waiting = new ArrayDeque<>();
 
+  /** The last reply of each node. */
+  private final Map<Integer, PeerMessage.QuorumReply> replies = new HashMap<>();
+
   /** Starts at random, so that an answer to an earlier process matches no question. */
   private long asked;
 
@@ -32,7 +41,7 @@ final class LinearizableReads {
     this.asked = node.host().random().nextLong(Long.MAX_VALUE / 2);
   }
 
-  /** Runs {@code giveUp} instead of {@code proceed} if the controller does not answer in time. */
+  /** Runs {@code giveUp} instead of {@code proceed} if no majority replies in time. */
   void await(Runnable proceed, Runnable giveUp) {
     if (waiting.size() >= MAX_WAITING || node.directory().version() == 0) {
       giveUp.run();
@@ -44,9 +53,8 @@ final class LinearizableReads {
     }
   }
 
-  /** Only the leader answers, so the question needs no word of who that is. */
   private void ask() {
-    PeerMessage question = new PeerMessage.ReadIndex(++asked, node.directory().version());
+    PeerMessage question = new PeerMessage.QuorumRead(++asked, node.directory().version());
     node.directory()
         .log(Ids.CONTROLLER_LOG)
         .ifPresent(log -> log.replicas().forEach(it -> node.peers().send(it.node(), question)));
@@ -66,15 +74,31 @@ final class LinearizableReads {
     }
   }
 
-  void onAnswer(PeerMessage.IndexRead answer) {
-    if (answer.id() > asked || answer.version() > node.directory().version()) {
+  void onReply(int from, PeerMessage.QuorumReply reply) {
+    if (reply.id() > asked || reply.version() > node.directory().version()) {
       return;
     }
-    while (!waiting.isEmpty() && waiting.peek().firstQuestion <= answer.id()) {
+    replies.put(from, reply);
+    List<ReplicaId> voters = reply.members().voters();
+    long confirmed =
+        voters.stream()
+            .map(voter -> replies.get(voter.node()))
+            .filter(other -> other != null && agree(reply, other))
+            .map(PeerMessage.QuorumReply::id)
+            .sorted(Comparator.reverseOrder())
+            .skip(voters.size() / 2)
+            .findFirst()
+            .orElse(Long.MIN_VALUE);
+    while (!waiting.isEmpty() && waiting.peek().firstQuestion <= confirmed) {
       waiting.remove().proceed.run();
     }
-    if (!waiting.isEmpty() && answer.id() == asked) {
+    if (!waiting.isEmpty() && confirmed == asked) {
       ask();
     }
+  }
+
+  /** Otherwise one of the two may have been replaced, and have missed a commit. */
+  private static boolean agree(PeerMessage.QuorumReply one, PeerMessage.QuorumReply other) {
+    return one.members().equals(other.members()) && one.fenceVersion() == other.fenceVersion();
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.broker.node;
 
 import dev.braid.broker.access.Pass;
 import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.relay.Inlet;
@@ -28,6 +29,7 @@ public final class Session implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   private final NodeContext node;
+  private final Fence fence;
   private final Dispatcher dispatcher;
   private final Connection connection;
   private final long id;
@@ -37,6 +39,14 @@ public final class Session implements Client {
 
   /** The node at the other end, if it is one. */
   private int peer = Ids.NO_NODE;
+
+  /** How that node last introduced itself. Null on a connection that only pings or relays. */
+  private PeerMessage.Introduce introduced;
+
+  /** The cluster IDs in the hello and in the last welcome. */
+  private long theirClusterId;
+
+  private long ownClusterId;
 
   /** Null unless that node is relaying on this connection. */
   private Inlet inlet;
@@ -51,6 +61,7 @@ public final class Session implements Client {
       NodeContext node, Dispatcher dispatcher, Connection connection, Pass pass, long id) {
     this.pass = pass;
     this.node = node;
+    this.fence = node.peers().fence();
     this.dispatcher = dispatcher;
     this.connection = connection;
     this.id = id;
@@ -82,7 +93,10 @@ public final class Session implements Client {
    * one.
    */
   private void onPeerMessage(PeerMessage message) {
-    if (message instanceof PeerMessage.Relayed relayed) {
+    if (fence.isForeign(theirClusterId)) {
+      refuseCluster();
+      return;
+    } else if (message instanceof PeerMessage.Relayed relayed) {
       inlet = inlet != null ? inlet : new Inlet(node.loop(), connection, dispatcher::onRelayable);
       inlet.onRelayed(relayed);
       return;
@@ -91,8 +105,32 @@ public final class Session implements Client {
     if (message instanceof PeerMessage.Ping) {
       sendFrame(PeerMessage.CODEC.encode(dispatcher.echo()));
     } else {
-      dispatcher.onPeerMessage(peer, message);
+      onFencedMessage(message);
     }
+  }
+
+  private void onFencedMessage(PeerMessage message) {
+    boolean first = introduced == null;
+    if (message instanceof PeerMessage.Introduce introduce && introduce.node().id() == peer) {
+      introduced = introduce;
+      theirClusterId = introduce.clusterId();
+    } else if (first || message instanceof PeerMessage.Introduce) {
+      throw new MalformedException("a node must introduce itself, by the ID in its hello");
+    }
+    if (ownClusterId != fence.clusterId()) {
+      welcome(); // Again, since the peer may be waiting to learn the cluster's ID from this seed.
+    }
+    if (!fence.accepts(introduced, message)) {
+      node.marks().hit("node.message_fenced");
+      return;
+    }
+    if (first) {
+      node.peers().onDialled(introduced);
+    }
+    if (fence.isAdmitted(introduced)) {
+      node.peers().onHeard(peer);
+    }
+    dispatcher.onPeerMessage(peer, message);
   }
 
   private void onRequest(Request request) {
@@ -144,16 +182,27 @@ public final class Session implements Client {
       end(unwelcome.get().code(), unwelcome.get().message());
       return;
     }
-    long clusterId = node.directory().clusterId();
-    boolean mayJoin = clusterId == 0 && hello.node() != Ids.NO_NODE;
-    if (hello.clusterId() != 0 && hello.clusterId() != clusterId && !mayJoin) {
-      // Retryable, since the other addresses that a client knows may still be in its cluster.
-      end(Problem.Code.UNAVAILABLE, "this node is not in cluster " + hello.clusterId());
+    theirClusterId = hello.clusterId();
+    // A client is checked only here, so it cannot wait for this node to learn its own cluster.
+    boolean tooEarly = hello.node() == Ids.NO_NODE && theirClusterId != 0 && fence.clusterId() == 0;
+    if (tooEarly || fence.isForeign(theirClusterId)) {
+      refuseCluster();
       return;
     }
     greeted = true;
     peer = hello.node();
-    send(new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), clusterId, node.clock().millis()));
+    welcome();
+  }
+
+  /** Retryable, since the other addresses that a client knows may still be in its cluster. */
+  private void refuseCluster() {
+    end(Problem.Code.UNAVAILABLE, "this node is not in cluster " + theirClusterId);
+  }
+
+  private void welcome() {
+    ownClusterId = fence.clusterId();
+    send(
+        new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), ownClusterId, node.clock().millis()));
   }
 
   public void end(Problem.Code code, String message) {

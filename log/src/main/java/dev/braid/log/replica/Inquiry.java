@@ -81,6 +81,12 @@ final class Inquiry {
     }
   }
 
+  void forget(int node) {
+    if (!isOver()) {
+      testimonies.keySet().removeIf(witness -> witness.node() == node);
+    }
+  }
+
   /** Those that must still testify, given what the directory says. */
   Set<ReplicaId> missing(List<Members> own, Directive directive) {
     LogInfo info = directive.info();

@@ -113,6 +113,22 @@ public final class Replica {
     advance();
   }
 
+  /**
+   * Another disk may have voted as this replica, so it takes no part until it has inquired anew.
+   */
+  public void distrust() {
+    vouched = false;
+    inquiry = new Inquiry(context);
+    if (!recovering) {
+      shut(this::recover);
+    }
+  }
+
+  /** What that node's earlier disk has testified says nothing of its new one. */
+  public void onDiskReplaced(int node) {
+    inquiry.forget(node);
+  }
+
   public void receive(ReplicaId from, LogMessage message) {
     switch (message) {
       case LogMessage.OfRaft raft when open != null -> open.receive(from, raft);

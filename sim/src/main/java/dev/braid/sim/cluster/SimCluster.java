@@ -117,12 +117,31 @@ public final class SimCluster {
     return enrol(world.machine("n" + (nodes.size() + 1)), 0);
   }
 
+  /**
+   * Starts a node with the same ID on a new machine with an empty disk. It takes the other's place
+   * in {@link #nodes}, and the other is left as it is, running or not.
+   */
+  public SimNode replace(SimNode node) {
+    SimNode heir = startNode(node.id(), world.machine(node + "'"), 0);
+    nodes.set(node.id() - 1, heir);
+    return heir;
+  }
+
+  /** Undoes {@link #replace}. Both nodes are left as they are. */
+  public void reinstate(SimNode node) {
+    nodes.set(node.id() - 1, node);
+  }
+
   private SimNode enrol(Machine machine, int formatNodes) {
-    int id = nodes.size() + 1;
+    nodes.add(startNode(nodes.size() + 1, machine, formatNodes));
+    return nodes.getLast();
+  }
+
+  private SimNode startNode(int id, Machine machine, int formatNodes) {
     NodeInfo self = new NodeInfo(id, machine.address(), "z" + id % zones, machine.toString());
     SimNode node = new SimNode(machine, new BrokerSettings(self, seeds, formatNodes, log, tuning));
     machine.disk().onDurable(bytes -> history.onSynced(id, bytes));
-    nodes.add(node);
+
     node.start();
     return node;
   }

@@ -1,0 +1,92 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.log.LogMessage;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides which peers this node listens to, so that a reused node ID or address cannot give a log
+ * two leaders.
+ *
+ * <p><b>Clusters.</b> A node learns its cluster's ID from one of its own seeds, and never from a
+ * node that dials it. It ignores every other cluster.
+ *
+ * <p><b>Disks.</b> Each disk holds an incarnation number, and the controller admits one incarnation
+ * for each node ID, each higher than the last. A replica on a newly admitted disk takes no part
+ * until the log's other replicas have testified, and they testify only once they have durably
+ * fenced the earlier incarnation. So two disks never act as one replica at the same time.
+ */
+public final class Fence {
+  private final Directory directory;
+  private long seedsClusterId;
+  private long incarnation;
+  private long savedFenceVersion;
+
+  Fence(Directory directory) {
+    this.directory = directory;
+  }
+
+  /** A counter, and random bits that keep apart the disks that draw the same count. */
+  public static long incarnationAbove(long earlier, RandomGenerator random) {
+    return ((earlier >>> 32) + 1) << 32 | Integer.toUnsignedLong(random.nextInt());
+  }
+
+  /** 0 until the cluster has been founded, and this node has heard of it. */
+  public long clusterId() {
+    return directory.clusterId() != 0 ? directory.clusterId() : seedsClusterId;
+  }
+
+  /** Whether both that cluster ID and this node's are known, and they differ. */
+  public boolean isForeign(long clusterId) {
+    return clusterId != 0 && clusterId() != 0 && clusterId != clusterId();
+  }
+
+  void onSeedIn(long clusterId) {
+    seedsClusterId = seedsClusterId == 0 ? clusterId : seedsClusterId;
+  }
+
+  /** This node's. It is on disk. */
+  public long incarnation() {
+    return incarnation;
+  }
+
+  /** This node's incarnation is durable, and so is the fencing of others up to this version. */
+  public void onSaved(long incarnation, long fenceVersion) {
+    this.incarnation = incarnation;
+    this.savedFenceVersion = fenceVersion;
+  }
+
+  public boolean hasUnsavedFence() {
+    return savedFenceVersion < directory.fenceVersion();
+  }
+
+  /** Whether this node may act on a message from a peer that has introduced itself so. */
+  public boolean accepts(PeerMessage.Introduce sender, PeerMessage message) {
+    if (!isSameCluster(sender)) {
+      return sender.clusterId() == 0 && isJoining(message);
+    }
+    LogMessage ofLog = message instanceof PeerMessage.OfLog it ? it.message() : null;
+    if (ofLog instanceof LogMessage.Testimony) {
+      // A disk that waits for admission may testify, since the controller's own log may need that.
+      // And this node may have been rolled back, and have forgotten whom the witness has fenced.
+      return sender.incarnation() >= directory.incarnationOf(sender.node().id())
+          && sender.fenceVersion() <= directory.fenceVersion();
+    } else if (ofLog instanceof LogMessage.Inquire) {
+      return isAdmitted(sender) && !hasUnsavedFence();
+    }
+    return isAdmitted(sender) || isJoining(message) || message instanceof PeerMessage.Update;
+  }
+
+  private boolean isSameCluster(PeerMessage.Introduce sender) {
+    return sender.clusterId() == clusterId();
+  }
+
+  /** The controller's founders work together before there is anyone to admit them. */
+  public boolean isAdmitted(PeerMessage.Introduce sender) {
+    long admitted = directory.incarnationOf(sender.node().id());
+    return admitted == 0 || admitted == sender.incarnation();
+  }
+
+  private static boolean isJoining(PeerMessage message) {
+    return message instanceof PeerMessage.Introduce || message instanceof PeerMessage.Heartbeat;
+  }
+}
