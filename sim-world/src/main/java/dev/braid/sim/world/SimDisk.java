@@ -117,7 +117,16 @@ public final class SimDisk implements Disk {
   public void restore(Backup backup) {
     check(!machine.isUp(), "a disk can be swapped only while nothing runs");
     world.say(machine + (backup.folders.isEmpty() ? " is wiped" : " is rolled back"));
+    freeBytes += usedBytes();
     folders = copyOf(backup.folders);
+    freeBytes = Math.max(0, freeBytes - usedBytes());
+  }
+
+  private long usedBytes() {
+    return folders.values().stream()
+        .flatMap(files -> files.values().stream())
+        .mapToLong(SimFile::size)
+        .sum();
   }
 
   /** Damages a file whose folder and name pass the test, running or not. False if there is none. */

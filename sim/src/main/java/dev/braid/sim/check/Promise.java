@@ -25,6 +25,10 @@ public enum Promise {
   BRIEF,
   /** Promise 7. */
   OWNED,
+  /** No node joins a cluster that is not its own. */
+  FENCED,
+  /** Messages leave a disk's reserve alone, but for those in flight. */
+  RESERVE,
   /** What is delivered is what was sent. */
   INTACT,
   /** No worker handles a message while another of its group holds a lease on it. */

@@ -29,7 +29,7 @@ final class Owners {
 
   void watch() {
     for (SimNode node : nodes) {
-      if (node.machine().isUp()) {
+      if (node.machine().isUp() && !node.isDestroyed()) {
         ClusterView view = node.broker().view();
         Long known = versions.put(node.id(), view.version());
         if (known == null || known != view.version()) {

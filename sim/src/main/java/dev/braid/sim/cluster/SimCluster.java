@@ -58,6 +58,7 @@ public final class SimCluster {
   private final List<Address> seeds = new ArrayList<>();
   private final List<SimNode> nodes = new ArrayList<>();
   private final List<Machine> clients = new ArrayList<>();
+  private final List<SimProducer> producers = new ArrayList<>();
   private final List<SimGroup> groups = new ArrayList<>();
   private final Contact contact;
   private final SimAdmin admin;
@@ -146,6 +147,20 @@ public final class SimCluster {
     return node;
   }
 
+  /** Starts a node on a new machine with an empty disk, and corrects everyone's seeds. */
+  public Machine replaceMachineOf(SimNode node) {
+    Address old = node.machine().address();
+    Machine machine = world.machine(node + "b");
+    machine.disk().onDurable(bytes -> history.onSynced(node.id(), bytes));
+    seeds.replaceAll(seed -> seed.equals(old) ? machine.address() : seed);
+    node.startOn(machine);
+    return machine;
+  }
+
+  void removeSeed(Address address) {
+    seeds.remove(address);
+  }
+
   public Machine client(String name) {
     clients.add(world.machine(name));
     return clients.getLast();
@@ -167,7 +182,8 @@ public final class SimCluster {
 
   /** On one of {@link #client}'s machines. */
   public SimProducer startProducer(Machine machine, String topic, ProducerOptions options) {
-    return new SimProducer(machine, contact, history, topic, options);
+    producers.add(new SimProducer(machine, contact, history, topic, options));
+    return producers.getLast();
   }
 
   /** Creates a strict group that starts at the beginning. */
@@ -283,6 +299,11 @@ public final class SimCluster {
   /** The machines of the admin, and of every producer and worker there has been. */
   public List<Machine> clients() {
     return Collections.unmodifiableList(clients);
+  }
+
+  /** The machines of the producers that have their maps. */
+  List<Machine> readyProducers() {
+    return producers.stream().filter(SimProducer::isReady).map(SimProducer::machine).toList();
   }
 
   public SimAdmin admin() {

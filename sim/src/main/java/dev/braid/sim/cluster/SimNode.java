@@ -1,5 +1,7 @@
 package dev.braid.sim.cluster;
 
+import dev.braid.protocol.model.NodeInfo;
+import java.util.List;
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.node.Broker;
 import dev.braid.protocol.model.NodeReport;
@@ -10,9 +12,9 @@ import java.util.TreeMap;
 
 /** A real broker on a simulated machine, through all its restarts. */
 public final class SimNode {
-  private final Machine machine;
   private final BrokerSettings settings;
   private final Map<String, Long> earlierMarks = new TreeMap<>();
+  private Machine machine;
   private Host host;
   private Broker broker;
   private boolean stopping;
@@ -39,14 +41,21 @@ public final class SimNode {
     }
     stopping = false;
     host = machine.boot();
+    NodeInfo self = new NodeInfo(id(), machine.address(), zone(), machine.toString());
     broker =
         new Broker(
             host,
             machine.disk(),
             new BrokerSettings(
-                settings.self(), settings.seeds(), formatNodes, settings.log(), settings.tuning()));
+                self, List.copyOf(settings.seeds()), formatNodes, settings.log(), settings.tuning()));
     machine.listen(broker);
     host.loop().execute(broker::start);
+  }
+
+  /** Starts it on another machine. Its process on the old one, if any, runs on. */
+  void startOn(Machine other) {
+    machine = other;
+    start();
   }
 
   /** Asks it to hand its work over and stop. */
@@ -54,7 +63,8 @@ public final class SimNode {
     if (machine.isUp() && !stopping) {
       stopping = true;
       Broker running = broker;
-      host.loop().execute(() -> running.stop(machine::kill));
+      Runnable exit = machine::kill;
+      host.loop().execute(() -> running.stop(exit));
     }
   }
 
@@ -88,7 +98,7 @@ public final class SimNode {
 
   /** Whether it is up, and has not been asked to stop. */
   public boolean isRunning() {
-    return machine.isUp() && !stopping;
+    return machine.isUp() && !stopping && !destroyed;
   }
 
   public boolean isReady() {

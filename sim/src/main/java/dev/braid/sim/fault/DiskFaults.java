@@ -11,10 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Slows, fills and loses disks. A disk may be lost at any moment, but within promise 1: no second
- * one is, until the cluster has been whole again.
- */
+/** Slows and fills disks, and fails their syncs. None of this loses what was synced. */
 final class DiskFaults {
   private final World world;
   private final Target target;
@@ -22,18 +19,6 @@ final class DiskFaults {
   private final ActiveFaults active;
   private final ProcessFaults processes;
   private final long syncNanos;
-  private final Map<Machine, SimDisk.Backup> backups = new LinkedHashMap<>();
-
-  /** The node whose disk has not survived, or null. */
-  private Machine lost;
-
-  /** Whether that disk may pass for a sound one, so that vouching for it would be false. */
-  private boolean stale;
-
-  /** Damage may lie unnoticed for any time, so after it no other disk is lost. */
-  private boolean damaged;
-
-  private long sparedUntil;
 
   DiskFaults(World world, Target target, Dice dice, ActiveFaults active, ProcessFaults processes) {
     this.world = world;
@@ -65,52 +50,4 @@ final class DiskFaults {
     active.healLater(() -> node.disk().failNextSync(false));
   }
 
-  void backUp(Machine node) {
-    backups.put(node, node.disk().backUp());
-  }
-
-  /** Strikes the disk that is already lost, if there is one. */
-  void lose(Fault fault, Machine wanted) {
-    Machine node = lost == null ? wanted : lost;
-    if (world.now() < sparedUntil
-        || !target.mayLose(node)
-        || !(lost != null || Pending.MEMBERS.isOn() || target.isWhole())) {
-      return;
-    }
-    lost = node;
-    if (fault != Fault.DAMAGE || dice.nextBoolean()) {
-      processes.crash(node);
-    }
-    if (fault == Fault.DAMAGE) {
-      damaged |= node.disk().damage(dice.pick(List.of(SimDisk.Damage.values())), (_, _) -> true);
-    } else if (fault == Fault.DESTROY && target.destroy(node)) {
-      world.say(node + " is gone for good");
-    } else if (fault == Fault.ROLLBACK && backups.containsKey(node)) {
-      stale = true;
-      node.disk().restore(backups.get(node));
-    } else {
-      node.disk().wipe();
-    }
-  }
-
-  /** Notices when the lost disk has been made good. */
-  void review() {
-    if (lost != null && !damaged && target.isWhole()) {
-      world.say("the loss of " + lost + "'s disk is repaired");
-      lost = null;
-      stale = false;
-    }
-  }
-
-  boolean isAnyLost() {
-    return lost != null;
-  }
-
-  void spareUntil(long nanos) {
-    sparedUntil = nanos;
-  }
-
-  boolean mayBeVouchedFor(Machine node) {
-    return node != lost || !(stale || damaged);
-  }
 }

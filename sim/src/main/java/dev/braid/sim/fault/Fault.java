@@ -32,17 +32,24 @@ public enum Fault {
   FULL_DISK,
   FAILED_SYNC,
   DAMAGE,
+  READ_ERROR,
   WIPE,
   ROLLBACK,
+  /** Nodes start before their volumes are mounted, and later again with them. */
+  UNMOUNT,
   /** A node goes for good, with its disk. */
   DESTROY,
+  /** A second machine is given a node's ID, while the first may still be running. */
+  REUSED_ID,
+  /** A destroyed node's address goes to a node of a new cluster. */
+  REUSED_ADDRESS,
   /** A client is cut off, paused or reset. */
   CLIENT;
 
   /** Whether it is the failure of one node or link, under which promise 5 still holds. */
   boolean isSingle() {
     return switch (this) {
-      case BLACKOUT, OUTAGE, PARTITION, SLOW_NETWORK, CLIENT -> false;
+      case BLACKOUT, OUTAGE, PARTITION, SLOW_NETWORK, UNMOUNT, REUSED_ID, CLIENT -> false;
       default -> true;
     };
   }
@@ -51,6 +58,8 @@ public enum Fault {
     return switch (this) {
       case WRONG_CLOCK -> Pending.CLOCKS.isOn();
       case CLOSED_PORT -> Pending.REACH.isOn();
+      case READ_ERROR, UNMOUNT -> Pending.DISKS.isOn();
+      case REUSED_ID, REUSED_ADDRESS -> Pending.IDS.isOn();
       case OUTAGE -> Pending.MEMBERS.isOn();
       default -> true;
     };

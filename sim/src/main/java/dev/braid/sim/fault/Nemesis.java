@@ -41,6 +41,7 @@ public final class Nemesis {
   private final ProcessFaults processes;
   private final NetworkFaults links;
   private final DiskFaults disks;
+  private final DiskLosses losses;
   private final Set<Fault> used = EnumSet.noneOf(Fault.class);
   private final Map<String, Integer> eventCounts = new HashMap<>();
   private Runnable onStrike = () -> {};
@@ -57,6 +58,7 @@ public final class Nemesis {
     this.processes = new ProcessFaults(world, target, dice, active);
     this.links = new NetworkFaults(network, target, dice, active);
     this.disks = new DiskFaults(world, target, dice, active, processes);
+    this.losses = new DiskLosses(world, target, dice, active, processes);
     network.latency(dice.scale(50_000, 3 * MILLISECOND));
     network.writableBytes((int) dice.scale(4 << 10, 1 << 20));
     world.watch(this::aimAt);
@@ -73,6 +75,7 @@ public final class Nemesis {
     world.say("faults end");
     network.stallChance(0);
     active.healAll();
+    processes.restartStopped();
   }
 
   /** Strikes a random node, as soon as faults have begun. */
@@ -100,12 +103,12 @@ public final class Nemesis {
 
   /** False if the node's disk may have lost data without a trace, as an old copy has. */
   public boolean mayBeVouchedFor(Machine node) {
-    return disks.mayBeVouchedFor(node);
+    return losses.mayBeVouchedFor(node);
   }
 
   /** An operator has vouched, truly. No disk is lost until that has been delivered or given up. */
   public void onVouch() {
-    disks.spareUntil(world.now() + VOUCH_NANOS);
+    losses.spareUntil(world.now() + VOUCH_NANOS);
   }
 
   /** The kinds of fault that have struck. */
@@ -114,11 +117,11 @@ public final class Nemesis {
   }
 
   private void watch() {
-    disks.review();
+    losses.review();
     processes.restartStopped();
     if (world.now() < endAt) {
       if (plan.mix().contains(Fault.ROLLBACK) && dice.chance(0.3 / plan.stretch())) {
-        disks.backUp(dice.pick(target.nodes()));
+        losses.backUp(dice.pick(target.nodes()));
       }
       if (isSingle() && !hasHealed()) {
         faultyAt = world.now();
@@ -128,7 +131,7 @@ public final class Nemesis {
   }
 
   private boolean hasHealed() {
-    return active.isEmpty() && !disks.isAnyLost() && (!isResting() || target.isWhole());
+    return active.isEmpty() && !losses.isAnyLost() && (!isResting() || target.isWhole());
   }
 
   private boolean isSingle() {
@@ -165,7 +168,7 @@ public final class Nemesis {
       case SLOW_DISK -> disks.slowDown(node);
       case FULL_DISK -> disks.fill(node);
       case FAILED_SYNC -> disks.failSync(node);
-      case DAMAGE, WIPE, ROLLBACK, DESTROY -> disks.lose(fault, node);
+      case DAMAGE, READ_ERROR, WIPE, ROLLBACK, UNMOUNT, DESTROY, REUSED_ID, REUSED_ADDRESS -> losses.lose(fault, node);
       case CLIENT -> harassClient(node);
     }
     onStrike.run();

@@ -6,9 +6,8 @@ import java.util.List;
 public enum Pending {
   CLOCKS,
   STALE_TRIM,
-  COMMANDS,
+  IDS,
   MEMBERS,
-  FOUNDING,
   REACH,
   DISKS;
 

@@ -63,6 +63,10 @@ final class ProcessFaults {
     wrongClocks.add(node);
     active.healLater(() -> wrongClocks.remove(node));
     node.kill();
+    restartSoon(node);
+  }
+
+  void restartSoon(Machine node) {
     holdDown(node, dice.scale(MILLISECOND, 500 * MILLISECOND));
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.sim.fault;
 
+import java.util.Optional;
 import dev.braid.sim.world.Machine;
 import java.util.List;
 
@@ -34,6 +35,16 @@ public interface Target {
   /** Ends a node for good, if it can be replaced, and says whether it did. */
   default boolean destroy(Machine node) {
     return false;
+  }
+
+  /** Starts a node's ID on a new machine, which it returns, and leaves the old one as it is. */
+  default Optional<Machine> replace(Machine node) {
+    return Optional.empty();
+  }
+
+  /** For a node that has been destroyed. Returns the task that stops the new cluster. */
+  default Runnable foundAnotherClusterOn(Machine machine) {
+    return () -> {};
   }
 
   /** Whether every log has all its replicas, each running, trusted and caught up. */

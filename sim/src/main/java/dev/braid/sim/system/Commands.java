@@ -34,7 +34,7 @@ final class Commands {
     this.world = cluster.world();
     this.nemesis = nemesis;
     this.dice = dice;
-    this.lateChance = Pending.COMMANDS.isOn() ? dice.pick(List.of(0.0, 0.1, 0.3)) : 0;
+    this.lateChance = dice.pick(List.of(0.0, 0.1, 0.3));
     world.network().tap(this::delayOf);
   }
 

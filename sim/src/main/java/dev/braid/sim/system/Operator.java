@@ -41,9 +41,8 @@ public final class Operator {
     boolean isOn() {
       return switch (this) {
         case VOUCH -> Pending.DISKS.isOn();
-        case RECREATE_TOPIC -> Pending.COMMANDS.isOn();
         case RECREATE_GROUP, SEEK, RETENTION ->
-            Pending.COMMANDS.isOn() && Pending.STALE_TRIM.isOn();
+            Pending.STALE_TRIM.isOn();
         default -> true;
       };
     }

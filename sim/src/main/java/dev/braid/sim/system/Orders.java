@@ -23,6 +23,7 @@ final class Orders {
   private final int lanes;
   private final RetentionHistory retention;
   private boolean changing;
+  private TopicSettings next;
 
   /** Runs the world until the topic exists. */
   Orders(SimCluster cluster, Commands commands, Dice dice) {
@@ -59,18 +60,29 @@ final class Orders {
   }
 
   void changeRetention() {
-    if (changing) {
-      return;
+    change(drawSettings());
+  }
+
+  void cutRetention() {
+    change(new TopicSettings(1_000, Long.MAX_VALUE, !oneLane));
+  }
+
+  /** One change at a time, so that it is known which is the last. */
+  private void change(TopicSettings settings) {
+    next = settings;
+    if (!changing) {
+      changing = true;
+      retention.mayBe(settings);
+      commands.insist(new Operation.AlterTopic(TOPIC, settings), () -> onChanged(settings));
     }
-    changing = true;
-    TopicSettings settings = drawSettings();
-    retention.mayBe(settings);
-    commands.insist(
-        new Operation.AlterTopic(TOPIC, settings),
-        () -> {
-          retention.confirmLast();
-          changing = false;
-        });
+  }
+
+  private void onChanged(TopicSettings settings) {
+    retention.confirmLast();
+    changing = false;
+    if (!next.equals(settings)) {
+      change(next);
+    }
   }
 
   void awaitMerged() {

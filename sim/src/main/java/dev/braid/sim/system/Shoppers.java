@@ -29,13 +29,13 @@ final class Shoppers {
   private final List<SimProducer> producers = new ArrayList<>();
   private int saleMessagesLeft = SALE_MESSAGES;
 
-  Shoppers(SimCluster cluster, Dice dice, long laneMessagesPerSecond) {
+  Shoppers(SimCluster cluster, Dice dice, long laneMessagesPerSecond, boolean small) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.dice = dice;
     this.laneMessagesPerSecond = laneMessagesPerSecond;
-    this.mostValueBytes = (int) dice.scale(16, 2_000);
-    this.hugeChance = dice.chance(0.1) ? 0.002 : 0;
+    this.mostValueBytes = (int) dice.scale(16, small ? 32 : 2_000);
+    this.hugeChance = !small && dice.chance(0.1) ? 0.002 : 0;
     for (int i = dice.between(1, 4); i > 0; i--) {
       producers.add(newProducer());
     }

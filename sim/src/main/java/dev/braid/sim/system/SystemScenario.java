@@ -1,5 +1,7 @@
 package dev.braid.sim.system;
 
+import dev.braid.sim.fault.Fault;
+import dev.braid.sim.cluster.OtherCluster;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
@@ -39,6 +41,7 @@ public final class SystemScenario implements Target {
   private final Dice dice;
   private final Tuning tuning;
   private final FaultPlan plan;
+  private final boolean smallDisks;
   private final SimCluster cluster;
   private final Nemesis nemesis;
   private boolean founded;
@@ -47,7 +50,9 @@ public final class SystemScenario implements Target {
     this.world = world;
     this.dice = world.dice().fork();
     this.plan = FaultPlan.draw(dice);
-    this.tuning = tuning(dice, plan);
+    this.smallDisks =
+        Pending.DISKS.isOn() && !isTimed() && !plan.mix().contains(Fault.FULL_DISK) && dice.chance(0.15);
+    this.tuning = drawTuning();
     int size = dice.pick(List.of(1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6));
     int zones = dice.pick(List.of(1, 1, 3));
     LogSettings log = LogScenario.settings(dice);
@@ -60,9 +65,14 @@ public final class SystemScenario implements Target {
     return new SystemScenario(world).play();
   }
 
-  private static Tuning tuning(Dice dice, FaultPlan plan) {
+  /** Whether writes are held to promise 5. */
+  private boolean isTimed() {
+    return plan.style() == FaultPlan.Style.SINGLE;
+  }
+
+  private Tuning drawTuning() {
     // A send that outlives the producer window fails as "unknown", so a timed one needs 5 s of it.
-    long leastWindowMillis = plan.style() == FaultPlan.Style.SINGLE ? 12_000 : 2_000;
+    long leastWindowMillis = isTimed() ? 12_000 : 2_000;
     return new Tuning(
         dice.chance(0.15) ? 2 : 1,
         dice.scale(MILLISECOND, 20 * MILLISECOND),
@@ -71,7 +81,7 @@ public final class SystemScenario implements Target {
         dice.scale(200, 2_000),
         dice.scale(leastWindowMillis, 60_000),
         dice.scale(1_000, 10_000),
-        dice.scale(1 << 10, 256 << 10));
+        smallDisks ? Clicks.RESERVE_BYTES : dice.scale(1 << 10, 256 << 10));
   }
 
   private Map<String, Long> play() {
@@ -82,8 +92,11 @@ public final class SystemScenario implements Target {
     LateGroup audit = new LateGroup(cluster, commands, orders, workers, dice.fork());
     Operator operator = new Operator(cluster, nemesis, commands, orders, audit);
     operator.prepare();
+    Optional<Clicks> clicks =
+        smallDisks ? Optional.of(new Clicks(cluster, dice.fork())) : Optional.empty();
 
     long end = startLoad(orders);
+    clicks.ifPresent(it -> it.sendUntil(end, plan.stretch()));
     workers.churnUntil(end, plan.stretch());
     operator.workUntil(end, plan.stretch());
     if (orders.isOneLane() || dice.chance(0.3)) {
@@ -91,6 +104,13 @@ public final class SystemScenario implements Target {
     }
     nemesis.runFor(plan.spanNanos());
 
+    if (smallDisks) {
+      // Topics share segments, so what one keeps may keep the others' too.
+      workers.settle();
+      clicks.orElseThrow().freeSpace(commands);
+      orders.cutRetention();
+      operator.refunds().recreate();
+    }
     operator.settle();
     workers.settle();
     operator.refunds().settle();
@@ -110,7 +130,7 @@ public final class SystemScenario implements Target {
   }
 
   private void found() {
-    if (Pending.FOUNDING.isOn() && plan.style() != FaultPlan.Style.SINGLE && dice.chance(0.15)) {
+    if (!isTimed() && dice.chance(0.15)) {
       nemesis.strike();
       nemesis.runFor(Math.min(plan.spanNanos(), 30 * SECOND));
     }
@@ -120,11 +140,11 @@ public final class SystemScenario implements Target {
 
   /** Returns the time at which the load ends. */
   private long startLoad(Orders orders) {
-    if (plan.style() == FaultPlan.Style.SINGLE && nodes().size() > 1) {
+    if (isTimed() && nodes().size() > 1) {
       new WriteProbes(cluster, dice.fork()).sendFor(plan.spanNanos());
     }
     long end = world.now() + plan.spanNanos();
-    Shoppers shoppers = new Shoppers(cluster, dice.fork(), tuning.laneMessagesPerSecond());
+    Shoppers shoppers = new Shoppers(cluster, dice.fork(), tuning.laneMessagesPerSecond(), smallDisks);
     shoppers.shopUntil(end, plan.stretch());
     if (orders.isOneLane()) {
       shoppers.flood();
@@ -197,6 +217,16 @@ public final class SystemScenario implements Target {
       cluster.nodeOn(node).destroy();
     }
     return spare;
+  }
+
+  @Override
+  public Optional<Machine> replace(Machine node) {
+    return Optional.of(cluster.replaceMachineOf(cluster.nodeOn(node)));
+  }
+
+  @Override
+  public Runnable foundAnotherClusterOn(Machine machine) {
+    return new OtherCluster(cluster, machine)::stop;
   }
 
   @Override

@@ -1,0 +1,204 @@
+package dev.braid.sim.fault;
+
+import dev.braid.sim.world.Dice;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.SimDisk;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Wipes, damages, rolls back and replaces disks. A disk may be lost at any moment, but within
+ * promise 1: no second one is, until the cluster has been whole again.
+ */
+final class DiskLosses {
+  private final World world;
+  private final Target target;
+  private final Dice dice;
+  private final ActiveFaults active;
+  private final ProcessFaults processes;
+  private final Map<Machine, SimDisk.Backup> backups = new LinkedHashMap<>();
+
+  /** The node whose disk has not survived, or null. */
+  private Machine lost;
+
+  /** Whether that disk may pass for a sound one, so that vouching for it would be false. */
+  private boolean stale;
+
+  /** Damage may lie unnoticed for any time, so after it no other disk is lost. */
+  private boolean damaged;
+
+  /** Whether the lost node has a second disk that may yet take the place of the one in use. */
+  private boolean twoDisks;
+
+  private long sparedUntil;
+
+  DiskLosses(World world, Target target, Dice dice, ActiveFaults active, ProcessFaults processes) {
+    this.world = world;
+    this.target = target;
+    this.dice = dice;
+    this.active = active;
+    this.processes = processes;
+  }
+
+  void backUp(Machine node) {
+    if (!twoDisks) {
+      backups.put(node, node.disk().backUp());
+    }
+  }
+
+  /** Strikes the disk that is already lost, if there is one. */
+  void lose(Fault fault, Machine wanted) {
+    Machine node = lost == null ? wanted : lost;
+    if (twoDisks
+        || world.now() < sparedUntil
+        || !target.mayLose(node)
+        || !(lost != null || Pending.MEMBERS.isOn() || target.isWhole())) {
+      return;
+    }
+    boolean first = lost == null;
+    lost = node;
+    switch (fault) {
+      case DAMAGE -> damage(node);
+      case READ_ERROR -> makeUnreadable(node);
+      case ROLLBACK -> rollBack(node);
+      case UNMOUNT -> unmount(node, first);
+      case DESTROY -> destroy(node);
+      case REUSED_ID -> reuseId(node);
+      case REUSED_ADDRESS -> reuseAddress(node);
+      default -> wipe(node);
+    }
+  }
+
+  private void wipe(Machine node) {
+    processes.crash(node);
+    node.disk().wipe();
+  }
+
+  private void damage(Machine node) {
+    if (dice.nextBoolean()) {
+      processes.crash(node);
+    }
+    damaged |= node.disk().damage(dice.pick(List.of(SimDisk.Damage.values())), (_, _) -> true);
+    stale = true;
+  }
+
+  /** A read error never passes for a sound disk, so an operator's word must not revive it. */
+  private void makeUnreadable(Machine node) {
+    processes.crash(node);
+    for (int files = dice.between(1, 8); files > 0; files--) {
+      damaged |= node.disk().damage(SimDisk.Damage.UNREADABLE, (_, _) -> true);
+    }
+  }
+
+  private void rollBack(Machine node) {
+    wipe(node);
+    if (backups.containsKey(node)) {
+      stale = true;
+      node.disk().restore(backups.get(node));
+    }
+  }
+
+  /**
+   * Starts nodes on empty mount points, and later again on their volumes. The last of them may have
+   * taken part meanwhile, and is then rolled back. Two may do this only if every log is on both.
+   */
+  private void unmount(Machine node, boolean noneLost) {
+    List<Machine> others = new ArrayList<>(target.nodes());
+    others.remove(node);
+    Collections.shuffle(others, dice);
+    List<Machine> unmounted = new ArrayList<>();
+    if (noneLost && others.size() == 2) {
+      unmounted.addAll(others.subList(0, dice.pick(List.of(0, 1, 1, 2))));
+    }
+    unmounted.add(node);
+    twoDisks = true;
+    stale = true;
+    unmounted.forEach(Machine::losePower);
+    long nanos = 0;
+    for (Machine machine : unmounted) {
+      SimDisk.Backup volume = machine.disk().unmount();
+      processes.restartSoon(machine);
+      nanos += active.duration();
+      active.healAfter(
+          nanos,
+          () -> {
+            machine.kill();
+            machine.disk().restore(volume);
+            twoDisks &= machine != node;
+          });
+    }
+  }
+
+  private boolean destroy(Machine node) {
+    wipe(node);
+    return target.destroy(node);
+  }
+
+  /**
+   * A node is replaced under its own ID while its old process lives on: cut off at first, or not,
+   * and then across a partition from its replacement.
+   */
+  private void reuseId(Machine old) {
+    Machine twin = target.replace(old).orElse(null);
+    if (twin == null) {
+      return;
+    }
+    lost = twin;
+    twoDisks = true;
+    stale = true;
+    long returnsAt = world.now() + (dice.chance(0.8) ? active.duration() : 0);
+    List<Machine> left = new ArrayList<>(List.of(old));
+    List<Machine> right = new ArrayList<>();
+    if (dice.chance(0.7)) {
+      target.nodes().forEach(node -> (node == twin || dice.nextBoolean() ? right : left).add(node));
+    }
+    Runnable unblock =
+        world
+            .network()
+            .block(
+                old + " until " + returnsAt / 1e9 + ", and then " + left + " <-> " + right,
+                (from, to) ->
+                    world.now() < returnsAt
+                        ? from == old || to == old
+                        : (left.contains(from) && right.contains(to))
+                            || (left.contains(to) && right.contains(from)));
+    active.healAfter(
+        returnsAt - world.now() + active.duration(),
+        () -> {
+          old.kill();
+          unblock.run();
+          twoDisks = false;
+        });
+  }
+
+  private void reuseAddress(Machine node) {
+    if (destroy(node)) {
+      active.healLater(target.foundAnotherClusterOn(node));
+    }
+  }
+
+  /** Notices when the lost disk has been made good. */
+  void review() {
+    if (lost != null && !damaged && !twoDisks && target.isWhole()) {
+      world.say("the loss of " + lost + "'s disk is repaired");
+      lost = null;
+      stale = false;
+    }
+  }
+
+  boolean isAnyLost() {
+    return lost != null;
+  }
+
+  void spareUntil(long nanos) {
+    sparedUntil = nanos;
+  }
+
+  boolean mayBeVouchedFor(Machine node) {
+    return node != lost || !stale;
+  }
+}
