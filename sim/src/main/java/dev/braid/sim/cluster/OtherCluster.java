@@ -40,7 +40,8 @@ public final class OtherCluster {
                 (from, to) ->
                     to == reused && first.clients().contains(from) && !known.contains(from));
     List<Machine> machines =
-        new ArrayList<>(List.of(reused, world.machine(reused + "-x"), world.machine(reused + "-y")));
+        new ArrayList<>(
+            List.of(reused, world.machine(reused + "-x"), world.machine(reused + "-y")));
     Collections.shuffle(machines, world.dice());
     List<Address> seeds = machines.stream().map(Machine::address).toList();
     for (Machine machine : machines) {

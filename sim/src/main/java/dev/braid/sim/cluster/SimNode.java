@@ -1,12 +1,12 @@
 package dev.braid.sim.cluster;
 
-import dev.braid.protocol.model.NodeInfo;
-import java.util.List;
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.node.Broker;
+import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Host;
 import dev.braid.sim.world.Machine;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -47,7 +47,11 @@ public final class SimNode {
             host,
             machine.disk(),
             new BrokerSettings(
-                self, List.copyOf(settings.seeds()), formatNodes, settings.log(), settings.tuning()));
+                self,
+                List.copyOf(settings.seeds()),
+                formatNodes,
+                settings.log(),
+                settings.tuning()));
     machine.listen(broker);
     host.loop().execute(broker::start);
   }

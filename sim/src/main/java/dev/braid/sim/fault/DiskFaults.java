@@ -7,9 +7,6 @@ import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 
 /** Slows and fills disks, and fails their syncs. None of this loses what was synced. */
 final class DiskFaults {
@@ -49,5 +46,4 @@ final class DiskFaults {
     processes.takeDown(node, () -> node.disk().failNextSync(true));
     active.healLater(() -> node.disk().failNextSync(false));
   }
-
 }

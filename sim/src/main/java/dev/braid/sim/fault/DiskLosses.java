@@ -56,7 +56,9 @@ final class DiskLosses {
     if (twoDisks
         || world.now() < sparedUntil
         || !target.mayLose(node)
-        || !(lost != null || Pending.MEMBERS.isOn() || target.isWhole())) {
+        || !((lost != null && fault != Fault.DESTROY)
+            || Pending.MEMBERS.isOn()
+            || target.isWhole())) {
       return;
     }
     boolean first = lost == null;
@@ -90,7 +92,7 @@ final class DiskLosses {
   private void makeUnreadable(Machine node) {
     processes.crash(node);
     for (int files = dice.between(1, 8); files > 0; files--) {
-      damaged |= node.disk().damage(SimDisk.Damage.UNREADABLE, (_, _) -> true);
+      damaged |= node.disk().damage(SimDisk.Damage.valueOf("UNREADABLE"), (_, _) -> true);
     }
   }
 
@@ -120,7 +122,8 @@ final class DiskLosses {
     unmounted.forEach(Machine::losePower);
     long nanos = 0;
     for (Machine machine : unmounted) {
-      SimDisk.Backup volume = machine.disk().unmount();
+      SimDisk.Backup volume = machine.disk().backUp();
+      machine.disk().wipe();
       processes.restartSoon(machine);
       nanos += active.duration();
       active.healAfter(

@@ -11,7 +11,7 @@ public enum Fault {
   PAUSE,
   /** A restart that is asked for, so that the node can hand its work over. */
   RESTART,
-  /** A node restarts with a wall clock that is wrong by up to a month. */
+  /** A node's wall clock is wrong by up to a month. */
   WRONG_CLOCK,
   ISOLATE,
   /** A node can send and not hear, or hear and not send. */
@@ -56,7 +56,6 @@ public enum Fault {
 
   public boolean isOn() {
     return switch (this) {
-      case WRONG_CLOCK -> Pending.CLOCKS.isOn();
       case CLOSED_PORT -> Pending.REACH.isOn();
       case READ_ERROR, UNMOUNT -> Pending.DISKS.isOn();
       case REUSED_ID, REUSED_ADDRESS -> Pending.IDS.isOn();

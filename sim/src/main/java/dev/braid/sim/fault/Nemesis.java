@@ -20,9 +20,6 @@ import java.util.regex.Pattern;
  * likelier the fault, so that each step of a drain, a refill or a seal gets its share.
  */
 public final class Nemesis {
-  /** How far a node's wall clock may be behind the truth. */
-  public static final long MOST_LAG_MILLIS = 3_000;
-
   private static final long WATCH_NANOS = 100 * MILLISECOND;
 
   private static final long VOUCH_NANOS = 1_100 * MILLISECOND;
@@ -55,7 +52,7 @@ public final class Nemesis {
     this.plan = plan;
     this.dice = world.dice().fork();
     this.active = new ActiveFaults(world, dice, plan.longestNanos());
-    this.processes = new ProcessFaults(world, target, dice, active);
+    this.processes = new ProcessFaults(world, target, dice, active, plan);
     this.links = new NetworkFaults(network, target, dice, active);
     this.disks = new DiskFaults(world, target, dice, active, processes);
     this.losses = new DiskLosses(world, target, dice, active, processes);
@@ -155,7 +152,7 @@ public final class Nemesis {
       case OUTAGE -> processes.outage(node);
       case PAUSE -> processes.pause(node);
       case RESTART -> processes.takeDown(node, () -> target.stop(node));
-      case WRONG_CLOCK -> processes.restartWithAWrongClock(node);
+      case WRONG_CLOCK -> processes.setClockWrong(node);
       case ISOLATE -> links.isolate(node);
       case ONE_WAY -> links.cutOneWay(node);
       case PARTITION -> links.partition(node);
@@ -168,7 +165,8 @@ public final class Nemesis {
       case SLOW_DISK -> disks.slowDown(node);
       case FULL_DISK -> disks.fill(node);
       case FAILED_SYNC -> disks.failSync(node);
-      case DAMAGE, READ_ERROR, WIPE, ROLLBACK, UNMOUNT, DESTROY, REUSED_ID, REUSED_ADDRESS -> losses.lose(fault, node);
+      case DAMAGE, READ_ERROR, WIPE, ROLLBACK, UNMOUNT, DESTROY, REUSED_ID, REUSED_ADDRESS ->
+          losses.lose(fault, node);
       case CLIENT -> harassClient(node);
     }
     onStrike.run();

@@ -4,8 +4,6 @@ import java.util.List;
 
 /** Faults and checks that are off until the bug that they find is fixed. */
 public enum Pending {
-  CLOCKS,
-  STALE_TRIM,
   IDS,
   MEMBERS,
   REACH,

@@ -18,17 +18,20 @@ final class ProcessFaults {
   private final Target target;
   private final Dice dice;
   private final ActiveFaults active;
+  private final long mostSkewMillis;
 
   /** Each node once for every fault that keeps it down. */
   private final List<Machine> held = new ArrayList<>();
 
   private final List<Machine> wrongClocks = new ArrayList<>();
 
-  ProcessFaults(World world, Target target, Dice dice, ActiveFaults active) {
+  ProcessFaults(World world, Target target, Dice dice, ActiveFaults active, FaultPlan plan) {
     this.world = world;
     this.target = target;
     this.dice = dice;
     this.active = active;
+    // A clock that stays minutes out is a fault, which would make the next one a second.
+    this.mostSkewMillis = plan.style() == FaultPlan.Style.SINGLE ? 1_000 : HOUR_MILLIS;
   }
 
   /** Runs a task that ends the node's process, now or soon, and restarts it after a while. */
@@ -58,12 +61,19 @@ final class ProcessFaults {
     }
   }
 
-  /** The clock is put right at the node's first restart after the fault has healed. */
-  void restartWithAWrongClock(Machine node) {
+  /** The clock jumps under a running node or across a restart, and later jumps back. */
+  void setClockWrong(Machine node) {
     wrongClocks.add(node);
-    active.healLater(() -> wrongClocks.remove(node));
-    node.kill();
-    restartSoon(node);
+    setClock(node, (dice.nextBoolean() ? 1 : -1) * dice.scale(HOUR_MILLIS / 6, MONTH_MILLIS));
+    active.healLater(
+        () -> {
+          wrongClocks.remove(node);
+          setClock(node, 0);
+        });
+    if (dice.nextBoolean()) {
+      node.kill();
+      restartSoon(node);
+    }
   }
 
   void restartSoon(Machine node) {
@@ -87,19 +97,15 @@ final class ProcessFaults {
 
   private void restart(Machine node) {
     if (!node.isUp() && !held.contains(node) && target.nodes().contains(node)) {
-      long skewMillis = skewMillis(node);
-      world.say(node + "'s clock is off by " + skewMillis + " ms");
-      node.skewWallClock(skewMillis);
+      if (!wrongClocks.contains(node)) {
+        setClock(node, dice.pick(List.of(0, 0, -1, 1)) * dice.scale(1, mostSkewMillis));
+      }
       target.start(node);
     }
   }
 
-  private long skewMillis(Machine node) {
-    if (wrongClocks.contains(node)) {
-      return (dice.nextBoolean() ? 1 : -1) * dice.scale(HOUR_MILLIS / 6, MONTH_MILLIS);
-    }
-    long lag = Pending.CLOCKS.isOn() ? HOUR_MILLIS : Nemesis.MOST_LAG_MILLIS;
-    long skew = dice.nextBoolean() ? -dice.scale(1, lag) : dice.scale(1, HOUR_MILLIS);
-    return dice.nextBoolean() ? 0 : skew;
+  private void setClock(Machine node, long skewMillis) {
+    world.say(node + "'s clock is off by " + skewMillis + " ms");
+    node.skewWallClock(skewMillis);
   }
 }

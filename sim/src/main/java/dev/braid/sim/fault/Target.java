@@ -1,8 +1,8 @@
 package dev.braid.sim.fault;
 
-import java.util.Optional;
 import dev.braid.sim.world.Machine;
 import java.util.List;
+import java.util.Optional;
 
 /** What the {@link Nemesis} must know of the system that it attacks. */
 public interface Target {

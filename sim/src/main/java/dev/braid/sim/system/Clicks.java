@@ -45,7 +45,8 @@ final class Clicks {
   }
 
   void sendUntil(long end, long stretch) {
-    world.repeatUntil(end, stretch * dice.scale(2 * MILLISECOND, 20 * MILLISECOND), dice, this::send);
+    world.repeatUntil(
+        end, stretch * dice.scale(2 * MILLISECOND, 20 * MILLISECOND), dice, this::send);
   }
 
   private void send() {

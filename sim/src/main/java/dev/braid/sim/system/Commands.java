@@ -10,7 +10,6 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.fault.Nemesis;
-import dev.braid.sim.fault.Pending;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.SimNetwork;
 import dev.braid.sim.world.World;

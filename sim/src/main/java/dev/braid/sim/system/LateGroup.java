@@ -8,8 +8,6 @@ import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimGroup;
-import dev.braid.sim.fault.Nemesis;
-import dev.braid.sim.fault.Pending;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.World;
 import java.util.List;
@@ -61,9 +59,7 @@ final class LateGroup {
       group.owedSince(Long.MAX_VALUE);
       rewound = settings.startMillis() == GroupSettings.BEGINNING;
       workers.form(group);
-      if (Pending.STALE_TRIM.isOn()) {
-        awaitWorker();
-      }
+      awaitWorker();
     }
   }
 
@@ -123,11 +119,6 @@ final class LateGroup {
 
   /** Waits until it has begun, if it is to. */
   void settle() {
-    if (!Pending.STALE_TRIM.isOn() && state == State.MOVING) {
-      cluster.await("every group has begun", () -> workers.hasJoined(group));
-      world.runFor(Nemesis.MOST_LAG_MILLIS * MILLISECOND);
-      awaitWorker();
-    }
     cluster.await("the late group has begun", () -> state != State.MOVING);
   }
 

@@ -41,8 +41,6 @@ public final class Operator {
     boolean isOn() {
       return switch (this) {
         case VOUCH -> Pending.DISKS.isOn();
-        case RECREATE_GROUP, SEEK, RETENTION ->
-            Pending.STALE_TRIM.isOn();
         default -> true;
       };
     }

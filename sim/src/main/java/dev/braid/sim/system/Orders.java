@@ -8,7 +8,6 @@ import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.RetentionHistory;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
-import dev.braid.sim.fault.Pending;
 import dev.braid.sim.world.Dice;
 import java.util.List;
 
@@ -34,9 +33,7 @@ final class Orders {
     this.lanes = oneLane ? 1 : dice.between(1, 4);
     TopicSettings settings = drawSettings();
     this.retention = new RetentionHistory(cluster.world(), cluster.history(), TOPIC, settings);
-    if (Pending.CLOCKS.isOn()) {
-      cluster.lineage().watch(retention::onLed);
-    }
+    cluster.lineage().watch(retention::onLed);
     cluster.admin().createTopic(TOPIC, lanes, settings);
   }
 

@@ -1,7 +1,5 @@
 package dev.braid.sim.system;
 
-import dev.braid.sim.fault.Fault;
-import dev.braid.sim.cluster.OtherCluster;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
@@ -10,9 +8,11 @@ import dev.braid.log.LogSettings;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.RetentionHistory;
 import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.OtherCluster;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.fault.Fault;
 import dev.braid.sim.fault.FaultPlan;
 import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.fault.Pending;
@@ -51,7 +51,10 @@ public final class SystemScenario implements Target {
     this.dice = world.dice().fork();
     this.plan = FaultPlan.draw(dice);
     this.smallDisks =
-        Pending.DISKS.isOn() && !isTimed() && !plan.mix().contains(Fault.FULL_DISK) && dice.chance(0.15);
+        Pending.DISKS.isOn()
+            && !isTimed()
+            && !plan.mix().contains(Fault.FULL_DISK)
+            && dice.chance(0.15);
     this.tuning = drawTuning();
     int size = dice.pick(List.of(1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6));
     int zones = dice.pick(List.of(1, 1, 3));
@@ -144,7 +147,8 @@ public final class SystemScenario implements Target {
       new WriteProbes(cluster, dice.fork()).sendFor(plan.spanNanos());
     }
     long end = world.now() + plan.spanNanos();
-    Shoppers shoppers = new Shoppers(cluster, dice.fork(), tuning.laneMessagesPerSecond(), smallDisks);
+    Shoppers shoppers =
+        new Shoppers(cluster, dice.fork(), tuning.laneMessagesPerSecond(), smallDisks);
     shoppers.shopUntil(end, plan.stretch());
     if (orders.isOneLane()) {
       shoppers.flood();
