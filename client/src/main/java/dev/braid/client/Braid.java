@@ -1,11 +1,13 @@
 package dev.braid.client;
 
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.HandlerLimits;
 import dev.braid.client.core.MapFetcher;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.net.ClientThreads;
 import dev.braid.net.Tls;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.port.Host;
 import java.io.IOException;
@@ -75,7 +77,30 @@ public final class Braid implements AutoCloseable {
     return worker(topic, group, WorkerOptions.DEFAULT, handler);
   }
 
+  /** A worker whose handler takes one message in each call. */
   public Worker worker(String topic, String group, WorkerOptions options, Handler handler) {
+    return start(topic, group, options.withMaxBatch(1), Invoker.of(handler));
+  }
+
+  /** A worker whose handler takes what is waiting, up to {@link WorkerOptions#maxBatch}. */
+  public Worker batchWorker(
+      String topic, String group, WorkerOptions options, BatchHandler handler) {
+    return start(topic, group, options, Invoker.ofBatch(handler));
+  }
+
+  /** A worker with up to {@link WorkerOptions#concurrency} asynchronous calls under way. */
+  public Worker asyncWorker(
+      String topic, String group, WorkerOptions options, AsyncHandler<Delivery> handler) {
+    return start(topic, group, options.withMaxBatch(1), Invoker.ofAsync(handler));
+  }
+
+  /** A worker whose asynchronous handler takes batches, as a {@link BatchHandler} does. */
+  public Worker asyncBatchWorker(
+      String topic, String group, WorkerOptions options, AsyncHandler<List<Delivery>> handler) {
+    return start(topic, group, options, Invoker.ofAsyncBatch(handler));
+  }
+
+  private Worker start(String topic, String group, WorkerOptions options, Invoker invoker) {
     WarmUp.beginOnce();
     Contact own = newContact();
     var spec =
@@ -85,9 +110,13 @@ public final class Braid implements AutoCloseable {
             topic,
             group,
             options.group(),
-            Waits.nanos(options.handlerTimeout()),
-            options.bufferBytes());
-    return new ThreadedWorker(threads.next(), own, spec, handler, timeout, closers);
+            new HandlerLimits(
+                options.maxBatch(),
+                options.concurrency(),
+                Waits.nanos(options.handlerTimeout()),
+                options.bufferBytes()));
+    return new ThreadedWorker(
+        threads.next(), own, spec, invoker, options.executor(), timeout, closers);
   }
 
   public Admin admin() {

@@ -3,11 +3,14 @@ package dev.braid.client;
 import dev.braid.protocol.model.Delivery;
 
 /**
- * What a worker does with each message. Called on the worker's own thread, one message at a time.
+ * What a worker does with each message. By default it is called on the worker's own thread, one
+ * message at a time. With {@link WorkerOptions#concurrency} it must be thread-safe: calls overlap,
+ * but never two for one sub-key.
  *
- * <p>A message is done with when the call returns. If it throws, the same message is offered again
- * after a pause that doubles up to 5 s, and its slice waits: nothing is ever skipped. After a
- * crash, messages are delivered again from the last committed progress, with the same IDs.
+ * <p>A message is done with when the call returns. If it throws anything, the same message is
+ * offered again after a pause that doubles up to 5 s. Its sub-key waits, others go on, and nothing
+ * is skipped. After a crash, messages are delivered again from the last committed progress, with
+ * the same IDs.
  */
 @FunctionalInterface
 public interface Handler {

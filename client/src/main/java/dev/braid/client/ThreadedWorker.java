@@ -1,8 +1,8 @@
 package dev.braid.client;
 
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.HandlerCall;
 import dev.braid.client.core.WorkerCore;
-import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
@@ -10,20 +10,34 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a {@link WorkerCore} on a shared loop, and its handler on a thread of its own. */
+/**
+ * Runs a {@link WorkerCore} on a shared loop, and begins the handler's calls on a thread of its own.
+ * That thread makes the calls itself, unless they block and several may be under way, or the
+ * application has an executor for them.
+ */
 final class ThreadedWorker implements Worker, WorkerCore.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
   private final Loop loop;
   private final WorkerCore core;
   private final WorkerCore.Spec spec;
-  private final Handler handler;
+  private final Invoker invoker;
   private final Thread thread;
+
+  /** Null if the worker's own thread makes the calls. */
+  private final Executor executor;
+
+  private final Optional<ExecutorService> ownExecutor;
+  private final ThreadLocal<Boolean> inCall = new ThreadLocal<>();
   private final Set<Runnable> closers;
   private final Runnable closer = this::close;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -33,15 +47,21 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
       Host host,
       Contact contact,
       WorkerCore.Spec spec,
-      Handler handler,
+      Invoker invoker,
+      Optional<Executor> given,
       Duration timeout,
       Set<Runnable> closers) {
     this.loop = host.loop();
     this.core = new WorkerCore(host, contact, spec, this);
     this.spec = spec;
-    this.handler = handler;
+    this.invoker = invoker;
     this.closers = closers;
     this.thread = new Thread(this::run, "braid-worker-" + spec.group());
+    this.ownExecutor =
+        given.isEmpty() && invoker.blocks() && spec.limits().concurrency() > 1
+            ? Optional.of(HandlerThreads.create(thread.getName()))
+            : Optional.empty();
+    this.executor = given.or(() -> ownExecutor).orElse(null);
     closers.add(closer);
     thread.start();
     loop.execute(() -> core.start(Waits.nanos(timeout), () -> ready.complete(null)));
@@ -50,29 +70,91 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
   private void run() {
     try {
       while (!stopped.isDone()) {
-        if (!core.inbox().takeTurn(this::handle, loop)) {
+        HandlerCall call = core.inbox().begin();
+        if (call == null) {
           LockSupport.park(this);
           Thread.interrupted(); // A handler's leftover interrupt would turn parking into spinning.
+        } else if (executor == null) {
+          invoke(call);
+        } else {
+          submit(call);
         }
       }
-    } catch (Error fatal) {
+    } catch (RuntimeException | Error fatal) {
       stopped.completeExceptionally(fatal);
       loop.execute(core::abort);
       throw fatal;
+    } finally {
+      ownExecutor.ifPresent(ExecutorService::shutdown);
     }
   }
 
-  private boolean handle(Delivery delivery) {
+  private void submit(HandlerCall call) {
     try {
-      handler.handle(delivery);
-      return true;
-    } catch (Exception e) {
+      executor.execute(() -> invokeIfLeased(call));
+    } catch (RejectedExecutionException full) {
+      if (executor instanceof ExecutorService service && service.isShutdown()) {
+        throw full;
+      }
+      core.inbox().cancel(call); // The messages are not at fault. Try again when woken.
+      LockSupport.park(this);
+    }
+  }
+
+  private void invokeIfLeased(HandlerCall call) {
+    if (stopped.isDone() || !call.isLeased(loop.nanos())) {
+      core.inbox().cancel(call);
+      wake();
+      return;
+    }
+    inCall.set(true);
+    try {
+      invoke(call);
+    } finally {
+      inCall.remove();
+    }
+  }
+
+  /** An {@link Error} is a failure like any other: a message can cause one, on every worker. */
+  private void invoke(HandlerCall call) {
+    CompletionStage<?> stage;
+    try {
+      stage = invoker.invoke(call);
+    } catch (Throwable failure) {
+      end(call, failure);
+      return;
+    }
+    if (stage == null) {
+      end(call, null);
+    } else {
+      stage.whenComplete((result, failure) -> end(call, failure));
+    }
+  }
+
+  private void end(HandlerCall call, Throwable failure) {
+    if (failure != null) {
+      logFailure(call, failure);
+    }
+    boolean more = failure == null ? core.inbox().succeed(call) : core.inbox().fail(call);
+    if (more && Thread.currentThread() != thread) {
+      wake();
+    }
+  }
+
+  private void logFailure(HandlerCall call, Throwable failure) {
+    if (call.size() == 1) {
       LOG.warn(
-          "The handler of group {} failed on message {}, which will be offered again",
+          "The handler of group {} failed on message {} (attempt {}), which will be retried",
           spec.group(),
-          delivery.id(),
-          e);
-      return false;
+          call.delivery(0).id(),
+          call.delivery(0).attempt(),
+          failure);
+    } else {
+      LOG.warn(
+          "The handler of group {} failed on a batch of {}, which will be retried in halves: {}",
+          spec.group(),
+          call.size(),
+          failure.toString());
     }
   }
 
@@ -99,12 +181,12 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   @Override
   public CompletableFuture<Void> ready() {
-    return ready;
+    return ready.copy();
   }
 
   @Override
   public CompletableFuture<Void> stopped() {
-    return stopped;
+    return stopped.copy();
   }
 
   @Override
@@ -130,10 +212,10 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     }
     core.inbox().close();
     onLoop(core::leave);
-    if (Thread.currentThread() != thread && !loop.isCurrentThread()) {
+    if (Thread.currentThread() != thread && inCall.get() == null && !loop.isCurrentThread()) {
       stopped
           .exceptionally(failure -> null)
-          .completeOnTimeout(null, spec.handlerTimeoutNanos(), TimeUnit.NANOSECONDS)
+          .completeOnTimeout(null, spec.limits().timeoutNanos(), TimeUnit.NANOSECONDS)
           .join();
       abort();
     }

@@ -4,7 +4,10 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One member of a consumer group. Brokers give it slices of lanes, and it hands their messages to
- * its {@link Handler}.
+ * its handler.
+ *
+ * <p>Each call of {@link #ready} or {@link #stopped} returns a new future. Cancelling or completing
+ * one does nothing to the worker.
  */
 public interface Worker extends AutoCloseable {
   long id();
@@ -27,8 +30,8 @@ public interface Worker extends AutoCloseable {
   void abort();
 
   /**
-   * Finishes the message in hand, returns its slices with their progress, and stops. May be called
-   * from the handler.
+   * Finishes the calls under way, and any messages that those have overtaken; then returns its
+   * slices with their progress, and stops. From the handler, it does not wait for that.
    */
   @Override
   void close();

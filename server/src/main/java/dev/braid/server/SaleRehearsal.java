@@ -5,13 +5,14 @@ import dev.braid.broker.Tuning;
 import dev.braid.broker.node.Broker;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.HandlerCall;
+import dev.braid.client.core.HandlerLimits;
 import dev.braid.client.core.ProducerCore;
 import dev.braid.client.core.Send;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
-import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
@@ -195,10 +196,9 @@ final class SaleRehearsal {
     betweenSteps.run();
   }
 
-  /** A slow worker. Its handler's time passes on its own clock. */
-  private final class Reader implements WorkerCore.Owner, Clock {
+  /** A slow worker. */
+  private final class Reader implements WorkerCore.Owner {
     final WorkerCore core;
-    private long busyUntil;
 
     Reader(long id, String group) {
       core =
@@ -206,34 +206,25 @@ final class SaleRehearsal {
               clients,
               contact,
               new WorkerCore.Spec(
-                  id, "", TOPIC, group, GroupSettings.DEFAULT, PATIENCE_NANOS, 1 << 20),
+                  id, "", TOPIC, group, GroupSettings.DEFAULT, new HandlerLimits(1, 1, PATIENCE_NANOS, 4 << 20)),
               this);
     }
 
     @Override
     public void wake() {
-      if (clients.loop().nanos() >= busyUntil && core.inbox().takeTurn(this::handle, this)) {
-        clients.loop().schedule(nanos() - clients.loop().nanos(), this::wake);
+      HandlerCall call = core.inbox().begin();
+      if (call != null) {
+        clients.loop().schedule(COST_NANOS, () -> end(call));
       }
     }
 
-    private boolean handle(Delivery delivery) {
-      busyUntil = nanos() + COST_NANOS;
+    private void end(HandlerCall call) {
       handled++;
-      return true;
+      core.inbox().succeed(call);
+      wake();
     }
 
     @Override
     public void onStopped(Optional<Problem> problem) {}
-
-    @Override
-    public long nanos() {
-      return Math.max(busyUntil, clients.loop().nanos());
-    }
-
-    @Override
-    public long wallMillis() {
-      return clients.loop().wallMillis();
-    }
   }
 }

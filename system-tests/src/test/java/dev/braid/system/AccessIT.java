@@ -243,7 +243,7 @@ class AccessIT {
             List.of(
                 status(pay, "ledger", victim.id()),
                 status(pay, "fraud", OWN_ID),
-                new Request.Progress(pay.id(), 1_000, 1_000),
+                new Request.Progress(pay.id(), 1_000, 1_000, 1_000),
                 new Request.Return(pay.id(), 1_000))) {
           try (Wire wire = greeted(node)) {
             wire.send(new Request.Prove(SECRET));

@@ -244,7 +244,7 @@ class BadInputIT {
               new Request.Relay((int) odd, Request.CODEC.encode(append)),
               new Request.Relay((int) odd, new byte[3]),
               new Request.Locate((int) odd),
-              new Request.Progress(odd, odd, odd),
+              new Request.Progress(odd, odd, odd, odd),
               new Request.Return(odd, odd),
               new Request.Status(
                   (int) odd, "none", odd, "", odd, true, odd, Double.NaN, (int) odd, (int) odd),

@@ -3,10 +3,8 @@ package dev.braid.broker.controller;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +19,6 @@ final class Adoptions {
   private final Map<Integer, Long> withSealsKnown = new HashMap<>();
 
   private final Map<Integer, Long> recalled = new HashMap<>();
-
-  /** When each deleted group was first known to have been dropped by every log. */
-  private final Map<Directory.Departure, Long> droppedAt = new HashMap<>();
 
   Adoptions(Directory directory) {
     this.directory = directory;
@@ -73,18 +68,11 @@ final class Adoptions {
         .findFirst();
   }
 
-  /** Once a log has dropped a group, not even a deposed leader can give it a later lease. */
-  List<Change> endedLeases(long now) {
-    List<Directory.Departure> departures = directory.departures();
-    droppedAt.keySet().retainAll(departures);
-    List<Change> ended = new ArrayList<>();
-    for (Directory.Departure departure : departures) {
-      if (firstLogBehind(recalled, departure.version()).isEmpty()
-          || (firstLogBehind(departure.version()).isEmpty()
-              && now - droppedAt.computeIfAbsent(departure, _ -> now) >= Limits.LEASE_WAIT_NANOS)) {
-        ended.add(new Change.LeasesEnded(departure));
-      }
-    }
-    return ended;
+  /** The dropped groups whose slices every log has got back, or seen their workers fall silent. */
+  List<Change> endedLeases() {
+    return directory.departures().stream()
+        .filter(departure -> firstLogBehind(recalled, departure.version()).isEmpty())
+        .<Change>map(Change.LeasesEnded::new)
+        .toList();
   }
 }

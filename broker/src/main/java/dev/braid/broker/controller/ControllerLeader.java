@@ -218,7 +218,7 @@ final class ControllerLeader {
       return changes;
     }
     hints.review();
-    changes.addAll(adoptions.endedLeases(now));
+    changes.addAll(adoptions.endedLeases());
     Set<Integer> lost = liveness.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);
     if (directory.version() != tidyVersion || !lost.isEmpty()) {
       changes.addAll(rearrange(lost));

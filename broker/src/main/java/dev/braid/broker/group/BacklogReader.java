@@ -81,10 +81,10 @@ final class BacklogReader {
     if (node == Ids.NO_NODE) {
       return false;
     }
-    double densest =
-        pack.stream().mapToDouble(flow -> flow.bytesPerOffset(stretch)).max().orElseThrow();
+    double offsetsInPage =
+        pack.stream().mapToDouble(flow -> flow.pageBytes() / flow.bytesPerOffset(stretch)).min().orElseThrow();
     long offsets = Math.min(stretch.end(), limit) - from;
-    long to = from + Math.clamp((long) (PageRequest.PAGE_BYTES / densest), 1, offsets);
+    long to = from + Math.clamp((long) offsetsInPage, 1, offsets);
     List<Flow> flows =
         pack.stream().sorted(Comparator.comparingLong(flow -> flow.range.start())).toList();
     PeerMessage.ReadFor message = message(flows, from, to);
@@ -138,7 +138,7 @@ final class BacklogReader {
       long reached = bytes == PeerMessage.WasRead.NOT_SENT ? request.from() : answer.to();
       read.flows.get(i).onRead(request, reached, bytes);
     }
-    if (read.flows.stream().anyMatch(flow -> !flow.replaced)) {
+    if (read.flows.stream().anyMatch(flow -> !flow.isReplaced())) {
       feed.pump();
     }
   }

@@ -47,7 +47,7 @@ final class Balancer {
     for (Flow flow : feed.flows()) {
       boolean wanted =
           flow.worker == 0 ? !feed.isDone(flow) && feed.team().isLive() : flow.isAbandoned();
-      if (flow.successors != null) {
+      if (!flow.isActive()) {
         flow.revoke();
         feed.proceed(flow);
       } else if (wanted) {
@@ -64,7 +64,7 @@ final class Balancer {
 
   private boolean mayRejoin(Feed feed) {
     List<Flow> flows = feed.flows();
-    if (flows.stream().anyMatch(flow -> flow.successors != null)) {
+    if (flows.stream().anyMatch(flow -> !flow.isActive() || flow.hasStraggler())) {
       return false;
     } else if (flows.stream().allMatch(feed::isDone)) {
       return flows.size() > 1 || flows.getFirst().worker != 0;
@@ -93,7 +93,7 @@ final class Balancer {
   private void cut(Feed feed) {
     List<Flow> behind =
         feed.flows().stream()
-            .filter(flow -> flow.successors == null && workOf(flow) > BEHIND_NANOS)
+            .filter(flow -> flow.isActive() && workOf(flow) > BEHIND_NANOS)
             .filter(flow -> term.nanos() >= flow.cutAgainAt)
             .toList();
     if (behind.isEmpty() || feed.flows().size() >= MAX_SLICES || helpers(feed, behind).isEmpty()) {
@@ -103,14 +103,14 @@ final class Balancer {
     feed.reader()
         .sample(
             feed.lane,
-            behind.stream().mapToLong(flow -> flow.handled).min().orElseThrow(),
+            behind.stream().mapToLong(Flow::consumed).min().orElseThrow(),
             sample -> {
               long again = sample.length > 0 ? 0 : term.nanos() + SETTLE_NANOS;
               behind.forEach(flow -> flow.cutAgainAt = again);
               if (!term.isOver() && sample.length > 0) {
                 cut(
                     feed,
-                    behind.stream().filter(it -> !it.replaced && it.successors == null).toList(),
+                    behind.stream().filter(Flow::isActive).toList(),
                     sample);
               }
             });
@@ -222,7 +222,7 @@ final class Balancer {
     for (Flow flow : feed.flows()) {
       Member from = flow.member();
       Member to =
-          from == null || from.slices() < 2 || flow.successors != null
+          from == null || from.slices() < 2 || !flow.isActive() || flow.hasStraggler()
               ? null
               : feed.team().light(term.directory().logs().size(), random).orElse(null);
       if (to == null) {

@@ -131,7 +131,7 @@ final class Feed {
 
   static void end(List<Flow> ended, Map<Long, Flow> byGrant) {
     for (Flow flow : ended) {
-      flow.replaced = true;
+      flow.onReplaced();
       flow.revoke();
       byGrant.remove(flow.grant);
     }
@@ -164,9 +164,8 @@ final class Feed {
 
   /** Proposes whatever progress has not been. */
   void commit(Flow flow) {
-    if (flow.handled > flow.committed) {
-      flow.committed = flow.handled;
-      Command advance = new Command.Advance(lane.id(), group.id(), flow.grant, flow.handled);
+    if (flow.takeProgress()) {
+      Command advance = new Command.Advance(lane.id(), group.id(), flow.grant, flow.handled());
       if (isDone(flow)) {
         term.proposals().hurry(advance, result -> {});
       } else {
@@ -179,14 +178,13 @@ final class Feed {
    * Begins to replace a slice with these pieces of it. A worker of 0 is chosen when the time comes.
    */
   void replace(Flow flow, List<Cuts.Piece> pieces, List<Long> workers) {
-    if (flow.successors == null) {
-      flow.successors =
-          IntStream.range(0, pieces.size())
-              .mapToObj(i -> new Slice(0, pieces.get(i).range(), 0, workers.get(i)))
-              .toList();
+    if (flow.successors().isEmpty() && !flow.isReplaced()) {
       pieces.forEach(piece -> plannedShares.put(piece.range(), piece.share()));
       stopAt = NO_STOP;
-      flow.revoke();
+      flow.recall(
+          IntStream.range(0, pieces.size())
+              .mapToObj(i -> new Slice(0, pieces.get(i).range(), 0, workers.get(i)))
+              .toList());
       proceed(flow);
     }
   }
@@ -203,7 +201,7 @@ final class Feed {
     term.schedule(
         REJOIN_NANOS,
         () -> {
-          if (stopAt == stop && flows.stream().noneMatch(flow -> flow.replaced)) {
+          if (stopAt == stop && flows.stream().noneMatch(Flow::isReplaced)) {
             stopAt = NO_STOP;
             pump();
           }
@@ -214,15 +212,15 @@ final class Feed {
 
   /** Takes whatever step has become possible for a flow. */
   void proceed(Flow flow) {
-    if (flow.replaced) {
+    if (flow.isReplaced()) {
       return;
-    } else if (flow.successors != null && flow.isVacant()) {
+    } else if (!flow.successors().isEmpty() && flow.isVacant()) {
       reslice(
           List.of(flow),
-          flow.successors.stream().map(it -> succeed(flow, it.range(), it.worker())).toList());
+          flow.successors().stream().map(it -> succeed(flow, it.range(), it.worker())).toList());
     } else if (stopAt != NO_STOP
         && flows.stream()
-            .allMatch(it -> it.handled == stopAt && it.successors == null && !it.replaced)) {
+            .allMatch(it -> it.handled() == stopAt && it.isActive())) {
       // They have handled all that they were sent, so their leases need not be waited out.
       term.mark("group.rejoined");
       reslice(flows, List.of(succeed(flow, lane.info().range(), 0)));
@@ -232,19 +230,16 @@ final class Feed {
   /** A slice that starts where the flow stopped. A worker of 0 is chosen now, if one is needed. */
   private Slice succeed(Flow flow, Range range, long worker) {
     long chosen = worker != 0 || isDone(flow) ? worker : team().give(0, flow.grant);
-    return new Slice(0, range, flow.handled, chosen);
+    return new Slice(0, range, flow.handled(), chosen);
   }
 
   /** Whether the flow will never have anything more to send. */
   boolean isDone(Flow flow) {
-    return lane.isSealed() && flow.handled == lane.end();
+    return lane.isSealed() && flow.handled() == lane.end();
   }
 
   private void reslice(List<Flow> old, List<Slice> slices) {
-    for (Flow flow : old) {
-      flow.replaced = true;
-      flow.successors = slices;
-    }
+    old.forEach(Flow::onReplaced);
     term.proposals()
         .hurry(
             new Command.Reslice(
@@ -258,7 +253,7 @@ final class Feed {
     long offset = lane.end();
     double lag = 0;
     for (Flow flow : flows) {
-      long next = Math.max(flow.handled, owedFrom);
+      long next = Math.max(flow.handled(), owedFrom);
       offset = Math.min(offset, next);
       lag += (lane.end() - next) * (total == 0 ? 1 : flow.share / total);
     }
@@ -266,7 +261,7 @@ final class Feed {
         offset < lane.end() ? Math.max(0, term.logMillis() - lane.index().millisAt(offset)) : 0;
     List<NodeReport.OfSlice> slices =
         flows.stream()
-            .map(flow -> new NodeReport.OfSlice(flow.range, flow.handled, flow.worker))
+            .map(flow -> new NodeReport.OfSlice(flow.range, flow.handled(), flow.worker))
             .toList();
     return new NodeReport.OfCursor(
         group.id(), Math.round(lag), lagMillis, List.copyOf(waitingFor), slices);

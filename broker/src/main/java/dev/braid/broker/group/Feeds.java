@@ -156,7 +156,9 @@ public final class Feeds {
     byWork.sort(
         Comparator.comparingLong(
             feed -> -feed.flows().stream().mapToLong(Flow::workNanos).max().orElseThrow()));
+    recalls.tick();
     for (Feed feed : byWork) {
+      feed.flows().forEach(Flow::watchWorker);
       gate.ask(feed);
       balancer.tend(feed);
       feed.chase();
@@ -181,8 +183,8 @@ public final class Feeds {
 
   public void onProgress(long worker, Request.Progress progress) {
     Flow flow = byGrant.get(progress.grant());
-    if (flow != null && flow.worker == worker && !flow.replaced) {
-      flow.onProgress(progress.handled(), progress.received());
+    if (flow != null && flow.worker == worker && !flow.isReplaced()) {
+      flow.onProgress(progress.handled(), progress.consumed(), progress.received());
       proceed(flow);
     }
   }
@@ -190,7 +192,7 @@ public final class Feeds {
   public void onReturn(long worker, Request.Return returned) {
     recalls.onReturn(worker, returned.grant());
     Flow flow = byGrant.get(returned.grant());
-    if (flow != null && flow.worker == worker && !flow.replaced) {
+    if (flow != null && flow.worker == worker && !flow.isReplaced()) {
       flow.onReturn(returned.handled());
       flow.feed.move(flow, 0);
       proceed(flow);
@@ -270,7 +272,7 @@ public final class Feeds {
             feed ->
                 feed.isReleased()
                     && feed.flows().stream()
-                        .allMatch(flow -> flow.workNanos() < KEEPING_UP_NANOS / 4));
+                        .allMatch(flow -> flow.workNanos() < KEEPING_UP_NANOS / 4 && !flow.hasStraggler()));
   }
 
   /**

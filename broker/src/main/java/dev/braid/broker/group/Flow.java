@@ -1,5 +1,7 @@
 package dev.braid.broker.group;
 
+import static dev.braid.protocol.Invariant.check;
+
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.lane.PageReader;
 import dev.braid.broker.lane.PageRequest;
@@ -16,15 +18,39 @@ import java.util.List;
 /**
  * The sending of one slice to its worker, under credit and a lease.
  *
- * <p>A slice changes hands only once it is vacant: its worker has returned it, or its lease has run
- * out. Leases answer only statuses that came while this node was known to lead, and a new leader
- * waits out a whole lease; so a deposed leader cannot keep a second worker going.
+ * <pre>
+ * ACTIVE ──recall──▶ RECALLING ──onReturn──▶ RETURNED
+ *    any of these ──onReplaced──▶ REPLACED;  ACTIVE ──onReturn──▶ RETURNED
+ * </pre>
+ *
+ * <p>A slice changes hands only once it is vacant: its worker has returned it, or has been silent
+ * for a whole lease. So a live worker keeps it until its calls have ended or timed out. Leases
+ * answer only statuses that came while this node was known to lead, and a new leader waits out a
+ * whole lease; so a deposed leader cannot keep a second worker going.
  */
 final class Flow {
+  private enum State {
+    ACTIVE,
+
+    /** It has been asked back. Its worker is still leased it, and sent pages, until it answers. */
+    RECALLING,
+
+    RETURNED,
+
+    /** Its successors have been proposed, or its group has been dropped. */
+    REPLACED
+  }
+
   private static final long RESEND_NANOS = Clock.SECOND;
   private static final long ANNOUNCE_NANOS = 20 * Clock.MILLISECOND;
 
-  // How long it may have pages and handle nothing.
+  /** A message that others have overtaken is stuck once it has held up progress for this long. */
+  private static final long STRAGGLER_NANOS = 500 * Clock.MILLISECOND;
+
+  /** A longer gap between ticks means that this node has stalled, and has statuses yet to read. */
+  private static final long STALL_NANOS = Limits.LEASE_NANOS / 4;
+
+  // How long it may have pages and consume nothing.
   private static final long PAUSING_NANOS = 60 * Clock.MILLISECOND;
   private static final long STUCK_NANOS = 100 * Clock.MILLISECOND;
 
@@ -38,15 +64,14 @@ final class Flow {
   /** The share of its lane's messages that it is thought to have. */
   double share;
 
-  long handled;
+  private State state = State.ACTIVE;
+
+  /** The slices that are to replace it, whose offsets are yet to be known. Empty while active. */
+  private List<Slice> successors = List.of();
 
   /** The highest offset that has been proposed as its progress. */
-  long committed;
+  private long committed;
 
-  /** Not null once it is to be replaced by these slices, whose offsets are yet to be known. */
-  List<Slice> successors;
-
-  boolean replaced;
   long cutAgainAt;
 
   /** Its {@link Pack} has gone on without it, and will not wait for it before this offset. */
@@ -56,14 +81,25 @@ final class Flow {
   long waitedAt;
 
   private Client client;
-  private long sent;
+
+  // handled <= consumed <= sent, and received <= sent: see Request.Progress.
+  private long handled;
+  private long consumed;
   private long received;
+  private long sent;
+
   private long receivedAt;
   private long urgedAt = -1;
   private long leasedStamp;
-  private long leaseUntil;
-  private boolean returned;
+
+  /** Until when its worker may be handling it; 0 if it has never been leased. */
+  private long heldUntil;
+
+  /** The time of the last {@link #watchWorker}. Only that lets a hold run out. */
+  private long watchedAt;
+
   private long handledAt;
+  private long consumedAt;
   private long announcedAt;
   private boolean knownToWorker;
 
@@ -85,7 +121,9 @@ final class Flow {
     this.share = share;
     this.handled = slice.offset();
     this.committed = handled;
-    this.leaseUntil = inherited && worker != 0 ? term.nanos() + Limits.LEASE_WAIT_NANOS : 0;
+    this.consumed = handled;
+    this.watchedAt = term.nanos();
+    this.heldUntil = inherited && worker != 0 ? term.nanos() + Limits.LEASE_WAIT_NANOS : 0;
   }
 
   /** Null if it has no worker, or that worker is not known here. */
@@ -93,30 +131,96 @@ final class Flow {
     return feed.team().member(worker);
   }
 
-  boolean isVacant() {
-    return returned || term.nanos() >= leaseUntil;
+  boolean isActive() {
+    return state == State.ACTIVE;
   }
 
-  /** Whether its worker has given it up, or gone. */
+  boolean isReplaced() {
+    return state == State.REPLACED;
+  }
+
+  List<Slice> successors() {
+    return successors;
+  }
+
+  /** Everything below this offset is done with. */
+  long handled() {
+    return handled;
+  }
+
+  /** Everything below this offset has been taken up by the handler, or waits for its sub-key. */
+  long consumed() {
+    return consumed;
+  }
+
+  /** Whether there is progress that has not been proposed. The caller proposes it. */
+  boolean takeProgress() {
+    boolean any = handled > committed;
+    committed = handled;
+    return any;
+  }
+
+  /** Chooses its successors, and asks its worker for it. */
+  void recall(List<Slice> next) {
+    check(successors.isEmpty() && state != State.REPLACED, "a slice is recalled once");
+    successors = next;
+    state = state == State.ACTIVE ? State.RECALLING : state;
+    revoke();
+  }
+
+  void onReplaced() {
+    state = State.REPLACED;
+  }
+
+  /** At each tick. A worker that is still heard from may be in a call, whatever its lease says. */
+  void watchWorker() {
+    long now = term.nanos();
+    Member member = member();
+    if (heldUntil != 0 && now - watchedAt > STALL_NANOS) {
+      heldUntil = now + Limits.LEASE_WAIT_NANOS;
+    } else if (heldUntil != 0 && member != null) {
+      holdFor(member);
+    }
+    watchedAt = now;
+  }
+
+  private void holdFor(Member member) {
+    heldUntil = Math.max(heldUntil, member.heardAt() + Limits.LEASE_WAIT_NANOS);
+  }
+
+  boolean isVacant() {
+    return watchedAt >= heldUntil;
+  }
+
+  /** Whether its worker has stopped taking work, or gone. */
   boolean isAbandoned() {
     Member member = member();
-    return returned
-        || (member != null && !member.status().taking())
+    return (member != null && !member.status().taking())
         || (isVacant() && (member == null || !member.isLive(term.nanos())));
   }
 
-  /** How long one worker would take over what it has yet to handle. */
+  /** How long one worker would take over what it has yet to consume. */
   long workNanos() {
-    return (long) ((feed.lane.end() - handled) * share * feed.team().costNanos());
+    return (long) ((feed.lane.end() - consumed) * share * feed.team().costNanos());
+  }
+
+  /**
+   * Whether a slow or failing message holds its progress back while others go on. To move it then
+   * would take long, or repeat those others.
+   */
+  boolean hasStraggler() {
+    return handled < consumed && term.nanos() - handledAt > STRAGGLER_NANOS;
   }
 
   /**
    * Tells the worker of the slice, if its present connection has not been told. False if it cannot
    * be.
    */
-  boolean announce() {
+  private boolean announce() {
     Member member = member();
-    if (member == null || successors != null || returned || !member.isLive(term.nanos())) {
+    if (member == null
+        || (state != State.ACTIVE && state != State.RECALLING)
+        || !member.isConnected(term.nanos())) {
       return false;
     } else if (client != member.client()) {
       client = member.client();
@@ -140,7 +244,7 @@ final class Flow {
       return 0;
     }
     leasedStamp = heard.status().stampNanos();
-    leaseUntil = Math.max(leaseUntil, heard.at() + Limits.LEASE_WAIT_NANOS);
+    heldUntil = Math.max(heldUntil, heard.at() + Limits.LEASE_WAIT_NANOS);
     return leasedStamp;
   }
 
@@ -150,29 +254,32 @@ final class Flow {
 
   void revoke() {
     Member member = member();
-    if (member != null && !returned) {
+    if (member != null && state != State.RETURNED) {
       member.client().send(new Reply.Revoke(grant));
     }
   }
 
-  void onProgress(long nowHandled, long nowReceived) {
-    if (Math.max(nowHandled, nowReceived) > feed.lane.end()) {
+  void onProgress(long nowHandled, long nowConsumed, long nowReceived) {
+    if (Math.max(nowHandled, Math.max(nowConsumed, nowReceived)) > feed.lane.end()) {
       return;
     }
     knownToWorker = true;
-    handledAt = nowHandled > handled ? term.nanos() : handledAt;
+    handledAt = nowHandled > handled || handled == consumed ? term.nanos() : handledAt;
     handled = Math.max(handled, nowHandled);
+    consumedAt = nowConsumed > consumed ? term.nanos() : consumedAt;
+    consumed = Math.max(consumed, Math.max(handled, nowConsumed));
     if (nowReceived > received) {
       received = nowReceived;
       receivedAt = term.nanos();
     }
-    sent = Math.max(sent, Math.max(handled, received));
-    credit.repayUpTo(handled);
+    sent = Math.max(sent, Math.max(consumed, received));
+    credit.repayUpTo(consumed);
   }
 
   void onReturn(long nowHandled) {
-    onProgress(nowHandled, 0);
-    returned = true;
+    onProgress(nowHandled, 0, 0);
+    state = State.RETURNED;
+    heldUntil = 0;
   }
 
   /** Sends again whatever the worker has long been without. */
@@ -185,7 +292,7 @@ final class Flow {
   }
 
   private void rewindTo(long offset) {
-    sent = Math.max(offset, Math.max(handled, received));
+    sent = Math.max(offset, Math.max(consumed, received));
     receivedAt = term.nanos();
     credit.repayBeyond(sent);
     urgedAt = -1;
@@ -194,7 +301,7 @@ final class Flow {
   /** Sends what is in memory, as far as credit allows. What is on disk is sent as a backlog. */
   void pump() {
     behind = false;
-    if (replaced || !feed.maySend() || !announce()) {
+    if (!feed.maySend() || !announce() || !member().status().taking()) {
       return;
     }
     long limit = feed.limit();
@@ -204,9 +311,7 @@ final class Flow {
       if (reads > 0 || !hasRoom()) {
         return;
       }
-
-      PageRequest request =
-          PageRequest.onePage(feed.lane.id(), range, sent, limit, feed.sinceMillis);
+      var request = new PageRequest(feed.lane.id(), List.of(range), sent, limit, feed.sinceMillis, pageBytes());
       deliver(reader.fromMemory(feed.lane, request).first());
     }
     behind = sent < limit;
@@ -225,7 +330,7 @@ final class Flow {
   private void count(long to, int bytes) {
     if (to > sent) {
       receivedAt = received == sent ? term.nanos() : receivedAt;
-      handledAt = handled == sent ? term.nanos() : handledAt;
+      consumedAt = consumed == sent ? term.nanos() : consumedAt;
       sent = to;
       credit.spend(to, bytes);
     }
@@ -237,7 +342,12 @@ final class Flow {
   }
 
   boolean needsDisk() {
-    return behind && successors == null && !returned && !replaced && sent < feed.limit();
+    return behind && isActive() && sent < feed.limit();
+  }
+
+  /** A page is sent while any credit is left, so its size bounds the overrun. */
+  int pageBytes() {
+    return Math.clamp(credit.limitBytes() / 2, 1, PageRequest.PAGE_BYTES);
   }
 
   boolean hasRoom() {
@@ -253,7 +363,7 @@ final class Flow {
   }
 
   private boolean hasStoodFor(long nanos) {
-    return !hasRoom() && reads == 0 && term.nanos() - handledAt > nanos;
+    return !hasRoom() && reads == 0 && term.nanos() - consumedAt > nanos;
   }
 
   /** Whether its worker is about to say that it knows of it, which is worth a short wait. */
@@ -278,7 +388,7 @@ final class Flow {
   /** A read has ended, perhaps short of what was asked. */
   void onRead(PageRequest asked, long reached, int bytes) {
     reads--;
-    handledAt = handled >= asked.from() ? term.nanos() : handledAt;
+    consumedAt = consumed >= asked.from() ? term.nanos() : consumedAt;
     receivedAt = term.nanos();
     if (reached > asked.from()) {
       bytesPerOffset = (double) bytes / (reached - asked.from());

@@ -63,7 +63,11 @@ public final class Member {
   }
 
   boolean isLive(long now) {
-    return status().taking() && client.isOpen() && now - latest.at < SILENT_NANOS;
+    return status().taking() && isConnected(now);
+  }
+
+  boolean isConnected(long now) {
+    return client.isOpen() && now - latest.at < SILENT_NANOS;
   }
 
   double busy() {

@@ -30,8 +30,14 @@ final class Recalls {
     byGrant.computeIfPresent(grant, (_, flow) -> flow.worker == worker ? null : flow);
   }
 
-  boolean areDone() {
+  /** Asks again, in case a request or its answer was lost. */
+  void tick() {
+    byGrant.values().forEach(Flow::watchWorker);
     byGrant.values().removeIf(Flow::isVacant);
+    byGrant.values().forEach(Flow::revoke);
+  }
+
+  boolean areDone() {
     return byGrant.isEmpty() && term.nanos() >= inheritedUntil;
   }
 }

@@ -1,106 +1,146 @@
 package dev.braid.client.core;
 
-import dev.braid.protocol.model.Delivery;
-import dev.braid.protocol.model.Page;
 import dev.braid.protocol.port.Clock;
-import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
-import java.util.TreeMap;
 
-/**
- * A slice that a worker holds. Guarded by its {@link Inbox}, but for what the handler's thread
- * reads between calls.
- */
+/** A slice that a worker holds. Guarded by its {@link Inbox}. */
 final class HeldSlice {
-  /** Pages that may wait for an earlier one. More are dropped, and sent again. */
-  private static final int EARLY_PAGES = 256;
-
   private static final long REPORT_NANOS = Clock.MILLISECOND;
   private static final int REPORT_BYTES = 64 << 10;
 
   /** With this much in hand it is reading a backlog, and the leader need only keep it supplied. */
   private static final int BACKLOG_BYTES = 128 << 10;
 
+  /** A slice only ever moves down this list. */
+  enum State {
+    ACTIVE,
+
+    /**
+     * It is to be returned. It reads no more messages, but finishes those that it has read, so that
+     * its progress has no gaps and the next worker repeats nothing.
+     */
+    DRAINING,
+
+    /** It begins no more calls, and is returned when those under way have ended or timed out. */
+    STOPPING,
+
+    RETURNED
+  }
+
   final long grant;
-  private final ArrayDeque<Reply.Deliver> pages = new ArrayDeque<>();
-  private final TreeMap<Long, Reply.Deliver> early = new TreeMap<>();
+  final PageQueue pages;
+  final Unfinished unfinished = new Unfinished();
+
+  /** Unfinished messages whose predecessors have been handled, and that have never failed. */
+  final ArrayDeque<Pending> unblocked = new ArrayDeque<>();
+
+  private State state = State.ACTIVE;
+  private long drainingSince;
 
   /** The node that leads its lane, as far as this worker knows. */
   int node;
 
-  private long queuedBytes;
-  long received;
-  volatile long handled;
   volatile long leaseUntil;
-  volatile boolean revoked;
   long leasedAt;
-  long retryAt;
-  int failures;
 
-  // What the leader has yet to hear of.
-  long unreportedNanos;
+  /** How many of its messages are in calls that have not timed out. */
+  int inCalls;
+
+  /** How many of its messages are in calls that are taking far longer than usual. */
+  int inSlowCalls;
+
+  /** How many of its sub-keys begin with a message that has failed alone. */
+  int failingSubKeys;
+
+  /** Whether it is in the {@link Scheduler}'s run queue, and its virtual finish time there. */
+  boolean queued;
+
+  long pass;
+
+  /** The leader waits for its progress to reach this offset. */
+  private long urgentOffset = Long.MAX_VALUE;
+
+  private long unreportedNanos;
   private long unreportedBytes;
-  long reportedMark = -1;
-
-  /** The first page's messages, once decoded. Touched only by the handler's thread. */
-  ArrayDeque<Delivery> decoded;
+  private long reportedMark = -1;
 
   HeldSlice(long grant, long offset, long now) {
     this.grant = grant;
-    this.received = offset;
-    this.handled = offset;
+    this.pages = new PageQueue(offset);
     this.leasedAt = now;
   }
 
-  void receive(Reply.Deliver deliver) {
-    if (deliver.page().from() > received) {
-      if (early.size() < EARLY_PAGES) {
-        early.put(deliver.page().from(), deliver);
-      }
-      return;
-    }
-    if (deliver.page().to() > received || deliver.urgent()) {
-      pages.add(deliver);
-      queuedBytes += deliver.page().items().length;
-      received = Math.max(received, deliver.page().to());
-    }
-    while (!early.isEmpty() && early.firstKey() <= received) {
-      receive(early.pollFirstEntry().getValue());
+  State state() {
+    return state;
+  }
+
+  /** Moves on to a state, unless it is already there or beyond. */
+  void advanceTo(State next, long now) {
+    if (next.compareTo(state) > 0) {
+      drainingSince = state == State.ACTIVE ? now : drainingSince;
+      state = next;
     }
   }
 
-  boolean isRunnable(long now) {
-    return !pages.isEmpty() && !revoked && now < leaseUntil && now >= retryAt;
+  long drainingSince() {
+    return drainingSince;
   }
 
-  Reply.Deliver page() {
-    return pages.peek();
+  boolean mayCall(long now) {
+    return now < leaseUntil && (state == State.ACTIVE || state == State.DRAINING);
   }
 
-  void finishPage() {
-    Page page = pages.poll().page();
-    handled = Math.max(handled, page.to());
-    unreportedBytes += page.items().length;
-    queuedBytes -= page.items().length;
-    decoded = null;
+  /** A drain does not wait for retries, nor for a lease: the next worker repeats what is left. */
+  boolean isReadyToReturn(long now) {
+    return state != State.ACTIVE
+        && state != State.RETURNED
+        && inCalls == 0
+        && (unfinished.first() == null || failingSubKeys > 0 || !mayCall(now));
   }
 
-  boolean isWorthReporting() {
+  /** Everything below this offset has been handled. */
+  long handled() {
+    Pending first = unfinished.first();
+    return first == null ? pages.consumed() : first.delivery.offset();
+  }
+
+  long bytes() {
+    return pages.bytes() + unfinished.bytes();
+  }
+
+  void reportOnReaching(long offset) {
+    urgentOffset = offset;
+  }
+
+  void onHandled(int bytes, long workNanos) {
+    unreportedBytes += bytes;
+    unreportedNanos += workNanos;
+  }
+
+  boolean isWorthReporting(int creditBytes) {
+    long queuedBytes = pages.queuedBytes();
+    if (handled() >= urgentOffset || unreportedBytes >= creditBytes / 2) {
+      return true;
+    }
     return queuedBytes > BACKLOG_BYTES
         ? unreportedBytes >= queuedBytes / 4
         : unreportedNanos >= REPORT_NANOS || unreportedBytes >= REPORT_BYTES;
   }
 
-  /** Changes whenever there is progress to report. */
-  long mark() {
-    return handled + received;
+  boolean hasUnreportedProgress() {
+    return mark() != reportedMark;
+  }
+
+  private long mark() {
+    return handled() + pages.consumed() + pages.received();
   }
 
   Request.Progress report() {
     unreportedNanos = 0;
     unreportedBytes = 0;
     reportedMark = mark();
-    return new Request.Progress(grant, handled, received);
+    urgentOffset = handled() >= urgentOffset ? Long.MAX_VALUE : urgentOffset;
+    return new Request.Progress(grant, handled(), pages.consumed(), pages.received());
   }
 }

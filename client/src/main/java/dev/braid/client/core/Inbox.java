@@ -1,42 +1,40 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.Limits;
-import dev.braid.protocol.codec.MalformedException;
-import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
-import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
- * Where a worker's loop leaves pages, and its handler's thread takes turns at them.
+ * The slices that a worker holds. Its loop leaves pages and leases here, and whoever runs the
+ * handler begins and ends calls, from any thread. The {@link Scheduler} decides what is in each.
  *
- * <p>Slices take turns of about a millisecond, so a hot one does not delay a quiet one. The lease
- * is checked before every call of the handler, which runs outside the lock.
+ * <p>A slice is returned only when none of its messages is in a call, unless that call has timed
+ * out. So while a worker is alive, no other is given a sub-key that it is handling.
  */
 public final class Inbox {
-  private static final long TURN_NANOS = Clock.MILLISECOND;
-  private static final long FIRST_RETRY_NANOS = 20 * Clock.MILLISECOND;
-  private static final int MAX_DOUBLINGS = 8;
+  private static final int MAX_CREDIT_BYTES = 1 << 20;
 
   /** Longer than a connection can hold a frame without breaking. */
   private static final long REMEMBER_NANOS = 20 * 60 * Clock.SECOND;
 
   private record Returned(long handled, long at) {}
 
-  /** Sends a request to a node, from either thread. */
+  /** Sends a request to a node, from any thread. */
   interface Reports {
     void send(int node, Request request);
   }
 
   private final Clock clock;
+  private final HandlerLimits limits;
   private final Reports reports;
+  private final HandlerTimer timer;
+  private final Scheduler scheduler;
   private final Map<Long, HeldSlice> slices = new LinkedHashMap<>();
 
   /**
@@ -45,98 +43,65 @@ public final class Inbox {
    */
   private final Map<Long, Returned> returned = new LinkedHashMap<>();
 
-  private final HandlerTimer timer = new HandlerTimer();
-  private HeldSlice running;
+  private int creditBytes;
   private boolean closed;
-  private long turnStartedAt;
 
-  Inbox(Clock clock, Reports reports) {
+  Inbox(Clock clock, HandlerLimits limits, Reports reports) {
     this.clock = clock;
+    this.limits = limits;
     this.reports = reports;
+    this.timer = new HandlerTimer(limits);
+    this.scheduler = new Scheduler(limits, timer);
+    shareBuffer();
   }
 
   /**
-   * Gives one slice a turn, on the handler's thread. Returns false if none had anything to do.
-   *
-   * @param handler returns false if the message must be offered again
-   * @param threadClock the time as that thread sees it, which the simulator advances in the handler
+   * Begins a call, whose leases hold at this moment; or returns null if none can begin yet. The
+   * caller must end it with {@link #succeed}, {@link #fail} or {@link #cancel}.
    */
-  public boolean takeTurn(Predicate<Delivery> handler, Clock threadClock) {
-    HeldSlice slice;
-    Page page;
-    synchronized (this) {
-      slice = closed ? null : nextRunnable(threadClock.nanos());
-      if (slice == null) {
-        return false;
-      }
-      page = slice.page().page();
-    }
-    try {
-      slice.decoded = slice.decoded == null ? new ArrayDeque<>(page.deliveries()) : slice.decoded;
-    } catch (MalformedException damaged) {
-      slice.revoked = true; // Whoever holds it next reads it afresh.
-    }
-    long start = threadClock.nanos();
-    long now = start;
-    int handled = 0;
-    boolean failed = false;
-    while (!slice.revoked
-        && !slice.decoded.isEmpty()
-        && now < slice.leaseUntil
-        && now - start < TURN_NANOS
-        && !failed) {
-      Delivery delivery = slice.decoded.peek();
-      if (delivery.offset() < slice.handled) {
-        slice.decoded.poll();
-      } else if (handler.test(delivery)) {
-        slice.handled = slice.decoded.poll().offset() + 1;
-        handled++;
-      } else {
-        failed = true;
-      }
-      now = threadClock.nanos();
-    }
-    endTurn(slice, now, now - start, handled, failed);
-    return true;
+  public synchronized HandlerCall begin() {
+    return scheduler.mayBegin() ? scheduler.begin(clock.nanos()) : null;
   }
 
-  private HeldSlice nextRunnable(long now) {
-    for (HeldSlice slice : slices.values()) {
-      if (slice.isRunnable(now)) {
-        slices.put(slice.grant, slices.remove(slice.grant)); // To the back of the queue.
-        turnStartedAt = now;
-        running = slice;
-        return slice;
-      }
-    }
-    return null;
+  /** The handler has returned. Says whether another call may be able to begin. */
+  public synchronized boolean succeed(HandlerCall call) {
+    long now = clock.nanos();
+    scheduler.onHandled(call, now);
+    return afterCall(call, now);
   }
 
-  private synchronized void endTurn(
-      HeldSlice slice, long now, long nanos, int handled, boolean failed) {
-    running = null;
-    timer.add(nanos, failed ? 0 : handled);
-    slice.failures = handled > 0 ? 0 : slice.failures;
-    if (failed) {
-      slice.retryAt = now + (FIRST_RETRY_NANOS << Math.min(slice.failures++, MAX_DOUBLINGS));
+  /** The handler has thrown. Says whether another call may be able to begin. */
+  public synchronized boolean fail(HandlerCall call) {
+    long now = clock.nanos();
+    scheduler.onFailed(call, now);
+    return afterCall(call, now);
+  }
+
+  /** The handler was not called. */
+  public synchronized void cancel(HandlerCall call) {
+    long now = clock.nanos();
+    scheduler.onCancelled(call, now);
+    afterCall(call, now);
+  }
+
+  private boolean afterCall(HandlerCall call, long now) {
+    for (int i = 0; i < call.size(); i++) {
+      returnOrReport(call.messages.get(i).slice, now);
     }
-    if (slice.revoked) {
-      giveBack(slice);
-      return;
-    }
-    boolean urgent = false;
-    if (slice.decoded.isEmpty()) {
-      urgent = slice.page().urgent();
-      slice.finishPage();
-    }
-    slice.unreportedNanos += nanos;
-    if (urgent || slice.isWorthReporting()) {
+    scheduler.recycle(call);
+    return scheduler.mayBegin();
+  }
+
+  private void returnOrReport(HeldSlice slice, long now) {
+    if (slice.isReadyToReturn(now)) {
+      giveBack(slice, now);
+    } else if (slice.state() != HeldSlice.State.RETURNED && slice.isWorthReporting(creditBytes)) {
       reports.send(slice.node, slice.report());
     }
   }
 
   synchronized void assign(int node, Reply.Assign assign) {
-    if (returned.containsKey(assign.grant())) {
+    if (returned.containsKey(assign.grant()) || (closed && !slices.containsKey(assign.grant()))) {
       giveUp(node, assign.grant(), 0);
       return;
     }
@@ -144,6 +109,7 @@ public final class Inbox {
         slices.computeIfAbsent(
             assign.grant(), grant -> new HeldSlice(grant, assign.offset(), clock.nanos()));
     slice.node = node;
+    shareBuffer();
     reports.send(node, slice.report());
   }
 
@@ -155,6 +121,7 @@ public final class Inbox {
       } else {
         slice.leaseUntil = Math.max(slice.leaseUntil, lease.stampNanos() + Limits.LEASE_NANOS);
         slice.leasedAt = clock.nanos();
+        scheduler.offer(slice, slice.leasedAt);
         if (slice.node != node) {
           slice.node = node; // A deposed leader's assignment came after its successor's.
           reports.send(node, slice.report());
@@ -165,9 +132,44 @@ public final class Inbox {
 
   synchronized void deliver(Reply.Deliver deliver) {
     HeldSlice slice = slices.get(deliver.grant());
-    if (slice != null) {
-      slice.receive(deliver);
+    if (slice == null || !makeRoom(slice, deliver.page())) {
+      return;
     }
+    long before = slice.bytes();
+    slice.pages.add(deliver.page());
+    scheduler.charge(slice.bytes() - before);
+    if (deliver.urgent()) {
+      slice.reportOnReaching(deliver.page().to());
+    }
+    long now = clock.nanos();
+    scheduler.offer(slice, now);
+    returnOrReport(slice, now);
+  }
+
+  /**
+   * Credit keeps the buffer from filling, but a page may overrun its slice's credit, and credit
+   * shrinks as slices are added. A page that does not fit is dropped, and its leader sends it again.
+   */
+  private boolean makeRoom(HeldSlice slice, Page page) {
+    if (!fits(page) && !slice.pages.isEarly(page)) {
+      for (HeldSlice other : slices.values()) {
+        scheduler.charge(other.pages.queuedBytes() - other.pages.bytes());
+        other.pages.dropEarlyPages();
+      }
+    }
+    return fits(page);
+  }
+
+  private boolean fits(Page page) {
+    return scheduler.heldBytes() == 0
+        || scheduler.heldBytes() + page.items().length <= limits.bufferBytes();
+  }
+
+  /** Each slice has an equal share: half for its pages, and half for its unfinished messages. */
+  private void shareBuffer() {
+    int half = Math.max(1, limits.bufferBytes() / (slices.size() + 1) / 2);
+    creditBytes = Math.min(half, MAX_CREDIT_BYTES);
+    scheduler.limitSlicesTo(half);
   }
 
   synchronized void revoke(int node, long grant) {
@@ -176,34 +178,39 @@ public final class Inbox {
       giveUp(node, grant, 0);
     } else {
       slice.node = node;
-      revoke(slice);
+      advance(slice, HeldSlice.State.DRAINING);
     }
   }
 
-  /**
-   * Takes no more turns. From any thread, so that a handler that closes its worker is not called
-   * again.
-   */
+  /** Returns every slice, once the messages that it has begun are handled. From any thread. */
+  public synchronized void revokeAll() {
+    List.copyOf(slices.values()).forEach(slice -> advance(slice, HeldSlice.State.DRAINING));
+  }
+
+  /** Begins no more calls. */
+  synchronized void stopAll() {
+    List.copyOf(slices.values()).forEach(slice -> advance(slice, HeldSlice.State.STOPPING));
+  }
+
+  /** Takes no more slices. From any thread, so that it holds as soon as a handler asks for it. */
   public synchronized void close() {
     closed = true;
     revokeAll();
   }
 
-  /** Gives every slice back, each as soon as its message in hand is done. From any thread. */
-  public synchronized void revokeAll() {
-    List.copyOf(slices.values()).forEach(this::revoke);
+  private void advance(HeldSlice slice, HeldSlice.State state) {
+    long now = clock.nanos();
+    slice.advanceTo(state, now);
+    scheduler.offer(slice, now);
+    returnOrReport(slice, now);
   }
 
-  private void revoke(HeldSlice slice) {
-    slice.revoked = true;
-    if (slice != running) {
-      giveBack(slice);
-    }
-  }
-
-  private void giveBack(HeldSlice slice) {
+  private void giveBack(HeldSlice slice, long now) {
+    slice.advanceTo(HeldSlice.State.RETURNED, now);
     slices.remove(slice.grant);
-    giveUp(slice.node, slice.grant, slice.handled);
+    scheduler.forget(slice);
+    shareBuffer();
+    giveUp(slice.node, slice.grant, slice.handled());
   }
 
   private void giveUp(int node, long grant, long handled) {
@@ -220,10 +227,15 @@ public final class Inbox {
     while (oldest.hasNext() && now - oldest.next().at() > REMEMBER_NANOS) {
       oldest.remove();
     }
+    scheduler.tick(now);
     for (HeldSlice slice : List.copyOf(slices.values())) {
       if (now - slice.leasedAt > 3 * Limits.LEASE_NANOS) {
-        revoke(slice);
-      } else if (slice.mark() != slice.reportedMark) {
+        slice.advanceTo(HeldSlice.State.DRAINING, now);
+      }
+      scheduler.offer(slice, now);
+      if (slice.isReadyToReturn(now)) {
+        giveBack(slice, now);
+      } else if (slice.hasUnreportedProgress()) {
         reports.send(slice.node, slice.report());
       }
     }
@@ -237,16 +249,24 @@ public final class Inbox {
     return slices.values().stream().anyMatch(slice -> slice.node == node);
   }
 
+  synchronized int creditBytes() {
+    return creditBytes;
+  }
+
+  /** The size of the pages and messages that it holds. */
+  public synchronized long heldBytes() {
+    return scheduler.heldBytes();
+  }
+
   synchronized long costNanos() {
     return timer.costNanos();
   }
 
   synchronized long busyNanos() {
-    return timer.busyNanos() + turnNanos();
+    return timer.busyNanos(clock.nanos());
   }
 
-  /** How long the present turn has lasted. */
-  synchronized long turnNanos() {
-    return running == null ? 0 : Math.max(0, clock.nanos() - turnStartedAt);
+  synchronized boolean isStuck() {
+    return scheduler.isStuck();
   }
 }

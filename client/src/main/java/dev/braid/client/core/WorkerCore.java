@@ -30,8 +30,6 @@ public final class WorkerCore implements Link.Listener {
 
   private static final double NEWSWORTHY_BUSY = 0.2;
   private static final long DEAD_LINK_NANOS = 2 * Limits.LEASE_NANOS;
-  private static final int MIN_CREDIT_BYTES = 256 << 10;
-  private static final int MAX_CREDIT_BYTES = 1 << 20;
 
   /** Who a worker is, and its limits. */
   public record Spec(
@@ -40,12 +38,11 @@ public final class WorkerCore implements Link.Listener {
       String topic,
       String group,
       GroupSettings settings,
-      long handlerTimeoutNanos,
-      int bufferBytes) {}
+      HandlerLimits limits) {}
 
   /** What a worker asks of whoever runs its handler. */
   public interface Owner {
-    /** The inbox may have a turn to take. */
+    /** The inbox may have a call to begin. */
     void wake();
 
     /** The worker has stopped, for this reason if it was not asked to. */
@@ -79,7 +76,7 @@ public final class WorkerCore implements Link.Listener {
     this.spec = spec;
     this.owner = owner;
     this.links = new Links(host, contact, this);
-    this.inbox = new Inbox(loop, (node, request) -> loop.execute(() -> report(node, request)));
+    this.inbox = new Inbox(loop, spec.limits(), (node, request) -> loop.execute(() -> report(node, request)));
   }
 
   public Inbox inbox() {
@@ -136,7 +133,7 @@ public final class WorkerCore implements Link.Listener {
     }
   }
 
-  /** Returns every slice, and stops once the message in hand is done. */
+  /** Returns every slice, and stops once the messages that it has begun are handled. */
   public void leave() {
     leaving = true;
     setPaused(true);
@@ -154,6 +151,7 @@ public final class WorkerCore implements Link.Listener {
       stopped = true;
       links.close();
       inbox.close();
+      inbox.stopAll();
       owner.onStopped(problem);
     }
   }
@@ -263,21 +261,17 @@ public final class WorkerCore implements Link.Listener {
   }
 
   private Request.Status status() {
-    int slices = inbox.size();
-    int credit =
-        Math.max(MIN_CREDIT_BYTES, Math.min(MAX_CREDIT_BYTES, spec.bufferBytes() / (slices + 1)));
-    boolean taking = !paused && inbox.turnNanos() < spec.handlerTimeoutNanos();
     return new Request.Status(
         topicId,
         spec.group(),
         spec.id(),
         spec.name(),
         loop.nanos(),
-        taking,
+        !paused && !inbox.isStuck(),
         inbox.costNanos(),
         busy,
-        slices,
-        credit);
+        inbox.size(),
+        inbox.creditBytes());
   }
 
   private void tellAll() {

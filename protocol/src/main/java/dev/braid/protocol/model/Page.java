@@ -16,23 +16,53 @@ public record Page(long lane, long from, long to, byte[] items) {
   /** Throws {@link MalformedException} if a record is damaged. */
   public List<Delivery> deliveries() {
     List<Delivery> deliveries = new ArrayList<>();
-    ByteReader in = new ByteReader(items);
-    while (in.remaining() > 0) {
-      long offset = from + in.varint();
-      long timeMillis = in.varint();
-      int length = in.length();
-      int at = in.skip(length);
-      if (!Checksum.isStamped(items, at, length)) {
-        throw new MalformedException("the record at offset " + offset + " is damaged");
-      }
-      deliveries.add(
-          new Delivery(
-              Records.id(items, at, length),
-              Records.message(items, at, length),
-              lane,
-              offset,
-              timeMillis));
+    for (Reader reader = new Reader(this); reader.hasNext(); ) {
+      deliveries.add(reader.next());
     }
     return deliveries;
+  }
+
+  /** Decodes a page one message at a time. */
+  public static final class Reader {
+    private final Page page;
+    private final ByteReader in;
+    private int at;
+    private int length;
+
+    public Reader(Page page) {
+      this.page = page;
+      this.in = new ByteReader(page.items);
+    }
+
+    public boolean hasNext() {
+      return in.remaining() > 0;
+    }
+
+    /** Throws {@link MalformedException} if the record is damaged. */
+    public Delivery next() {
+      long offset = page.from + in.varint();
+      long timeMillis = in.varint();
+      length = in.length();
+      at = in.skip(length);
+      if (!Checksum.isStamped(page.items, at, length)) {
+        throw new MalformedException("the record at offset " + offset + " is damaged");
+      }
+      return new Delivery(
+          Records.id(page.items, at, length),
+          Records.message(page.items, at, length),
+          page.lane,
+          offset,
+          timeMillis);
+    }
+
+    /** The size of the record that was last returned. */
+    public int recordBytes() {
+      return length;
+    }
+
+    /** The position of the message that was last returned. */
+    public long position() {
+      return Records.position(page.items, at, length);
+    }
   }
 }

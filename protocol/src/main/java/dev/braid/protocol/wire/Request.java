@@ -63,8 +63,9 @@ public sealed interface Request {
    *
    * @param stampNanos the worker's clock, echoed in leases
    * @param taking false if it is paused, stuck or leaving
-   * @param costNanos the time that its handler takes for a message, or 0 if not yet known
-   * @param busy the share of its recent time spent in the handler
+   * @param costNanos the inverse of its throughput, with full batches and every call under way; or
+   *     0 if not yet known
+   * @param busy its recent utilisation, where 1 is that throughput
    * @param creditBytes how much of each slice may be sent ahead of its progress
    */
   @Tag(6)
@@ -82,11 +83,11 @@ public sealed interface Request {
       implements Request {}
 
   /**
-   * Everything in the slice below {@code handled} is done with, and below {@code received} has
-   * arrived.
+   * How far a worker has come in a slice. Everything below {@code received} has arrived; below
+   * {@code consumed} has left its page, which earns credit; and below {@code handled} is done with.
    */
   @Tag(7)
-  record Progress(long grant, long handled, long received) implements Request {}
+  record Progress(long grant, long handled, long consumed, long received) implements Request {}
 
   /**
    * The worker has stopped handling the slice, and is done with everything below {@code handled}.

@@ -77,7 +77,7 @@ class FramesTest {
         Reply.CODEC,
         new Reply.Deliver(9, new Page(2, 3, 4, new byte[0]), false),
         "09 12 04 06 08 00 00");
-    pinned(Request.CODEC, new Request.Progress(9, 3, 4), "07 12 06 08");
+    pinned(Request.CODEC, new Request.Progress(9, 3, 4, 5), "07 12 06 08 0a");
   }
 
   @Test

@@ -6,6 +6,8 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +20,7 @@ public final class Machine {
   private final int index;
   private final Dice dice;
   private final SimDisk disk;
+  private final Map<Machine, Long> heardAt = new HashMap<>();
   private SimProcess process;
   private Bottleneck bottleneck;
   private long nanosPerEvent;
@@ -137,6 +140,15 @@ public final class Machine {
   }
 
   /** How long a frame that is sent now, to or from here, queues here. */
+  /** When a frame from another machine last arrived; 0 if none has. */
+  public long heardAt(Machine other) {
+    return heardAt.getOrDefault(other, 0L);
+  }
+
+  void onHeard(Machine other) {
+    heardAt.put(other, world.now());
+  }
+
   long queue(int packets, int bytes) {
     return bottleneck == null || !isUp() ? 0 : bottleneck.pass(world.now(), packets, bytes);
   }

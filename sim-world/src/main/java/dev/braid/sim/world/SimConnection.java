@@ -146,6 +146,7 @@ final class SimConnection implements Connection {
   }
 
   private void arrive(byte[] frame) {
+    remote.onHeard(owner.machine());
     if (frame == null) {
       peer.owner.deliver(peer::shut);
     } else if (!peer.closed) {

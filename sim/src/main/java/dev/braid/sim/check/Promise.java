@@ -15,6 +15,8 @@ public enum Promise {
   ORDERED,
   /** Promise 2: nothing is stored after a gap, and a replay skips nothing. */
   NO_GAPS,
+  /** Promise 2: unless a worker has failed, no sub-key is in two handler calls at once. */
+  ONE_CALL,
   /** Promise 3. */
   PARENTS_FIRST,
   /** Promise 4: one message, one place. */

@@ -7,6 +7,7 @@ import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.HandlerLimits;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.GroupSettings;
@@ -15,6 +16,7 @@ import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Calls;
 import dev.braid.sim.check.History;
 import dev.braid.sim.check.Lineage;
 import dev.braid.sim.check.Promise;
@@ -198,13 +200,20 @@ public final class SimCluster {
 
   /** Returns at once, and leaves the group for its first worker to create. */
   public SimGroup expectGroup(String topic, String name, GroupSettings settings) {
-    groups.add(new SimGroup(topic, name, settings, history));
+    groups.add(new SimGroup(topic, name, settings, history, new Calls(world)));
     return groups.getLast();
   }
 
   /** Returns at once. */
   public SimWorker worker(SimGroup group) {
-    return new SimWorker(client("w" + clients.size()), contact, group);
+    return worker(group, SimWorker.ONE_AT_A_TIME);
+  }
+
+  /** One that may batch, and have several calls under way. */
+  public SimWorker worker(SimGroup group, HandlerLimits limits) {
+    SimWorker worker = new SimWorker(client("w" + clients.size()), contact, group, limits);
+    worker.watchContactWith(nodes, world);
+    return worker;
   }
 
   /** Runs until the condition holds, and fails if that takes a simulated minute. */

@@ -2,6 +2,7 @@ package dev.braid.sim.cluster;
 
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.sim.check.Calls;
 import dev.braid.sim.check.GroupHistory;
 import dev.braid.sim.check.History;
 import dev.braid.sim.check.Leases;
@@ -15,15 +16,17 @@ public final class SimGroup {
   private final String name;
   private final GroupSettings settings;
   private final History history;
+  private final Calls calls;
 
   private final Leases leases = new Leases();
   private GroupHistory handled;
 
-  SimGroup(String topic, String name, GroupSettings settings, History history) {
+  SimGroup(String topic, String name, GroupSettings settings, History history, Calls calls) {
     this.topic = topic;
     this.name = name;
     this.settings = settings;
     this.history = history;
+    this.calls = calls;
     this.handled = new GroupHistory(topic, name, settings.strict());
   }
 
@@ -90,6 +93,10 @@ public final class SimGroup {
 
   GroupSettings settings() {
     return settings;
+  }
+
+  Calls calls() {
+    return calls;
   }
 
   Leases leases() {

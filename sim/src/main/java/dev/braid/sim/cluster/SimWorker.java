@@ -1,47 +1,62 @@
 package dev.braid.sim.cluster;
 
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.HandlerCall;
+import dev.braid.client.core.HandlerLimits;
 import dev.braid.client.core.WorkerCore;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
+import dev.braid.sim.check.Calls;
 import dev.braid.sim.check.Leases;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
- * The real worker logic on a machine of its own. Its handler takes simulated time: a turn runs at
- * once, and the next does not start until the turn's time has passed.
+ * The real worker logic on a machine of its own. Each call of its handler takes simulated time. The
+ * messages count as handled when the call begins, which is when a real handler's effects can start.
  */
 public final class SimWorker {
-  private static final long HANDLER_TIMEOUT_NANOS = 30 * Clock.SECOND;
+  public static final long HANDLER_TIMEOUT_NANOS = 30 * Clock.SECOND;
+  public static final HandlerLimits ONE_AT_A_TIME = limits(1, 1);
+
+  private static final long WATCH_NANOS = 200 * Clock.MILLISECOND;
   private static final long JOIN_NANOS = 60 * Clock.SECOND;
-  private static final int BUFFER_BYTES = 8 << 20;
 
   private final Machine machine;
   private final Loop loop;
   private final SimGroup group;
   private final WorkerCore core;
   private final Leases.Holder holder;
-  private final HandlerThread thread = new HandlerThread();
+  private final Calls.Caller caller;
+  private final Handler handler = new Handler();
   private final List<Sent> handled = new ArrayList<>();
   private Predicate<Delivery> accepts = delivery -> true;
+  private Consumer<Delivery> onHandled = delivery -> {};
+  private ToLongFunction<Delivery> delays = delivery -> 0;
   private long costNanos = 20_000;
+  private long callNanos;
+  private long nextCallNanos;
   private boolean ready;
   private boolean stopped;
 
-  SimWorker(Machine machine, Contact contact, SimGroup group) {
+  SimWorker(Machine machine, Contact contact, SimGroup group, HandlerLimits limits) {
     Host host = machine.boot();
     this.machine = machine;
     this.loop = host.loop();
     this.group = group;
     this.holder = group.leases().join(machine.toString(), loop);
+    this.caller = group.calls().join(machine.toString(), limits.timeoutNanos());
     var spec =
         new WorkerCore.Spec(
             host.random().nextLong(1, Long.MAX_VALUE),
@@ -49,11 +64,50 @@ public final class SimWorker {
             group.topic(),
             group.name(),
             group.settings(),
-            HANDLER_TIMEOUT_NANOS,
-            BUFFER_BYTES);
+            limits);
     var network = new Overheard(host.network(), holder::onSent, holder::onRead);
-    this.core = new WorkerCore(new Host(loop, network, host.random()), contact, spec, thread);
+    this.core = new WorkerCore(new Host(loop, network, host.random()), contact, spec, handler);
     loop.execute(() -> core.start(JOIN_NANOS, () -> ready = true));
+  }
+
+  /** Tells the checker whenever a node could take this worker for failed. */
+  void watchContactWith(List<SimNode> nodes, World world) {
+    for (SimNode node : nodes) {
+      if (node.machine().isUp()
+          && world.now() - node.machine().heardAt(machine) > Limits.LEASE_NANOS - 2 * WATCH_NANOS) {
+        caller.onOutOfTouch();
+      }
+    }
+    if (!stopped) {
+      world.after(WATCH_NANOS, () -> watchContactWith(nodes, world));
+    }
+  }
+
+  /** With the default timeout and buffer. */
+  public static HandlerLimits limits(int batch, int concurrency) {
+    return new HandlerLimits(batch, concurrency, HANDLER_TIMEOUT_NANOS, 32 << 20);
+  }
+
+  /** How long each call takes, beyond the time for its messages. */
+  public SimWorker costingPerCall(long nanos) {
+    callNanos = nanos;
+    return this;
+  }
+
+  /** How much longer a call takes for having a message in it. */
+  public SimWorker delaying(ToLongFunction<Delivery> nanos) {
+    delays = nanos;
+    return this;
+  }
+
+  /** Its next call takes this much longer. */
+  public void slowNextCall(long nanos) {
+    nextCallNanos = nanos;
+  }
+
+  /** The size of the pages and messages that it holds. */
+  public long heldBytes() {
+    return core.inbox().heldBytes();
   }
 
   /** How long the handler takes for each message. */
@@ -62,9 +116,15 @@ public final class SimWorker {
     return this;
   }
 
-  /** The handler throws on the deliveries that fail this test. */
+  /** The handler throws on any call with a delivery that fails this test. */
   public SimWorker accepting(Predicate<Delivery> test) {
     accepts = test;
+    return this;
+  }
+
+  /** Is told of each message of each call that does not throw, as the call begins. */
+  public SimWorker observedBy(Consumer<Delivery> observer) {
+    onHandled = observer;
     return this;
   }
 
@@ -81,7 +141,7 @@ public final class SimWorker {
   /** Dies with its machine, so that only its leases' running out frees its slices. */
   public void crash() {
     machine.losePower();
-    thread.onStopped(Optional.empty());
+    handler.onStopped(Optional.empty());
   }
 
   /** Every call of its handler that returned, redeliveries too. */
@@ -101,52 +161,58 @@ public final class SimWorker {
     return machine;
   }
 
-  /** Stands in for the thread that runs the handler, and is that thread's clock. */
-  private final class HandlerThread implements WorkerCore.Owner, Clock {
-    private long spentNanos;
-    private boolean awake;
+  private final class Handler implements WorkerCore.Owner {
+    private boolean woken;
 
     @Override
     public void wake() {
-      if (!awake) {
-        awake = true;
-        loop.execute(this::takeTurn);
+      if (!woken) {
+        woken = true;
+        loop.execute(this::beginCalls);
       }
     }
 
-    private void takeTurn() {
-      spentNanos = 0;
-      awake = !stopped && core.inbox().takeTurn(this::handle, this);
-      if (awake) {
-        loop.schedule(spentNanos, this::takeTurn);
+    private void beginCalls() {
+      woken = false;
+      HandlerCall call;
+      while (!stopped && machine.isUp() && (call = core.inbox().begin()) != null) {
+        run(call);
       }
     }
 
-    private boolean handle(Delivery delivery) {
-      spentNanos += costNanos;
-      if (!machine.isUp() || !accepts.test(delivery)) {
-        return false;
+    private void run(HandlerCall call) {
+      List<Delivery> batch = call.deliveries();
+      long nanos = callNanos + nextCallNanos + batch.size() * costNanos;
+      nextCallNanos = 0;
+      for (Delivery delivery : batch) {
+        nanos += delays.applyAsLong(delivery);
       }
+      Runnable ended = caller.begin(batch);
+      boolean succeeds = batch.stream().allMatch(accepts);
+      if (succeeds) {
+        batch.forEach(this::record);
+      }
+      loop.schedule(
+          nanos,
+          () -> {
+            ended.run();
+            var _ = succeeds ? core.inbox().succeed(call) : core.inbox().fail(call);
+            beginCalls();
+          });
+    }
+
+    private void record(Delivery delivery) {
       Sent sent = group.onHandled(delivery);
       holder.onHandled(sent, delivery);
       handled.add(sent);
-      return true;
+      onHandled.accept(delivery);
     }
 
     @Override
     public void onStopped(Optional<Problem> problem) {
       stopped = true;
       holder.onEnded();
-    }
-
-    @Override
-    public long nanos() {
-      return loop.nanos() + spentNanos;
-    }
-
-    @Override
-    public long wallMillis() {
-      return loop.wallMillis();
+      caller.onStopped();
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.client.core.HandlerLimits;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
@@ -32,8 +33,18 @@ final class Crew {
 
   /** Returns once they have had time to be given slices. */
   Crew hire(int count, long costNanos) {
+    return hire(count, SimWorker.ONE_AT_A_TIME, 0, costNanos);
+  }
+
+  Crew hire(int count, HandlerLimits limits, long callNanos, long costNanos) {
     for (int i = 0; i < count; i++) {
-      workers.add(cluster.worker(group).costing(costNanos).accepting(this::handle));
+      workers.add(
+          cluster
+              .worker(group, limits)
+              .costing(costNanos)
+              .costingPerCall(callNanos)
+              .accepting(delivery -> !throwsOn.test(delivery))
+              .observedBy(delivery -> handledAt.putIfAbsent(delivery.id(), cluster.world().now())));
     }
     cluster.world().runFor(SECOND / 4);
     return this;
@@ -41,14 +52,6 @@ final class Crew {
 
   void throwOn(Predicate<Delivery> test) {
     throwsOn = test;
-  }
-
-  private boolean handle(Delivery delivery) {
-    if (throwsOn.test(delivery)) {
-      return false;
-    }
-    handledAt.putIfAbsent(delivery.id(), cluster.world().now());
-    return true;
   }
 
   boolean hasHandled(Sent sent) {

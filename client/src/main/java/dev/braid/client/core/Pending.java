@@ -1,0 +1,58 @@
+package dev.braid.client.core;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.protocol.model.Delivery;
+import java.util.List;
+
+/** A message that has been read from its page, and has yet to be handled. */
+final class Pending {
+  final HeldSlice slice;
+  final int bytes;
+  Delivery delivery;
+
+  /** Negative until it is needed: see {@link Unfinished}. */
+  long position = -1;
+
+  /** Its neighbours by offset, among its slice's unfinished messages. */
+  Pending earlier;
+
+  Pending later;
+
+  /** Its neighbours among the unfinished messages with its sub-key. */
+  Pending predecessor;
+
+  Pending successor;
+
+  /** The messages of the call that it is in, or null. */
+  List<Pending> call;
+
+  /** The largest call that it may be in, once a call with it has failed; until then 0. */
+  int batchLimit;
+
+  /** When it may be tried again, once it has failed alone. */
+  long retryAt;
+
+  Pending(HeldSlice slice, Delivery delivery, int bytes) {
+    this.slice = slice;
+    this.delivery = delivery;
+    this.bytes = bytes;
+  }
+
+  boolean isBlocked() {
+    return predecessor != null;
+  }
+
+  void join(List<Pending> messages) {
+    check(
+        call == null && (predecessor == null || predecessor.call == messages),
+        "a sub-key is in one call at a time");
+    call = messages;
+    messages.add(this);
+  }
+
+  /** How many calls have failed on it alone. */
+  int failures() {
+    return delivery.attempt() - 1;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.braid.client.core;
+
+import dev.braid.protocol.port.Clock;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * The messages of failed calls. A failed batch is bisected, with no pause, until the message at
+ * fault fails alone. That message is retried with exponential backoff for ever, and only its
+ * sub-key waits for it.
+ *
+ * <p>Only the first unfinished message of a sub-key is kept here. The others follow it.
+ */
+final class Retries {
+  private static final long FIRST_BACKOFF_NANOS = 20 * Clock.MILLISECOND;
+  private static final int MAX_DOUBLINGS = 8;
+
+  /**
+   * With this many failing sub-keys a slice calls the handler only to retry them. When everything
+   * fails, as when a database is down, this bounds the rate of calls.
+   */
+  private static final int MAX_FAILING_SUB_KEYS = 64;
+
+  /** Parts of failed batches, the smallest first, so that the bisection is depth first. */
+  private final ArrayDeque<Pending> suspects = new ArrayDeque<>();
+
+  private final PriorityQueue<Pending> backingOff =
+      new PriorityQueue<>(Comparator.comparingLong(message -> message.retryAt));
+
+  static boolean isAtLimit(HeldSlice slice) {
+    return slice.failingSubKeys >= MAX_FAILING_SUB_KEYS;
+  }
+
+  void onFailed(List<Pending> messages, long now) {
+    for (int i = messages.size() - 1; i >= 0; i--) {
+      Pending message = messages.get(i);
+      message.batchLimit = (messages.size() + 1) / 2;
+      if (messages.size() == 1) {
+        onFailedAlone(message, now);
+      } else if (!message.isBlocked()) {
+        suspects.addFirst(message);
+      }
+    }
+  }
+
+  /** Every message that is itself at fault comes through here, once for each attempt. */
+  private void onFailedAlone(Pending message, long now) {
+    message.slice.failingSubKeys += message.failures() == 0 ? 1 : 0;
+    message.retryAt = now + (FIRST_BACKOFF_NANOS << Math.min(message.failures(), MAX_DOUBLINGS));
+    message.delivery = message.delivery.nextAttempt();
+    backingOff.add(message);
+  }
+
+  void onHandled(Pending message) {
+    message.slice.failingSubKeys -= message.failures() > 0 ? 1 : 0;
+  }
+
+  /** A message of a failed call is free to be tried again. */
+  void add(Pending message) {
+    suspects.addFirst(message);
+  }
+
+  boolean isEmpty() {
+    return suspects.isEmpty() && backingOff.isEmpty();
+  }
+
+  /** Fills a call with what is due: one message that failed alone, or a part of a failed batch. */
+  void fill(List<Pending> call, long now) {
+    while (!backingOff.isEmpty() && backingOff.peek().retryAt <= now) {
+      suspects.addLast(backingOff.poll());
+    }
+    int limit = 0;
+    for (Iterator<Pending> all = suspects.iterator(); all.hasNext(); ) {
+      Pending message = all.next();
+      if (!message.slice.mayCall(now) || (isAtLimit(message.slice) && message.failures() == 0)) {
+        continue;
+      }
+      limit = call.isEmpty() ? message.batchLimit : limit;
+      if (message.batchLimit != limit || call.size() == limit) {
+        return;
+      }
+      all.remove();
+      while (message != null && message.batchLimit == limit && call.size() < limit) {
+        message.join(call);
+        message = message.successor;
+      }
+    }
+  }
+
+  void forget(HeldSlice slice) {
+    suspects.removeIf(message -> message.slice == slice);
+    backingOff.removeIf(message -> message.slice == slice);
+  }
+}
