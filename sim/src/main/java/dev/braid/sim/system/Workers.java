@@ -3,6 +3,7 @@ package dev.braid.sim.system;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
+import dev.braid.client.core.HandlerLimits;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -15,7 +16,7 @@ import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Groups of different speeds, whose workers join, leave, pause, throw and crash. */
+/** Groups of different speeds, whose workers batch, join, leave, pause, hang, throw and crash. */
 final class Workers {
   private record Team(SimGroup group, long costNanos, List<SimWorker> workers) {}
 
@@ -46,7 +47,13 @@ final class Workers {
   }
 
   private void hire(Team team) {
-    SimWorker worker = cluster.worker(team.group).costing(team.costNanos);
+    HandlerLimits limits =
+        new HandlerLimits(
+            dice.pick(List.of(1, 1, 5, 500)),
+            dice.pick(List.of(1, 1, 3, 64)),
+            dice.pick(List.of(4 * SECOND, SimWorker.HANDLER_TIMEOUT_NANOS)),
+            dice.pick(List.of(256 << 10, 32 << 20)));
+    SimWorker worker = cluster.worker(team.group, limits).costing(team.costNanos);
     team.workers.add(worker.accepting(delivery -> !dice.chance(throwChance)));
   }
 
@@ -61,9 +68,10 @@ final class Workers {
       return;
     }
     int index = dice.nextInt(team.workers.size());
-    switch (dice.nextInt(3)) {
+    switch (dice.nextInt(4)) {
       case 0 -> team.workers.remove(index).leave();
       case 1 -> team.workers.remove(index).crash();
+      case 2 -> team.workers.get(index).slowNextCall(dice.scale(100 * MILLISECOND, 8 * SECOND));
       default -> team.workers.get(index).setPaused(dice.nextBoolean());
     }
   }

@@ -53,12 +53,20 @@ final class BraidClients implements Clients {
   @Override
   public Reader reader(Workload.Group group, String name, boolean freezable, Sink sink) {
     Braid braid = freezable ? connect(1) : shared;
+    Workload.Handler handler = group.handler();
+    WorkerOptions options =
+        WorkerOptions.DEFAULT
+            .withName(name)
+            .withMaxBatch(handler.batch())
+            .withConcurrency(handler.concurrency());
     Worker worker =
-        braid.worker(
-            Target.TOPIC,
-            group.name(),
-            WorkerOptions.DEFAULT.withName(name),
-            delivery -> sink.handle(List.of(received(delivery))));
+        handler.batch() == 1
+            ? braid.worker(Target.TOPIC, group.name(), options, one -> sink.handle(List.of(received(one))))
+            : braid.batchWorker(
+                Target.TOPIC,
+                group.name(),
+                options,
+                batch -> sink.handle(batch.stream().map(BraidClients::received).toList()));
     return new BraidReader(braid, worker);
   }
 
