@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link WorkerCore} on a shared loop, and begins the handler's calls on a thread of its own.
- * That thread makes the calls itself, unless they block and several may be under way, or the
+ * Runs a {@link WorkerCore} on a shared loop, and begins the handler's calls on a thread of its
+ * own. That thread makes the calls itself, unless they block and several may be under way, or the
  * application has an executor for them.
  */
 final class ThreadedWorker implements Worker, WorkerCore.Owner {

@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
  * @param handlerTimeout how long a call may take before its messages go to other workers. The call
  *     is not interrupted, and counts towards {@code concurrency} until it ends
  * @param bufferBytes the most that it holds of messages that are waiting or in calls, by their
- *     encoded size. A larger page is taken only when it holds nothing else
+ *     encoded size. It may overrun this by one page, which is little more than the largest message
  * @param maxBatch the most messages in one call of a batch handler
  * @param concurrency the most calls under way at once
  * @param executor where calls run. By default, concurrent blocking calls get virtual threads (or a
@@ -40,11 +40,13 @@ public record WorkerOptions(
   }
 
   public WorkerOptions withName(String value) {
-    return new WorkerOptions(value, group, handlerTimeout, bufferBytes, maxBatch, concurrency, executor);
+    return new WorkerOptions(
+        value, group, handlerTimeout, bufferBytes, maxBatch, concurrency, executor);
   }
 
   public WorkerOptions withGroup(GroupSettings value) {
-    return new WorkerOptions(name, value, handlerTimeout, bufferBytes, maxBatch, concurrency, executor);
+    return new WorkerOptions(
+        name, value, handlerTimeout, bufferBytes, maxBatch, concurrency, executor);
   }
 
   public WorkerOptions withHandlerTimeout(Duration value) {
@@ -56,7 +58,8 @@ public record WorkerOptions(
   }
 
   public WorkerOptions withMaxBatch(int value) {
-    return new WorkerOptions(name, group, handlerTimeout, bufferBytes, value, concurrency, executor);
+    return new WorkerOptions(
+        name, group, handlerTimeout, bufferBytes, value, concurrency, executor);
   }
 
   public WorkerOptions withConcurrency(int value) {
@@ -64,6 +67,7 @@ public record WorkerOptions(
   }
 
   public WorkerOptions withExecutor(Executor value) {
-    return new WorkerOptions(name, group, handlerTimeout, bufferBytes, maxBatch, concurrency, Optional.of(value));
+    return new WorkerOptions(
+        name, group, handlerTimeout, bufferBytes, maxBatch, concurrency, Optional.of(value));
   }
 }

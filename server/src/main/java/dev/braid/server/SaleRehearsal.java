@@ -206,7 +206,12 @@ final class SaleRehearsal {
               clients,
               contact,
               new WorkerCore.Spec(
-                  id, "", TOPIC, group, GroupSettings.DEFAULT, new HandlerLimits(1, 1, PATIENCE_NANOS, 4 << 20)),
+                  id,
+                  "",
+                  TOPIC,
+                  group,
+                  GroupSettings.DEFAULT,
+                  new HandlerLimits(1, 1, PATIENCE_NANOS, 4 << 20)),
               this);
     }
 

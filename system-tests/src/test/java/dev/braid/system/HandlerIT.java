@@ -74,7 +74,9 @@ class HandlerIT {
     cluster.admin.createTopic("payments", 4, TopicSettings.DEFAULT.withSplitting(false));
     Producer producer = cluster.braid.producer("payments");
     for (int i = 0; i < ORDERS * STEPS; i++) {
-      var _ = producer.send(Message.of("m" + i / STEPS % 7, "o" + i / STEPS, new byte[] {(byte) (i % STEPS)}));
+      var _ =
+          producer.send(
+              Message.of("m" + i / STEPS % 7, "o" + i / STEPS, new byte[] {(byte) (i % STEPS)}));
     }
     Ledger ledger = new Ledger(kind == Kind.CONCURRENT || kind == Kind.ASYNC);
 
@@ -98,7 +100,8 @@ class HandlerIT {
       case CONCURRENT -> braid.worker("payments", "ledger", many, one);
       case CONCURRENT_BATCH -> braid.batchWorker("payments", "ledger", many, ledger::book);
       case SMALL_EXECUTOR -> braid.worker("payments", "ledger", many.withExecutor(pool), one);
-      case ASYNC -> braid.asyncWorker("payments", "ledger", many, it -> ledger.bookLater(List.of(it)));
+      case ASYNC ->
+          braid.asyncWorker("payments", "ledger", many, it -> ledger.bookLater(List.of(it)));
       case ASYNC_BATCH -> braid.asyncBatchWorker("payments", "ledger", many, ledger::bookLater);
     };
   }
@@ -128,11 +131,15 @@ class HandlerIT {
         Wait.until(() -> assertThat(booked).hasValueGreaterThanOrEqualTo((ORDERS - 1) * STEPS));
       }
       orders.forEach(inCalls::remove);
-      if (batch.stream().anyMatch(it -> it.message().subKey().equals("o9") && stepOf(it) == 1 && it.attempt() < 3)) {
+      if (batch.stream()
+          .anyMatch(
+              it -> it.message().subKey().equals("o9") && stepOf(it) == 1 && it.attempt() < 3)) {
         throw new IllegalStateException("the account is locked");
       }
       for (Delivery delivery : batch) {
-        steps.computeIfAbsent(delivery.message().subKey(), _ -> new CopyOnWriteArrayList<>()).add(stepOf(delivery));
+        steps
+            .computeIfAbsent(delivery.message().subKey(), _ -> new CopyOnWriteArrayList<>())
+            .add(stepOf(delivery));
       }
       booked.addAndGet(batch.size());
     }

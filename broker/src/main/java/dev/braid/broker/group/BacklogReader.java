@@ -82,7 +82,10 @@ final class BacklogReader {
       return false;
     }
     double offsetsInPage =
-        pack.stream().mapToDouble(flow -> flow.pageBytes() / flow.bytesPerOffset(stretch)).min().orElseThrow();
+        pack.stream()
+            .mapToDouble(flow -> flow.pageBytes() / flow.bytesPerOffset(stretch))
+            .min()
+            .orElseThrow();
     long offsets = Math.min(stretch.end(), limit) - from;
     long to = from + Math.clamp((long) offsetsInPage, 1, offsets);
     List<Flow> flows =

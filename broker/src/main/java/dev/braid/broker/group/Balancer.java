@@ -108,10 +108,7 @@ final class Balancer {
               long again = sample.length > 0 ? 0 : term.nanos() + SETTLE_NANOS;
               behind.forEach(flow -> flow.cutAgainAt = again);
               if (!term.isOver() && sample.length > 0) {
-                cut(
-                    feed,
-                    behind.stream().filter(Flow::isActive).toList(),
-                    sample);
+                cut(feed, behind.stream().filter(Flow::isActive).toList(), sample);
               }
             });
   }

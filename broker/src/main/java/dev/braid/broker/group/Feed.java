@@ -219,8 +219,7 @@ final class Feed {
           List.of(flow),
           flow.successors().stream().map(it -> succeed(flow, it.range(), it.worker())).toList());
     } else if (stopAt != NO_STOP
-        && flows.stream()
-            .allMatch(it -> it.handled() == stopAt && it.isActive())) {
+        && flows.stream().allMatch(it -> it.handled() == stopAt && it.isActive())) {
       // They have handled all that they were sent, so their leases need not be waited out.
       term.mark("group.rejoined");
       reslice(flows, List.of(succeed(flow, lane.info().range(), 0)));

@@ -272,7 +272,9 @@ public final class Feeds {
             feed ->
                 feed.isReleased()
                     && feed.flows().stream()
-                        .allMatch(flow -> flow.workNanos() < KEEPING_UP_NANOS / 4 && !flow.hasStraggler()));
+                        .allMatch(
+                            flow ->
+                                flow.workNanos() < KEEPING_UP_NANOS / 4 && !flow.hasStraggler()));
   }
 
   /**

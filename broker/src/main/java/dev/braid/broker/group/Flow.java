@@ -311,7 +311,9 @@ final class Flow {
       if (reads > 0 || !hasRoom()) {
         return;
       }
-      var request = new PageRequest(feed.lane.id(), List.of(range), sent, limit, feed.sinceMillis, pageBytes());
+      var request =
+          new PageRequest(
+              feed.lane.id(), List.of(range), sent, limit, feed.sinceMillis, pageBytes());
       deliver(reader.fromMemory(feed.lane, request).first());
     }
     behind = sent < limit;

@@ -161,6 +161,12 @@ final class Splits {
         staying.add(piece.range());
       }
     }
+    if (stayingShare > 0 && isOneKeysFlood(pieces)) {
+      pieces.stream()
+          .map(Cuts.Piece::range)
+          .filter(it -> !it.isWithinOneKey())
+          .forEach(staying::add);
+    }
     List<Plan.Piece> children =
         pieces.stream()
             .map(
@@ -181,6 +187,15 @@ final class Splits {
             candidates(pieces.size() - staying.size()),
             urgency,
             reason));
+  }
+
+  /** Whether keys that have been set apart carry most of the load. */
+  private static boolean isOneKeysFlood(List<Cuts.Piece> pieces) {
+    return pieces.stream()
+            .filter(it -> it.range().isWithinOneKey())
+            .mapToDouble(Cuts.Piece::share)
+            .sum()
+        > 0.75;
   }
 
   /**

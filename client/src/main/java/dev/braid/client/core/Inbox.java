@@ -148,21 +148,20 @@ public final class Inbox {
 
   /**
    * Credit keeps the buffer from filling, but a page may overrun its slice's credit, and credit
-   * shrinks as slices are added. A page that does not fit is dropped, and its leader sends it again.
+   * shrinks as slices are added. A full buffer drops pages, and their leaders send them again.
    */
   private boolean makeRoom(HeldSlice slice, Page page) {
-    if (!fits(page) && !slice.pages.isEarly(page)) {
+    if (isFull() && !slice.pages.isEarly(page)) {
       for (HeldSlice other : slices.values()) {
         scheduler.charge(other.pages.queuedBytes() - other.pages.bytes());
         other.pages.dropEarlyPages();
       }
     }
-    return fits(page);
+    return !isFull();
   }
 
-  private boolean fits(Page page) {
-    return scheduler.heldBytes() == 0
-        || scheduler.heldBytes() + page.items().length <= limits.bufferBytes();
+  private boolean isFull() {
+    return scheduler.heldBytes() >= limits.bufferBytes();
   }
 
   /** Each slice has an equal share: half for its pages, and half for its unfinished messages. */

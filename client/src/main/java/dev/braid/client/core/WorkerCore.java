@@ -76,7 +76,9 @@ public final class WorkerCore implements Link.Listener {
     this.spec = spec;
     this.owner = owner;
     this.links = new Links(host, contact, this);
-    this.inbox = new Inbox(loop, spec.limits(), (node, request) -> loop.execute(() -> report(node, request)));
+    this.inbox =
+        new Inbox(
+            loop, spec.limits(), (node, request) -> loop.execute(() -> report(node, request)));
   }
 
   public Inbox inbox() {

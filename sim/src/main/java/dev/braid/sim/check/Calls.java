@@ -32,7 +32,13 @@ public final class Calls {
         Call other = byPosition.put(positionOf(delivery), call);
         Promise.ONE_CALL.require(
             other == null || other.equals(call) || other.caller.isExcused(other),
-            () -> name + " began " + delivery.id() + " while " + other.caller.name + " had its sub-key");
+            () ->
+                name
+                    + " began "
+                    + delivery.id()
+                    + " while "
+                    + other.caller.name
+                    + " had its sub-key");
       }
       return () -> batch.forEach(delivery -> byPosition.remove(positionOf(delivery), call));
     }

@@ -164,7 +164,7 @@ class HandlerCallsTest {
     shop.cluster.await(
         "the backlog is read",
         () -> {
-          assertThat(ledger.workers.getFirst().heldBytes()).isLessThanOrEqualTo(bufferBytes);
+          assertThat(ledger.workers.getFirst().heldBytes()).isLessThan(bufferBytes + 2L * bytes);
           return ledger.group.hasCaughtUp();
         });
     shop.close();

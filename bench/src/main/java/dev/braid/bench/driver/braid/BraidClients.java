@@ -61,7 +61,8 @@ final class BraidClients implements Clients {
             .withConcurrency(handler.concurrency());
     Worker worker =
         handler.batch() == 1
-            ? braid.worker(Target.TOPIC, group.name(), options, one -> sink.handle(List.of(received(one))))
+            ? braid.worker(
+                Target.TOPIC, group.name(), options, one -> sink.handle(List.of(received(one))))
             : braid.batchWorker(
                 Target.TOPIC,
                 group.name(),
