@@ -110,3 +110,6 @@
 | After a seek to a time, a group skipped new messages that a slow clock had stamped. | A review, with a script. | `SlowClockSeekTest` |
 | One append stamped in the far future kept its lane, and so all its descendants, from being retired. | A review, with a script. | `FutureStampTest` |
 | A log that was cut off from the controller trimmed in spite of a new group or a longer retention, both of which had been answered. | A review, with a script. | `UnheardGroupTest` |
+| Writes and deliveries waited out a whole cut between clients and a leader, or between a producer's relays and the leader ([unusable-nodes.md](unusable-nodes.md)). | Gray failures on real processes. | `GrayFailuresTest` |
+| One node's refusal ended a producer or a worker for good, and so did the replacement of every node that it knew. | Scripted tests. | `StrandedProducerTest`, `OneNodeDeniesIT`, `NewAddressesIT` |
+| A producer resent what its connection still held, and so kept a link full that had 40% to spare. | A scripted test. | `NarrowUplinkTest` |

@@ -33,6 +33,7 @@ final class CheckedPass implements Pass {
   private static final int CHEAP_CALL_POINTS = 2;
 
   private static final int DEAR_CALL_POINTS = 50;
+  private static final int TUNNEL_POINTS = 10;
   private static final int PRODUCER_END_BYTE = 12;
   private static final Optional<Problem> ALLOWED = Optional.empty();
 
@@ -44,6 +45,7 @@ final class CheckedPass implements Pass {
   private String principal = "";
   private AccessControl.Share share;
   private boolean flooding;
+  private boolean tunnelled;
 
   /** The one producer or worker that it may act as, or 0. */
   private long provenId;
@@ -129,8 +131,18 @@ final class CheckedPass implements Pass {
           joined != null ? ALLOWED : deny(principal + " has not said which worker it is");
       case Request.Call call -> judgeCall(call.operation());
       case Request.Prove prove -> prove(prove.secret());
+      case Request.Tunnel _ -> judgeTunnel();
       case Request.Hello _, Request.Locate _, Request.Reach _ -> ALLOWED;
     };
+  }
+
+  /** It costs this node a connection and a handshake. */
+  private Optional<Problem> judgeTunnel() {
+    tunnelled = true;
+    joined = null;
+    return share.calls.spend(TUNNEL_POINTS, access.nanos())
+        ? ALLOWED
+        : defer(principal + " is opening too many tunnels");
   }
 
   private Optional<Problem> prove(String secret) {
@@ -174,7 +186,11 @@ final class CheckedPass implements Pass {
     if (provenId == 0 || status.worker() != provenId) {
       return deny(principal + " has not proved that it is this worker");
     }
-    // If the topic is unknown here, so is the group, and that will be the answer.
+    // If the topic is unknown here, so is the group, and that will be the answer. But a tunnel's
+    // far end may know both.
+    if (tunnelled && access.directory().topic(status.topic()).isEmpty()) {
+      return defer("this node knows of no topic " + status.topic());
+    }
     Optional<Problem> problem =
         access
             .directory()

@@ -185,4 +185,8 @@ public sealed interface PeerMessage {
   /** Requests of so much weight have been read since that was last said. */
   @Tag(42)
   record Taken(int weight) implements OfRelay {}
+
+  /** The rest of this connection is a worker's session, whose rights the sender checks. */
+  @Tag(43)
+  record Tunnelled() implements OfRelay {}
 }

@@ -57,6 +57,7 @@ public final class Dispatcher {
     switch (request) {
       case Request.Append _, Request.Locate _ -> onRelayable(session, request);
       case Request.Relay relay -> relays.pass(session.id(), session::sendFrame, relay);
+      case Request.Tunnel tunnel -> session.openTunnel(tunnel.node());
       case Request.Reach reach -> session.send(relays.reach(reach.node()));
       case Request.Progress progress ->
           withLeader(

@@ -6,11 +6,13 @@ import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.relay.Inlet;
+import dev.braid.broker.relay.Tunnel;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
@@ -33,7 +35,7 @@ public final class Session implements Client {
   private final Dispatcher dispatcher;
   private final Connection connection;
   private final long id;
-  final Pass pass;
+  Pass pass;
   private boolean greeted;
   private boolean open = true;
 
@@ -50,6 +52,9 @@ public final class Session implements Client {
 
   /** Null unless that node is relaying on this connection. */
   private Inlet inlet;
+
+  /** Null unless its worker's requests are for another node. */
+  private Tunnel tunnel;
 
   /** The worker at the other end, if it is one. */
   long worker;
@@ -100,6 +105,10 @@ public final class Session implements Client {
       inlet = inlet != null ? inlet : new Inlet(node.loop(), connection, dispatcher::onRelayable);
       inlet.onRelayed(relayed);
       return;
+    } else if (message instanceof PeerMessage.Tunnelled) {
+      peer = Ids.NO_NODE;
+      pass = Pass.FREE;
+      return;
     }
     connection.expedite();
     if (message instanceof PeerMessage.Ping) {
@@ -135,12 +144,23 @@ public final class Session implements Client {
 
   private void onRequest(Request request) {
     Optional<Problem> problem = pass.check(request);
-    if (problem.isEmpty()) {
-      dispatcher.onRequest(this, request);
-    } else {
+    if (problem.isPresent()) {
       refuse(
           request instanceof Request.Relay relay ? Request.CODEC.decode(relay.request()) : request,
           problem.get());
+    } else if (tunnel != null) {
+      tunnel.forward(request);
+    } else {
+      dispatcher.onRequest(this, request);
+    }
+  }
+
+  void openTunnel(int to) {
+    Optional<NodeStatus> target = node.directory().node(to).filter(_ -> to != node.id());
+    if (target.isPresent()) {
+      tunnel = new Tunnel(node, connection, target.get().info().address());
+    } else {
+      end(Problem.Code.UNAVAILABLE, "this node has no route to node " + to);
     }
   }
 
@@ -215,6 +235,9 @@ public final class Session implements Client {
 
   public void onClosed() {
     open = false;
+    if (tunnel != null) {
+      tunnel.close();
+    }
     pass.onClosed();
     dispatcher.onClosed(this);
   }

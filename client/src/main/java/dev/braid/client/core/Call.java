@@ -22,6 +22,9 @@ public final class Call implements Link.Listener {
   private static final long PAUSE_NANOS = 50 * Clock.MILLISECOND;
   private static final int REDIRECTS_WITHOUT_PAUSE = 2;
 
+  /** A client believes that it is denied once this many nodes have said so. */
+  static final int REFUSALS_TO_BELIEVE = 3;
+
   private final Host host;
   private final Contact contact;
   private final Operation operation;
@@ -31,6 +34,7 @@ public final class Call implements Link.Listener {
   private Address asked;
   private int nextSeed;
   private int redirects;
+  private int refusals;
   private boolean inDoubt;
   private Optional<Ticket> ticket = Optional.empty();
 
@@ -91,6 +95,9 @@ public final class Call implements Link.Listener {
       }
     } else if (!(result instanceof Result.Failed failed)) {
       done.accept(result);
+    } else if (mayBeOneNodesFault(failed.problem()) && ++refusals < REFUSALS_TO_BELIEVE) {
+      refusal = failed.problem().message();
+      retry(refusal);
     } else if (failed.problem().code() == Problem.Code.UNAVAILABLE) {
       inDoubt |= mayHaveEffect();
       refusal = failed.problem().message();
@@ -118,6 +125,12 @@ public final class Call implements Link.Listener {
     return ticket.isPresent()
         && problem.code() != Problem.Code.DENIED
         && problem.code() != Problem.Code.EXPIRED;
+  }
+
+  /** That node may have an old copy of the rules, or run another version. */
+  private static boolean mayBeOneNodesFault(Problem problem) {
+    return problem.code() == Problem.Code.DENIED
+        || problem.code() == Problem.Code.UNSUPPORTED_VERSION;
   }
 
   @Override

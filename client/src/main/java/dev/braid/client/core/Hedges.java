@@ -7,33 +7,80 @@ import dev.braid.protocol.wire.Request;
 import java.util.function.Consumer;
 
 /**
- * Decides when an outbox that has had no answer should resend through another relay. That helps
- * only if the relay is slow, and not if the leader is, so the relay is first asked how it finds the
- * leader.
+ * Decides what an outbox does about silence. A resend helps only if the send was lost or its route
+ * is broken, and harms if the leader or the link is merely full. So it first asks: a node, whether
+ * it has read the send; a relay, how it finds the leader; and another replica, who leads.
  */
 final class Hedges {
   private static final long RELAY_PATIENCE_NANOS = 12 * Clock.MILLISECOND;
   private static final long SLOW_RELAY_NANOS = 600 * Clock.MILLISECOND;
+  private static final long RESEND_NANOS = 2 * Clock.SECOND;
   private static final int MAX_DOUBLINGS = 6;
 
   private final Loop loop;
   private final NodeRouter router;
+  private final Leaders leaders;
   private final RoundTrips trips;
   private final Consumer<Outbox> pump;
 
-  Hedges(Loop loop, NodeRouter router, RoundTrips trips, Consumer<Outbox> pump) {
+  Hedges(Loop loop, NodeRouter router, Leaders leaders, RoundTrips trips, Consumer<Outbox> pump) {
     this.loop = loop;
     this.router = router;
+    this.leaders = leaders;
     this.trips = trips;
     this.pump = pump;
   }
 
-  /** At each tick, for an outbox that is waiting on a relay. */
-  void onSilence(Outbox outbox, long now) {
+  /** Whether its first send left the connection well before now, and has still had no answer. */
+  boolean isLost(Outbox outbox) {
+    return loop.nanos() - outbox.progressAt >= RESEND_NANOS && wasDelivered(outbox);
+  }
+
+  private static boolean wasDelivered(Outbox outbox) {
+    return outbox.link.hasDelivered(outbox.progressAt + RESEND_NANOS / 2);
+  }
+
+  /** For an outbox that has sends in flight. */
+  void onTick(Outbox outbox) {
+    long now = loop.nanos();
+    long silence = now - outbox.progressAt;
+    Link link = outbox.link;
+    boolean heard = now - link.heardAt() < Leaders.ASK_NANOS;
+    if (now - outbox.unansweredSince >= Leaders.ASK_NANOS && !(heard && link.node() == outbox.node)) {
+      router.locate(outbox.log(), leaders);
+    }
+    if ((silence >= Leaders.ASK_NANOS && !heard)
+        || (silence >= RESEND_NANOS / 2 && !wasDelivered(outbox))) {
+      link.probe();
+    }
+    if (router.hasBetterThan(link, outbox.node)) {
+      outbox.rewind(link.node() == outbox.node);
+      pump.accept(outbox);
+    } else if (link.node() != outbox.node) {
+      replaceRelayIfUseless(outbox, now);
+      onRelaySilence(outbox, now);
+    }
+  }
+
+  /**
+   * If no relay gets through, the leader itself becomes one, which costs nothing if it is dead. If
+   * that fails too, a follower does: a leader stays one only while a follower reaches it.
+   */
+  private void replaceRelayIfUseless(Outbox outbox, long now) {
+    long unanswered = now - outbox.unansweredSince;
+    if (outbox.hedges > 0 && unanswered >= Links.UNUSABLE_NANOS && now >= outbox.replaceRelayAt) {
+      outbox.replaceRelayAt = now + Links.UNUSABLE_NANOS;
+      boolean followersTurn = unanswered >= 2 * Links.UNUSABLE_NANOS && router.isUnusable(outbox.node);
+      router.moveHomeTo(followersTurn ? leaders.another(outbox.log()) : outbox.node);
+    }
+  }
+
+  private void onRelaySilence(Outbox outbox, long now) {
     long patience = Math.max(RELAY_PATIENCE_NANOS, 2 * trips.typicalNanos());
     long unanswered = now - outbox.doubtedAt;
     if (outbox.doubtedAt > Math.max(outbox.progressAt, outbox.vouchedAt)) {
-      if (unanswered >= SLOW_RELAY_NANOS
+      // While a relay is answering earlier sends, the question is only queued behind them.
+      if (Math.min(unanswered, now - outbox.link.heardAt()) >= SLOW_RELAY_NANOS
           || (unanswered >= patience * 2 / 3 && router.mayHedge(outbox.link, outbox.node))) {
         router.distrust(outbox.link);
         hedge(outbox);
@@ -48,8 +95,9 @@ final class Hedges {
   }
 
   /** The outbox's relay has said how it finds the outbox's node. */
-  void onReached(Outbox outbox, Reply.Reached reached, long now) {
-    if (outbox.doubtedAt > outbox.progressAt) {
+  void onReached(Outbox outbox, Reply.Reached reached) {
+    long now = loop.nanos();
+    if (outbox.node == reached.node() && outbox.doubtedAt > outbox.progressAt) {
       outbox.vouchedAt = now;
       long silence = now - outbox.progressAt;
       long millis = silence / Clock.MILLISECOND;
@@ -62,11 +110,12 @@ final class Hedges {
     }
   }
 
-  /** Sends again by another relay. */
+  /** Sends again by another relay, or else by the same. */
   private void hedge(Outbox outbox) {
-    Link other = router.bestRelay(outbox.node, outbox.link);
+    Link tried = outbox.link;
+    Link other = router.bestRelay(outbox.node, tried);
     outbox.rewind(outbox.hedges++ > 0);
-    outbox.link = other;
+    outbox.link = other == null ? tried : other;
     outbox.progressAt = loop.nanos();
     pump.accept(outbox);
   }

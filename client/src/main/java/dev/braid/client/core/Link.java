@@ -24,16 +24,18 @@ final class Link implements Connection.Listener {
   private static final long DEAD_NANOS = 3 * Clock.SECOND;
 
   /** So that a node that is only slow is not pestered. */
-  private static final long PROBE_NANOS = 2 * Clock.SECOND;
+  private static final long PROBE_NANOS = 500 * Clock.MILLISECOND;
 
   private final int node;
   private final Loop loop;
   private final Listener listener;
   private final Connection connection;
   private final Linger linger;
+  private int via = Ids.NO_NODE;
   private long heardAt;
   private long probesAnswered;
   private long probedAt = Long.MIN_VALUE;
+  private long readUpTo = Long.MIN_VALUE;
   private boolean probing;
   private boolean welcomed;
   private boolean closed;
@@ -52,6 +54,21 @@ final class Link implements Connection.Listener {
     }
   }
 
+  /** It was dialled at the address of another node, which is to join it to its own. */
+  void tunnelThrough(int other) {
+    via = other;
+    send(new Request.Tunnel(node));
+  }
+
+  boolean isTunnel() {
+    return via != Ids.NO_NODE;
+  }
+
+  /** The node that checks this client's rights. */
+  int firstHop() {
+    return isTunnel() ? via : node;
+  }
+
   int node() {
     return node;
   }
@@ -62,6 +79,17 @@ final class Link implements Connection.Listener {
 
   boolean wasWelcomed() {
     return welcomed;
+  }
+
+  /** For how long it has been waiting for a welcome or a probe's answer, and has heard nothing. */
+  long silentNanos() {
+    boolean waiting = probing || !welcomed;
+    return waiting ? Math.max(0, loop.nanos() - Math.max(heardAt, welcomed ? probedAt : 0)) : 0;
+  }
+
+  /** Whether the node is known to have read all that was sent before a time. */
+  boolean hasDelivered(long sentBefore) {
+    return readUpTo >= sentBefore;
   }
 
   void send(Request request) {
@@ -84,6 +112,12 @@ final class Link implements Connection.Listener {
       probedAt = Math.max(loop.nanos(), probedAt + PROBE_NANOS);
       loop.schedule(probedAt - loop.nanos(), () -> send(new Request.Reach(node)));
       awaitProbe(probesAnswered, DEAD_NANOS);
+    }
+  }
+
+  void probeIfSilentFor(long nanos) {
+    if (loop.nanos() - heardAt >= nanos) {
+      probe();
     }
   }
 
@@ -129,9 +163,13 @@ final class Link implements Connection.Listener {
       abandon();
       return;
     }
+    if (isTunnel() && reply instanceof Reply.Welcome welcome && welcome.node() == via) {
+      return;
+    }
     welcomed |= reply instanceof Reply.Welcome;
     if (reply instanceof Reply.Reached reached && reached.node() == node) {
       probing = false;
+      readUpTo = probedAt;
       probesAnswered++;
     } else {
       listener.onReply(this, reply);

@@ -1,24 +1,50 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Result;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
-/** A client's links to nodes, by node ID. A link that is lost is not dialled again at once. */
+/**
+ * A client's links to nodes, by node ID. A link that is lost is not dialled again at once.
+ *
+ * <p>A node is <em>unusable</em> while it leaves this client unanswered, or refuses it. That may be
+ * true of this client alone, so the node is then reached through another: a producer relays, and a
+ * worker tunnels. If no node answers, the seeds are asked where the cluster has gone.
+ */
 final class Links implements Link.Listener {
+  /** Longer than an election, so that a failover needs no detours. */
+  static final long UNUSABLE_NANOS = Clock.SECOND;
+
   private static final long REDIAL_NANOS = 100 * Clock.MILLISECOND;
   private static final int MAX_DOUBLINGS = 3;
+  private static final long REFUSAL_NANOS = 5 * Clock.SECOND;
+  private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Peer {
     Address address;
     Link link;
     long redialAt;
     int failures;
+
+    /** When its last link fell silent, unless one has been welcomed since. */
+    long silentSince = NEVER;
+
+    long refusesUntil;
+
+    /** Another way to it, which replaces {@link #link} if it is welcomed. */
+    Link spare;
+
+    long spareAt;
+    int spares;
   }
 
   private final Host host;
@@ -26,6 +52,7 @@ final class Links implements Link.Listener {
   private final Link.Listener listener;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private long clusterId;
+  private Rediscovery rediscovery;
 
   Links(Host host, Contact contact, Link.Listener listener) {
     this.host = host;
@@ -33,9 +60,28 @@ final class Links implements Link.Listener {
     this.listener = listener;
   }
 
-  /** The IDs of topics, lanes and grants mean nothing in any other cluster. */
-  void bindTo(long cluster) {
-    clusterId = cluster;
+  /**
+   * Binds the client to the map's cluster, since IDs mean nothing in any other. Whenever no node
+   * answers, it fetches the map again from the seeds, and passes on its routes.
+   */
+  void bindTo(String topic, Result.TopicMap first, Consumer<Routes> rediscovered) {
+    clusterId = first.clusterId();
+    Consumer<Result.TopicMap> onMap =
+        map -> {
+          if (isLost() && map.clusterId() == clusterId) {
+            learn(map.routes().nodes());
+            rediscovered.accept(map.routes());
+          }
+        };
+    rediscovery = new Rediscovery(host, contact, topic, this::isLost, onMap);
+  }
+
+  private boolean isLost() {
+    return !peers.isEmpty() && peers.values().stream().noneMatch(Links::isWelcomed);
+  }
+
+  private static boolean isWelcomed(Peer peer) {
+    return peer.link != null && peer.link.wasWelcomed();
   }
 
   void learn(List<Routes.ToNode> nodes) {
@@ -63,9 +109,89 @@ final class Links implements Link.Listener {
       return null;
     }
     if (peer.link == null && host.loop().nanos() >= peer.redialAt) {
-      peer.link = new Link(host, contact, clusterId, node, peer.address, this);
+      peer.link = dial(node, Ids.NO_NODE);
     }
     return peer.link;
+  }
+
+  private Link dial(int node, int via) {
+    Address address = peers.get(via == Ids.NO_NODE ? node : via).address;
+    Link link = new Link(host, contact, clusterId, node, address, this);
+    if (via != Ids.NO_NODE) {
+      link.tunnelThrough(via);
+    }
+    return link;
+  }
+
+  boolean isUnusable(int node) {
+    Peer peer = peers.get(node);
+    long now = host.loop().nanos();
+    return peer != null
+        && (now < peer.refusesUntil
+            || peer.silentSince <= now - UNUSABLE_NANOS
+            || (peer.link != null && peer.link.silentNanos() >= UNUSABLE_NANOS));
+  }
+
+  /** The node has denied this client something that others may allow: its rules may be old. */
+  void onRefused(int node) {
+    peers.get(node).refusesUntil = host.loop().nanos() + REFUSAL_NANOS;
+  }
+
+  /** In the past, if it has not refused this client lately. */
+  long refusesUntil(int node) {
+    return peers.containsKey(node) ? peers.get(node).refusesUntil : 0;
+  }
+
+  int majority() {
+    return peers.size() / 2 + 1;
+  }
+
+  boolean isRefusedByMajority() {
+    long now = host.loop().nanos();
+    return peers.values().stream().filter(peer -> now < peer.refusesUntil).count() >= majority();
+  }
+
+  /**
+   * Dials a tunnel to a node that is unusable, or a direct link to one that has a tunnel. The
+   * present link stays until the new one is welcomed, since this client's own network may be the
+   * cause.
+   */
+  void seekBetterLink(int node) {
+    Peer peer = peers.get(node);
+    long now = host.loop().nanos();
+    if (peer == null || now < peer.spareAt) {
+      return;
+    }
+    closeSpare(peer);
+    if (!hasLiveTunnel(peer) && isUnusable(node)) {
+      int via = anyUsableNode();
+      peer.spare = via == Ids.NO_NODE ? null : dial(node, via);
+    } else if (hasLiveTunnel(peer) && now >= peer.refusesUntil) {
+      peer.spare = dial(node, Ids.NO_NODE);
+    }
+    if (peer.spare != null) {
+      peer.spareAt = now + (UNUSABLE_NANOS << Math.min(peer.spares++ / 4, MAX_DOUBLINGS));
+    }
+  }
+
+  private static boolean hasLiveTunnel(Peer peer) {
+    return peer.link != null && peer.link.isTunnel() && peer.link.silentNanos() < UNUSABLE_NANOS;
+  }
+
+  private int anyUsableNode() {
+    List<Integer> usable =
+        nodes().stream()
+            .filter(node -> isWelcomed(peers.get(node)) && !isUnusable(node))
+            .filter(node -> !peers.get(node).link.isTunnel())
+            .toList();
+    return usable.isEmpty() ? Ids.NO_NODE : usable.get(host.random().nextInt(usable.size()));
+  }
+
+  private static void closeSpare(Peer peer) {
+    if (peer.spare != null) {
+      peer.spare.close();
+      peer.spare = null;
+    }
   }
 
   int openCount() {
@@ -73,28 +199,60 @@ final class Links implements Link.Listener {
   }
 
   void close() {
+    peers.values().forEach(Links::closeSpare);
     peers.values().stream().filter(peer -> peer.link != null).forEach(peer -> peer.link.close());
     peers.clear();
   }
 
   @Override
   public void onReply(Link link, Reply reply) {
-    if (reply instanceof Reply.Welcome welcome) {
-      if (welcome.node() != link.node()) {
-        link.abandon(); // Another node has taken the address.
-        return;
-      }
-      peers.get(link.node()).failures = 0;
+    if (reply instanceof Reply.Welcome welcome && !onWelcome(link, welcome)) {
+      link.abandon();
+      return;
+    } else if (reply instanceof Reply.Goodbye goodbye
+        && goodbye.problem().code() != Problem.Code.UNAVAILABLE) {
+      onRefused(link.firstHop());
+      peers.get(link.node()).failures = MAX_DOUBLINGS;
     }
     listener.onReply(link, reply);
+  }
+
+  /** False if another node has taken the address, or if a tunnel is no longer needed. */
+  private boolean onWelcome(Link link, Reply.Welcome welcome) {
+    Peer peer = peers.get(link.node());
+    if (welcome.node() != link.node() || (link.isTunnel() && !isUnusable(link.node()))) {
+      return false;
+    }
+    peer.failures = 0;
+    peer.spares = 0;
+    peer.silentSince = NEVER;
+    if (link == peer.spare) {
+      Link replaced = peer.link;
+      peer.link = link;
+      peer.spare = null;
+      if (replaced != null) {
+        replaced.close();
+        listener.onLost(replaced);
+      }
+    }
+    return true;
   }
 
   @Override
   public void onLost(Link link) {
     Peer peer = peers.get(link.node());
+    long now = host.loop().nanos();
+    if (link == peer.spare) {
+      peer.spare = null;
+      return;
+    }
     long pause = REDIAL_NANOS << Math.min(peer.failures++, MAX_DOUBLINGS);
     peer.link = null;
-    peer.redialAt = host.loop().nanos() + pause / 2 + host.random().nextLong(pause);
+    peer.redialAt = now + pause / 2 + host.random().nextLong(pause);
+    peer.silentSince = Math.min(peer.silentSince, now - link.silentNanos());
+    if (rediscovery != null && !link.wasWelcomed()) {
+      rediscovery.onDialFailed();
+    }
     listener.onLost(link);
   }
 }

@@ -14,7 +14,8 @@ import java.util.TreeMap;
  *
  * <p>In a small cluster they go straight there. A larger one is divided by node ID into as many
  * districts as there may be connections, and in each a random node, the producer's home there,
- * relays to the rest. So a relay talks to its district, and not to the whole cluster.
+ * relays to the rest. So a relay talks to its district, and not to the whole cluster. In
+ * a small cluster each node is a district, and relays only to nodes that are unusable directly.
  */
 final class NodeRouter {
   private static final long SUSPECT_NANOS = Clock.SECOND;
@@ -24,6 +25,9 @@ final class NodeRouter {
 
   private static final class Home {
     int node;
+
+    /** The node that is being dialled to take its place, if any. */
+    int successor = Ids.NO_NODE;
 
     /** Until then its district is reached through other homes. */
     long suspectUntil;
@@ -40,6 +44,7 @@ final class NodeRouter {
   private final Links links;
   private final int districts;
   private final Map<Integer, Home> homes = new TreeMap<>();
+  private boolean relays;
   private Link asked;
   private long askedAt;
   private long hedgeAt = Long.MIN_VALUE;
@@ -53,24 +58,79 @@ final class NodeRouter {
   /** Dials ahead of need, so that a seal or a failover costs no handshake. */
   void start() {
     List<Integer> nodes = links.nodes();
+    relays = nodes.size() > districts;
     for (int node : nodes) {
-      links.to(nodes.size() > districts ? homeFor(node).node : node);
+      links.to(homeFor(node).node);
     }
   }
 
   boolean relays() {
-    return !homes.isEmpty();
+    return relays;
   }
 
   /** The link to use for a node, or null if there is none just now. */
   Link linkFor(int node) {
-    if (!relays() || node == Ids.NO_NODE) {
-      return links.to(node);
+    if (node == Ids.NO_NODE) {
+      return null;
     }
     Home home = homeFor(node);
     Link link = links.to(home.node);
-    boolean sound = link != null && avoidedUntil(home, node) == 0;
-    return sound || home.node == node ? link : bestRelay(node, null);
+    if (home.node != node) {
+      return link != null && avoidedUntil(home, node) == 0 ? link : bestRelay(node, null);
+    }
+    Link detour = links.isUnusable(node) ? detourTo(node, link) : null;
+    return detour != null ? detour : link;
+  }
+
+  /** Null if no other node is answering either. */
+  private Link detourTo(int node, Link direct) {
+    Link relay = bestRelay(node, direct);
+    return relay != null && relay.wasWelcomed() && relay.silentNanos() < Links.UNUSABLE_NANOS
+        ? relay
+        : null;
+  }
+
+  /** Whether a direct link should give way to a relay, or a relay to a direct link. */
+  boolean hasBetterThan(Link link, int node) {
+    if (link.node() == node) {
+      return link.silentNanos() >= Links.UNUSABLE_NANOS && detourTo(node, link) != null;
+    }
+    Link direct = homeFor(node).node == node ? links.to(node) : null;
+    return direct != null && direct.wasWelcomed() && !links.isUnusable(node);
+  }
+
+  /** Makes a node its district's home, once it answers. Until then the present one stays. */
+  void moveHomeTo(int node) {
+    Home home = homeFor(node);
+    if (home.node != node && home.successor == Ids.NO_NODE && links.to(node) != null) {
+      home.successor = node;
+      expectAnswer(links.to(node));
+    }
+  }
+
+  boolean isUnusable(int node) {
+    return links.isUnusable(node);
+  }
+
+  /** The relay has refused this client, so another node of its district is tried. */
+  void replace(Link relay) {
+    if (relays) {
+      moveHomeTo(neighbourOf(relay.node(), false));
+    }
+  }
+
+  void onWelcome(Link link) {
+    Home home = homeFor(link.node());
+    if (home.successor == link.node()) {
+      Link replaced = links.to(home.node);
+      home.node = home.successor;
+      home.successor = Ids.NO_NODE;
+      home.suspectUntil = 0;
+      home.bypassedUntil.clear();
+      if (replaced != null && replaced != link) {
+        replaced.abandon();
+      }
+    }
   }
 
   /**
@@ -153,16 +213,16 @@ final class NodeRouter {
 
   /** It has relayed a send, and its answer, before any other did. */
   void trust(Link link) {
-    if (relays()) {
-      homeFor(link.node()).suspectUntil = 0;
-    }
+    homeFor(link.node()).suspectUntil = 0;
   }
 
   /** Finds a new home in place of one that was lost. */
   void onLost(Link link) {
-    if (relays()) {
-      Home home = homeFor(link.node());
-      home.node = neighbourOf(link.node(), false);
+    Home home = homeFor(link.node());
+    home.successor = home.successor == link.node() ? Ids.NO_NODE : home.successor;
+    if (relays && home.node == link.node()) {
+      home.node = home.successor != Ids.NO_NODE ? home.successor : neighbourOf(link.node(), false);
+      home.successor = Ids.NO_NODE;
       Link next = links.to(home.node);
       if (next != null) {
         expectAnswer(next);
@@ -171,11 +231,12 @@ final class NodeRouter {
   }
 
   private Home homeFor(int node) {
-    Home home = homes.get(node % districts);
+    int district = relays ? node % districts : node;
+    Home home = homes.get(district);
     if (home == null) {
       home = new Home();
-      home.node = neighbourOf(node, true);
-      homes.put(node % districts, home);
+      home.node = relays ? neighbourOf(node, true) : node;
+      homes.put(district, home);
     }
     return home;
   }
@@ -200,6 +261,7 @@ final class NodeRouter {
         .min(
             Comparator.<Home, Boolean>comparing(home -> !links.to(home.node).wasWelcomed())
                 .thenComparingLong(home -> avoidedUntil(home, node))
+                .thenComparingLong(home -> home.bypassedUntil(node))
                 .thenComparingLong(home -> -links.to(home.node).heardAt()))
         .map(home -> links.to(home.node))
         .orElse(null);
@@ -210,6 +272,7 @@ final class NodeRouter {
    */
   private long avoidedUntil(Home home, int node) {
     long until = Math.max(home.suspectUntil, home.bypassedUntil(node));
+    until = Math.max(until, links.refusesUntil(home.node));
     return host.loop().nanos() < until ? until : 0;
   }
 

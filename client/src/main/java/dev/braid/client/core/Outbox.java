@@ -3,7 +3,9 @@ package dev.braid.client.core;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A producer's unanswered sends to one lane, numbered densely. It exists only while it has some.
@@ -35,6 +37,14 @@ final class Outbox {
 
   /** When this round began, or last had an answer. */
   long progressAt;
+
+  /** Since when its node has given no answer at all, through any number of rounds. */
+  long unansweredSince;
+
+  long replaceRelayAt;
+
+  /** The nodes that have denied it since its last save. */
+  private Set<Integer> deniedBy = Set.of();
 
   /** When the relay was last asked about this round's silence, and when it last vouched. */
   long doubtedAt;
@@ -100,6 +110,7 @@ final class Outbox {
       send.saved();
       setbacks = 0;
       hedges = 0;
+      deniedBy = Set.of();
     }
   }
 
@@ -124,6 +135,18 @@ final class Outbox {
         }
       }
     }
+  }
+
+  /** The node closed the connection before reading any of this round. */
+  void acquitRound() {
+    flying.forEach(send -> send.doubts = Math.max(0, send.doubts - 1));
+  }
+
+  /** Returns how many nodes have. */
+  int onDenied(int node) {
+    deniedBy = new HashSet<>(deniedBy);
+    deniedBy.add(node);
+    return deniedBy.size();
   }
 
   /** If its sends have lost no time here, their next lane is to count them as heat. */

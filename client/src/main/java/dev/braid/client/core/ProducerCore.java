@@ -26,7 +26,6 @@ public final class ProducerCore implements Link.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long RELAY_TICK_NANOS = 5 * Clock.MILLISECOND;
   private static final long OVERDUE_NANOS = 12 * Clock.MILLISECOND;
-  private static final long RESEND_NANOS = 2 * Clock.SECOND;
   private static final long FIRST_PAUSE_NANOS = Clock.MILLISECOND;
   private static final int MAX_DOUBLINGS = 6;
 
@@ -65,7 +64,7 @@ public final class ProducerCore implements Link.Listener {
     this.topic = topic;
     this.links = new Links(host, contact, this);
     this.router = new NodeRouter(host, links, directConnections);
-    this.hedges = new Hedges(loop, router, trips, this::pump);
+    this.hedges = new Hedges(loop, router, leaders, trips, this::pump);
   }
 
   /**
@@ -94,7 +93,7 @@ public final class ProducerCore implements Link.Listener {
   /** False if the map has a gap. */
   private boolean adopt(Result.TopicMap fetched) {
     topicId = fetched.topic();
-    links.bindTo(fetched.clusterId());
+    links.bindTo(topic, fetched, this::onLocated);
     map = LaneMap.of(fetched.routes().lanes()).orElse(null);
     if (map != null && stoppedBecause == null) {
       learn(fetched.routes());
@@ -205,7 +204,10 @@ public final class ProducerCore implements Link.Listener {
   }
 
   private boolean aim(Outbox outbox) {
-    outbox.node = leaders.of(outbox.log());
+    if (outbox.node != leaders.of(outbox.log())) {
+      outbox.node = leaders.of(outbox.log());
+      outbox.unansweredSince = loop.nanos();
+    }
     outbox.hedges = 0;
     outbox.link = router.linkFor(outbox.node);
     outbox.progressAt = loop.nanos();
@@ -221,25 +223,54 @@ public final class ProducerCore implements Link.Listener {
     if (reply instanceof Reply.Saved saved) {
       onSaved(link, outboxes.get(saved.lane()), saved.sequence());
     } else if (reply instanceof Reply.Refused refused) {
-      onRefused(outboxes.get(refused.lane()), refused);
+      onRefused(link, outboxes.get(refused.lane()), refused);
     } else if (reply instanceof Reply.Moved moved) {
       onMoved(moved);
     } else if (reply instanceof Reply.Located located) {
-      learn(located.routes());
-      for (Routes.ToLog route : located.routes().logs()) {
-        followLeader(route.log());
-      }
+      onLocated(located.routes());
     } else if (reply instanceof Reply.Took took && outboxes.containsKey(took.lane())) {
       outboxes.get(took.lane()).tookNanos = took.millis() * Clock.MILLISECOND;
     } else if (reply instanceof Reply.Reached reached) {
-      onReached(link, reached);
-    } else if (reply instanceof Reply.Welcome welcome && !stamps.areSet()) {
+      outboxesOn(link).forEach(outbox -> hedges.onReached(outbox, reached));
+    } else if (reply instanceof Reply.Welcome welcome) {
+      onWelcome(link, welcome);
+    } else if (reply instanceof Reply.Goodbye goodbye) {
+      onGoodbye(link, goodbye.problem());
+    }
+  }
+
+  private void onWelcome(Link link, Reply.Welcome welcome) {
+    router.onWelcome(link);
+    if (!stamps.areSet()) {
       stamps.set(welcome.wallMillis());
       List.copyOf(outboxes.values()).forEach(this::pump);
-    } else if (reply instanceof Reply.Goodbye goodbye
-        && goodbye.problem().code() != Problem.Code.UNAVAILABLE) {
-      stop(goodbye.problem().message());
     }
+  }
+
+  private void onGoodbye(Link link, Problem problem) {
+    for (Outbox outbox : outboxesOn(link)) {
+      if (!link.wasWelcomed()) {
+        outbox.acquitRound();
+      }
+      if (problem.code() != Problem.Code.UNAVAILABLE) {
+        onDenied(link, outbox, problem);
+      }
+    }
+  }
+
+  /** One node's rules may be old, so others are asked before the sends fail. */
+  private void onDenied(Link link, Outbox outbox, Problem problem) {
+    links.onRefused(link.node());
+    router.replace(link);
+    if (outbox.onDenied(link.node()) >= Math.min(Call.REFUSALS_TO_BELIEVE, links.majority())) {
+      fail(outbox, problem.message());
+    } else {
+      retryLater(outbox, problem.message());
+    }
+  }
+
+  private List<Outbox> outboxesOn(Link link) {
+    return outboxes.values().stream().filter(outbox -> outbox.link == link).toList();
   }
 
   private void onSaved(Link link, Outbox outbox, long sequence) {
@@ -254,6 +285,7 @@ public final class ProducerCore implements Link.Listener {
     outbox.saveBelow(sequence + 1);
     trips.onAnswer(now - outbox.progressAt);
     outbox.progressAt = now;
+    outbox.unansweredSince = now;
     if (outbox.first() == null) {
       outboxes.remove(outbox.lane);
     } else {
@@ -261,11 +293,12 @@ public final class ProducerCore implements Link.Listener {
     }
   }
 
-  private void onRefused(Outbox outbox, Reply.Refused refused) {
+  private void onRefused(Link link, Outbox outbox, Reply.Refused refused) {
     if (outbox == null || refused.sequence() < outbox.first().sequence) {
       return;
     }
     Refusal refusal = refused.refusal();
+    outbox.unansweredSince = loop.nanos();
     if (!(refusal instanceof Refusal.InDoubt)) {
       outbox.acquit(refused.sequence());
     }
@@ -279,6 +312,9 @@ public final class ProducerCore implements Link.Listener {
       onNotLeader(outbox, inDoubt.routes());
     } else if (refusal instanceof Refusal.BadStamp badStamp) {
       onBadStamp(outbox, refused.sequence(), badStamp);
+    } else if (refusal instanceof Refusal.Rejected rejected
+        && rejected.problem().code() == Problem.Code.DENIED) {
+      onDenied(link, outbox, rejected.problem());
     } else if (refusal instanceof Refusal.Rejected rejected) {
       fail(outbox, rejected.problem().message());
     } else if (refusal instanceof Refusal.Busy busy) {
@@ -289,11 +325,11 @@ public final class ProducerCore implements Link.Listener {
   }
 
   private void onSealed(Outbox outbox, Refusal.Sealed sealed) {
-    outbox.saveBelow(sealed.next());
     if (!map.replace(outbox.lane, sealed.successors().lanes())) {
-      stop("a node named successors that do not cover lane " + outbox.lane);
+      retryLater(outbox, "a node named successors that do not cover lane " + outbox.lane);
       return;
     }
+    outbox.saveBelow(sealed.next());
     redirects++;
     mapFetches += sealed.next() == Refusal.Sealed.RETIRED ? 1 : 0;
     learn(sealed.successors());
@@ -348,11 +384,14 @@ public final class ProducerCore implements Link.Listener {
   @Override
   public void onLost(Link link) {
     router.onLost(link);
-    for (Outbox outbox : List.copyOf(outboxes.values())) {
-      if (outbox.link == link) {
-        retryLater(outbox, "lost the connection to node " + link.node());
-      }
+    for (Outbox outbox : outboxesOn(link)) {
+      retryLater(outbox, "lost the connection to node " + link.node());
     }
+  }
+
+  private void onLocated(Routes routes) {
+    learn(routes);
+    routes.logs().forEach(route -> followLeader(route.log()));
   }
 
   private void learn(Routes routes) {
@@ -408,40 +447,14 @@ public final class ProducerCore implements Link.Listener {
     for (Outbox outbox : List.copyOf(outboxes.values())) {
       if (outbox.first() != null && loop.nanos() >= outbox.first().deadlineNanos) {
         fail(outbox, "the deadline passed: " + outbox.trouble);
+      } else if (outbox.link != null && hedges.isLost(outbox)) {
+        retryLater(outbox, "no answer from node " + outbox.node);
       } else if (outbox.link != null) {
-        chase(outbox);
+        hedges.onTick(outbox);
       }
     }
     if (!outboxes.isEmpty()) {
       keepTicking();
-    }
-  }
-
-  /** Silence is not a reason to resend to a busy leader, but to ask whether it still leads. */
-  private void chase(Outbox outbox) {
-    long now = loop.nanos();
-    long silence = now - outbox.progressAt;
-    Link link = outbox.link;
-    boolean heard = now - link.heardAt() < Leaders.ASK_NANOS;
-    if (silence >= Leaders.ASK_NANOS && !(heard && link.node() == outbox.node)) {
-      router.locate(outbox.log(), leaders);
-    }
-    if (silence >= Leaders.ASK_NANOS && !heard) {
-      link.probe();
-    }
-    if (silence >= RESEND_NANOS) {
-      retryLater(outbox, "no answer from node " + outbox.node);
-    } else if (link.node() != outbox.node) {
-      hedges.onSilence(outbox, now);
-    }
-  }
-
-  private void onReached(Link link, Reply.Reached reached) {
-    long now = loop.nanos();
-    for (Outbox outbox : List.copyOf(outboxes.values())) {
-      if (outbox.link == link && outbox.node == reached.node()) {
-        hedges.onReached(outbox, reached, now);
-      }
     }
   }
 }

@@ -29,7 +29,10 @@ public final class WorkerCore implements Link.Listener {
   private static final long NEWS_NANOS_PER_NODE = 3 * Clock.MILLISECOND;
 
   private static final double NEWSWORTHY_BUSY = 0.2;
-  private static final long DEAD_LINK_NANOS = 2 * Limits.LEASE_NANOS;
+
+  /** A node answers within this time even if it has no lease to renew. */
+  private static final long IDLE_LINK_NANOS = Limits.LEASE_NANOS + IDLE_STATUS_NANOS;
+
 
   /** Who a worker is, and its limits. */
   public record Spec(
@@ -117,7 +120,7 @@ public final class WorkerCore implements Link.Listener {
   private void join(Result.TopicMap map, Runnable joined) {
     if (!stopped) {
       topicId = map.topic();
-      links.bindTo(map.clusterId());
+      links.bindTo(spec.topic(), map, routes -> nodes = links.nodes());
       links.learn(map.routes().nodes());
       nodes = links.nodes();
       sampledAt = loop.nanos();
@@ -181,8 +184,7 @@ public final class WorkerCore implements Link.Listener {
     } else if (reply instanceof Reply.NoSuchGroup) {
       toldAt.remove(link.node());
       checkGroup();
-    } else if (reply instanceof Reply.Goodbye goodbye
-        && goodbye.problem().code() != Problem.Code.UNAVAILABLE) {
+    } else if (reply instanceof Reply.Goodbye goodbye && links.isRefusedByMajority()) {
       stop(Optional.of(goodbye.problem()));
     }
   }
@@ -282,12 +284,12 @@ public final class WorkerCore implements Link.Listener {
   }
 
   private void tell(int node, Request.Status status) {
+    links.seekBetterLink(node);
     Link link = links.to(node);
-    if (link != null && status.stampNanos() - link.heardAt() > DEAD_LINK_NANOS) {
-      link.abandon();
-    } else if (link != null) {
+    if (link != null) {
       toldAt.put(node, status.stampNanos());
       link.send(status);
+      link.probeIfSilentFor(inbox.holdsFrom(node) ? 2 * STATUS_NANOS : IDLE_LINK_NANOS);
     }
   }
 

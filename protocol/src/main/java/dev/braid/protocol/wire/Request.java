@@ -107,4 +107,11 @@ public sealed interface Request {
   /** Asks a relay about its connection to another node. Answered by {@link Reply.Reached}. */
   @Tag(10)
   record Reach(int node) implements Request {}
+
+  /**
+   * Joins a worker's connection to another node, which answers with a {@link Reply.Welcome} of its
+   * own. Every later frame is from or for that node.
+   */
+  @Tag(15)
+  record Tunnel(int node) implements Request {}
 }

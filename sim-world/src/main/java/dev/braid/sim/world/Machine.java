@@ -8,6 +8,7 @@ import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +25,7 @@ public final class Machine {
   private SimProcess process;
   private Bottleneck bottleneck;
   private long nanosPerEvent;
+  private Optional<String> certifiedName = Optional.empty();
   private boolean powered = true;
   private long wallSkewMillis;
   private Consumer<Throwable> onPanic = this::failTheRun;
@@ -107,6 +109,15 @@ public final class Machine {
 
   public long wallSkewMillis() {
     return wallSkewMillis;
+  }
+
+  /** Gives it a certificate in this name, which it shows on the connections that it dials. */
+  public void certify(String name) {
+    certifiedName = Optional.of(name);
+  }
+
+  Optional<String> certifiedName() {
+    return certifiedName;
   }
 
   /** Limits what it can send and receive, together. By default there is no limit. */

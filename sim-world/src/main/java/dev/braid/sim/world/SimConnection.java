@@ -5,6 +5,7 @@ import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 
 /** One end of a connection, with all that it has sent and that has yet to arrive. */
@@ -103,6 +104,11 @@ final class SimConnection implements Connection {
   @Override
   public void expedite() {
     frameLimit = Limits.FRAME_BYTES;
+  }
+
+  @Override
+  public Optional<String> certifiedName() {
+    return remote.certifiedName();
   }
 
   @Override
