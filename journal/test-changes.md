@@ -237,3 +237,4 @@ See [membership.md](membership.md). No limit, timing or seed changed.
 | `RegressionsTest.nobodyWaitsForAWitness…` waits for the old voter's removal, not for two voters, and its directory names that entry | The same moment in the new order of steps |
 | `ReplacementTest.theNewcomerIsKeptUntil…` is gone | The directory no longer guesses that a newcomer votes. `MembershipTest.aReplicaThatTheDirectoryDrops…` and `ReplacementTest.aNewcomerThatVotesAlready…` test what protects it now. In `anAccountThatIsOvertaken…`, the stale report has three voters, not two |
 | `EndlessElectionsTest` runs only with `-Dbraid.slow=true` | It takes 48 s. `RingTest` has quick versions |
+`MapFetcherTest` marks its answers with `UNKNOWN_TOPIC` in place of `DENIED`, which a call now tries on other nodes. `NarrowUplinkTest` gains a relayed row.

@@ -53,6 +53,9 @@ final class BufferedProducer implements Producer {
   /** The room of the failed sends that are being reported. It is kept for their retries. */
   private long reservedBytes;
 
+  /** The first of those sends; null between reports. */
+  private Pending failing;
+
   private boolean closed;
 
   private final class Pending extends UnansweredSends.Linked<Pending> implements Runnable {
@@ -159,7 +162,12 @@ final class BufferedProducer implements Producer {
   }
 
   private boolean isBehindAFailure(Message message) {
-    return paused.isPaused(message) && !paused.awaits(message);
+    return paused.isPaused(message) && (!paused.awaits(message) || isUnreported(message));
+  }
+
+  /** Until a failure is reported, an equal message is a new one and not its retry. */
+  private boolean isUnreported(Message message) {
+    return failing != null && !failing.future.isDone() && failing.indexedAs.equals(SubKey.of(message));
   }
 
   private boolean hasRoomFor(Message message) {
@@ -180,6 +188,7 @@ final class BufferedProducer implements Producer {
   /** Returns its unanswered sends: those that the core holds, and those on their way to it. */
   private synchronized List<Pending> failSubKey(SubKey subKey) {
     List<Pending> failures = unanswered.of(subKey);
+    failing = failures.get(0);
     paused.onFailed(subKey, failures.stream().map(Pending::message).toList());
     for (Pending failure : failures) {
       failure.hasFailed = true;
@@ -191,6 +200,7 @@ final class BufferedProducer implements Producer {
 
   private synchronized void releaseFailed(List<Pending> failures) {
     failures.forEach(unanswered::remove);
+    failing = null;
     reservedBytes = 0;
     notifyAll();
   }

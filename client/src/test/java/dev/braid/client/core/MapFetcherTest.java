@@ -47,7 +47,7 @@ class MapFetcherTest {
   }
 
   private Result answer(int connection, String words) {
-    Result result = Result.Failed.of(Problem.Code.DENIED, words);
+    Result result = Result.Failed.of(Problem.Code.UNKNOWN_TOPIC, words);
     fake.dialled.get(connection).onFrame(fake, Reply.CODEC.encode(new Reply.Answer(1, result)));
     return result;
   }
