@@ -14,6 +14,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it
 - [Clients go around a node that they cannot use](unusable-nodes.md)
+- [Cloned producers](cloned-producers.md): an acknowledgement names the records that it is for
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage
 - [A node's threads](node-threads.md), and [clocks](clocks.md) that are wrong, or that move
 - [A log's time](log-time.md): why nothing expires by a wall clock, or by a stale directory

@@ -113,3 +113,4 @@
 | Writes and deliveries waited out a whole cut between clients and a leader, or between a producer's relays and the leader ([unusable-nodes.md](unusable-nodes.md)). | Gray failures on real processes. | `GrayFailuresTest` |
 | One node's refusal ended a producer or a worker for good, and so did the replacement of every node that it knew. | Scripted tests. | `StrandedProducerTest`, `OneNodeDeniesIT`, `NewAddressesIT` |
 | A producer resent what its connection still held, and so kept a link full that had 40% to spare. | A scripted test. | `NarrowUplinkTest` |
+| A clone of a producer had its sends acknowledged as duplicates of the original's, and they were never stored ([cloned-producers.md](cloned-producers.md)). | Reading the code, then a scripted test. | `ClonedProducerTest` |

@@ -8,6 +8,7 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
@@ -52,7 +53,8 @@ class ProducerOutageTest {
     var unanswered = send(SILENT_KEY, 0);
     var saved = new WeakReference<>(send(WORKING_KEY, 0));
     runTasks();
-    answer(new Reply.Saved(WORKING_LANE, 1));
+    byte[] record = Records.encode(new MessageId(producer.id(), 1), message(WORKING_KEY, 0));
+    answer(new Reply.Saved(WORKING_LANE, 1, Records.digest(0, record, 0)));
 
     System.gc();
     assertThat(saved.get()).isNull();
@@ -92,7 +94,11 @@ class ProducerOutageTest {
   }
 
   private CompletableFuture<MessageId> send(String key, int order) {
-    return producer.send(Message.of(key, "order-" + order, new byte[0]));
+    return producer.send(message(key, order));
+  }
+
+  private static Message message(String key, int order) {
+    return Message.of(key, "order-" + order, new byte[0]);
   }
 
   private void answer(Reply reply) {

@@ -98,7 +98,7 @@ final class SaleRehearsal {
             List.of(new Routes.ToNode(1, new Address("node", 1))));
     for (int i = 0; i < CROWD; i++) {
       Reply.CODEC.decode(
-          Reply.CODEC.encode(new Reply.Refused(1, i, 0, new Refusal.Sealed(0, 0, routes))));
+          Reply.CODEC.encode(new Reply.Refused(1, i, 0, new Refusal.Sealed(0, 0, 0, routes))));
     }
   }
 

@@ -208,7 +208,7 @@ class BadInputIT {
       for (byte[] record : List.of(flipped, new byte[0], new byte[3], recordIn(lane, false))) {
         try (Wire wire = new Wire(node)) {
           long now = wire.greet();
-          wire.send(new Request.Append(lane.topic(), lane.id(), 0, 0, now, 0, false, record));
+          wire.send(new Request.Append(lane.topic(), lane.id(), 0, 0, 0, now, 0, false, record));
           assertThat(wire.next()).isInstanceOfAny(Reply.Refused.class, Reply.Goodbye.class);
         }
       }
@@ -234,6 +234,7 @@ class BadInputIT {
               odd,
               odd,
               odd,
+              (int) odd,
               odd,
               (int) odd,
               false,

@@ -230,6 +230,7 @@ public final class Intake {
     term.mark("intake.redirected_from_retired");
     return new Refusal.Sealed(
         Refusal.Sealed.RETIRED,
+        0,
         term.lanes().forgottenBeforeMillis(),
         term.directory().routing().toTopic(append.topic()));
   }
@@ -284,12 +285,9 @@ public final class Intake {
           meter.onSaved(append.resent() || term.nanos() - arrivedAt > 2 * SLOW_NANOS);
           saves.add(term.nanos() - arrivedAt);
           savedBytes.add(append.record().length);
-          acknowledge();
+          acknowledge(append.sequence(), append.digest());
         }
-        case ALREADY_SAVED -> {
-          term.mark("intake.duplicate");
-          acknowledge();
-        }
+        case ALREADY_SAVED -> acknowledgeDuplicate();
         case ENDED -> refuseEnded(this);
         case OUT_OF_ORDER -> {
           term.mark("intake.out_of_order");
@@ -299,12 +297,24 @@ public final class Intake {
       }
     }
 
-    private void acknowledge() {
+    /** Only the producer can tell whether the appends saved under its numbers are its own. */
+    private void acknowledgeDuplicate() {
+      term.mark("intake.duplicate");
+      Lane lane = term.lanes().get(append.lane());
+      long next = lane == null ? 0 : lane.sequences().next(producer);
+      if (append.sequence() < next) {
+        acknowledge(next - 1, lane.sequences().digest(producer));
+      } else {
+        onLost(true); // The same entry has since forgotten the producer, or removed the lane.
+      }
+    }
+
+    private void acknowledge(long sequence, int digest) {
       long took = term.nanos() - arrivedAt;
       if (took > SLOW_NANOS) {
         client.send(new Reply.Took(append.lane(), took / Clock.MILLISECOND));
       }
-      client.send(new Reply.Saved(append.lane(), append.sequence()));
+      client.send(new Reply.Saved(append.lane(), sequence, digest));
     }
 
     @Override

@@ -133,6 +133,7 @@ final class Redirects {
     Refusal refusal =
         new Refusal.Sealed(
             lane.sequences().next(round.producer),
+            lane.sequences().digest(round.producer),
             term.lanes().forgottenBeforeMillis(),
             successors.of(lane));
     redirect.client.send(new Reply.Refused(lane.id(), redirect.sequence, round.round, refusal));
@@ -141,7 +142,7 @@ final class Redirects {
   private void tellOf(Companions companions, long producer, Client client) {
     List<Reply.Moved.Ended> ends =
         companions.lanes().stream()
-            .map(lane -> new Reply.Moved.Ended(lane.id(), lane.sequences().next(producer)))
+            .map(lane -> new Reply.Moved.Ended(lane.id(), lane.sequences().next(producer), lane.sequences().digest(producer)))
             .toList();
     client.send(
         new Reply.Moved(ends, term.lanes().forgottenBeforeMillis(), companions.successors()));

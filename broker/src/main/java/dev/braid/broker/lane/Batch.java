@@ -10,7 +10,8 @@ import dev.braid.protocol.wire.Request;
  * small and so that the index can point at their records.
  *
  * <pre>
- * timeMillis uptimeMillis ( 0 lane sequence sequence-floor stamp-timeMillis record | command )*
+ * timeMillis uptimeMillis ( 0 lane sequence sequence-floor digest stamp-timeMillis record
+ *                         | command )*
  * </pre>
  */
 public final class Batch {
@@ -21,7 +22,7 @@ public final class Batch {
     void onClock(LogClock clock);
 
     void onAppend(
-        long lane, long sequence, long floor, long stampMillis, int recordAt, int recordLength);
+        long lane, long sequence, long floor, int digest, long stampMillis, int recordAt, int recordLength);
 
     void onCommand(Command command);
   }
@@ -38,7 +39,8 @@ public final class Batch {
     out.int8(APPEND)
         .varint(append.lane())
         .varint(append.sequence())
-        .varint(append.sequence() - append.floor());
+        .varint(append.sequence() - append.floor())
+        .int32(append.digest());
     out.varint(append.stampMillis() - baseMillis).bytes(append.record());
   }
 
@@ -68,9 +70,10 @@ public final class Batch {
       long lane = in.varint();
       long sequence = in.varint();
       long floor = sequence - in.varint();
+      int digest = in.int32();
       long stampMillis = baseMillis + in.varint();
       int length = in.length();
-      visitor.onAppend(lane, sequence, floor, stampMillis, in.skip(length), length);
+      visitor.onAppend(lane, sequence, floor, digest, stampMillis, in.skip(length), length);
     }
   }
 }

@@ -128,19 +128,24 @@ public final class Lanes {
 
           @Override
           public void onAppend(
-              long id, long sequence, long floor, long stampMillis, int at, int length) {
+              long id, long sequence, long floor, int digest, long stampMillis, int at, int length) {
             Lane lane = lanes.get(id);
             if (lane == null || lane.isSealed()) {
               outcomes.onAppend(Verdict.ENDED);
               return;
             }
             long producer = Records.producer(frame, at);
+            if (lane.sequences().isFork(producer, sequence, floor, digest, frame, at)) {
+              outcomes.onAppend(Verdict.OUT_OF_ORDER);
+              return;
+            }
             Verdict verdict =
                 lane.sequences()
                     .admit(
                         producer,
                         sequence,
                         floor,
+                        digest,
                         stampMillis,
                         clock.timeMillis(),
                         window.startMillis());

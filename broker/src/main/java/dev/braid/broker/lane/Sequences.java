@@ -2,6 +2,7 @@ package dev.braid.broker.lane;
 
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.model.Records;
 import org.agrona.BitUtil;
 import org.agrona.collections.Hashing;
 
@@ -16,11 +17,12 @@ public final class Sequences {
   private static final int PRODUCER = 0;
   private static final int NEXT = 1;
   private static final int LAST_MILLIS = 2;
-  private static final int ROW = 3;
+  private static final int DIGEST = 3;
+  private static final int ROW = 4;
   private static final int LEAST_ROWS = 8;
 
   /**
-   * A hash table with a row's three fields side by side. Every replica looks here for every
+   * A hash table with a row's fields side by side. Every replica looks here for every
    * message, and nearly always misses the CPU's cache, so two library maps would cost twice as
    * much. A free row's next is 0.
    */
@@ -33,6 +35,21 @@ public final class Sequences {
     return table[find(producer) + NEXT];
   }
 
+  /** That of the producer's last saved append. */
+  public int digest(long producer) {
+    return (int) table[find(producer) + DIGEST];
+  }
+
+  /**
+   * Whether an append has the next number, but follows other records than those saved. Its sender
+   * will resend from its first, and learn from the digest in the answer that it has a clone.
+   */
+  boolean isFork(long producer, long sequence, long floor, int digest, byte[] bytes, int recordAt) {
+    return sequence > floor
+        && sequence == next(producer)
+        && digest != Records.digest(digest(producer), bytes, recordAt);
+  }
+
   public boolean isEmpty() {
     return size == 0;
   }
@@ -41,6 +58,7 @@ public final class Sequences {
       long producer,
       long sequence,
       long floor,
+      int digest,
       long stampMillis,
       long nowMillis,
       long forgottenBeforeMillis) {
@@ -56,6 +74,7 @@ public final class Sequences {
     put(
         producer,
         sequence + 1,
+        digest,
         Math.max(table[row + LAST_MILLIS], Math.max(stampMillis, nowMillis)));
     return Verdict.SAVED;
   }
@@ -71,10 +90,11 @@ public final class Sequences {
   }
 
   byte[] encode() {
-    ByteWriter out = new ByteWriter(18 * size);
+    ByteWriter out = new ByteWriter(22 * size);
     for (int row = 0; row < table.length; row += ROW) {
       if (table[row + NEXT] != 0) {
-        out.int64(table[row + PRODUCER]).varint(table[row + NEXT]).varint(table[row + LAST_MILLIS]);
+        out.int64(table[row + PRODUCER]).varint(table[row + NEXT]);
+        out.int32((int) table[row + DIGEST]).varint(table[row + LAST_MILLIS]);
       }
     }
     return out.finish();
@@ -82,7 +102,7 @@ public final class Sequences {
 
   void restore(byte[] bytes) {
     for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
-      put(in.int64(), in.varint(), in.varint());
+      put(in.int64(), in.varint(), in.int32(), in.varint());
     }
   }
 
@@ -95,11 +115,12 @@ public final class Sequences {
     return row;
   }
 
-  private void put(long producer, long next, long lastMillis) {
+  private void put(long producer, long next, int digest, long lastMillis) {
     int row = find(producer);
     size += table[row + NEXT] == 0 ? 1 : 0;
     table[row + PRODUCER] = producer;
     table[row + NEXT] = next;
+    table[row + DIGEST] = digest;
     table[row + LAST_MILLIS] = lastMillis;
     if (3 * size > 2 * (table.length / ROW)) {
       rebuild(size, Long.MIN_VALUE);
@@ -116,7 +137,7 @@ public final class Sequences {
     size = 0;
     for (int row = 0; row < old.length; row += ROW) {
       if (isUsedSince(old, row, sinceMillis)) {
-        put(old[row + PRODUCER], old[row + NEXT], old[row + LAST_MILLIS]);
+        put(old[row + PRODUCER], old[row + NEXT], (int) old[row + DIGEST], old[row + LAST_MILLIS]);
       }
     }
   }

@@ -47,30 +47,30 @@ class SequencesTest {
   @Test
   void aForgottenProducerIsRefusedOldStampsButMayStartAfresh() {
     Sequences sequences = new Sequences();
-    sequences.admit(PRODUCER, 0, 0, 100, 100, 0);
+    sequences.admit(PRODUCER, 0, 0, 0, 100, 100, 0);
     sequences.forgetBefore(101);
 
-    assertThat(sequences.admit(PRODUCER, 0, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
-    assertThat(sequences.admit(PRODUCER, 9, 9, 101, 200, 101)).isEqualTo(SAVED);
+    assertThat(sequences.admit(PRODUCER, 0, 0, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
+    assertThat(sequences.admit(PRODUCER, 9, 9, 0, 101, 200, 101)).isEqualTo(SAVED);
   }
 
   @Test
   void aStragglerWithALaterStampDoesNotOpenTheWayForASecondCopy() {
     Sequences sequences = new Sequences();
-    sequences.admit(PRODUCER, 1, 1, 100, 100, 0);
+    sequences.admit(PRODUCER, 1, 1, 0, 100, 100, 0);
     sequences.forgetBefore(101);
-    sequences.admit(PRODUCER, 0, 0, 150, 200, 101);
+    sequences.admit(PRODUCER, 0, 0, 0, 150, 200, 101);
 
-    assertThat(sequences.admit(PRODUCER, 1, 1, 100, 200, 101)).isEqualTo(TOO_OLD);
+    assertThat(sequences.admit(PRODUCER, 1, 1, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
   }
 
   @Test
   void aProducerWhoseClockIsAheadIsRememberedUntilItsStampHasPassed() {
     Sequences sequences = new Sequences();
-    sequences.admit(PRODUCER, 0, 0, 5_000, 100, 0);
+    sequences.admit(PRODUCER, 0, 0, 0, 5_000, 100, 0);
     sequences.forgetBefore(5_000);
 
-    assertThat(sequences.admit(PRODUCER, 0, 0, 5_000, 6_000, 5_000)).isEqualTo(ALREADY_SAVED);
+    assertThat(sequences.admit(PRODUCER, 0, 0, 0, 5_000, 6_000, 5_000)).isEqualTo(ALREADY_SAVED);
   }
 
   /**
@@ -93,7 +93,7 @@ class SequencesTest {
       for (int attempts = random.nextInt(4); attempts > 0; attempts--) {
         int reach = random.nextInt(4) == 0 ? sent.size() : Math.min(4, sent.size());
         Append it = sent.get(sent.size() - 1 - random.nextInt(reach));
-        if (sequences.admit(it.producer, it.sequence, it.floor, it.stampMillis, now, forgotten)
+        if (sequences.admit(it.producer, it.sequence, it.floor, 0, it.stampMillis, now, forgotten)
             == SAVED) {
           assertThat(saved.add(List.of(it.producer, it.sequence))).as("the first copy").isTrue();
           assertThat(
@@ -126,7 +126,7 @@ class SequencesTest {
     for (long now = 1_000; now < 3_000; now++) {
       long sender = producers[random.nextInt(producers.length)];
       long next = rows.getOrDefault(sender, unknown).next;
-      assertThat(sequences.admit(sender, next, 0, now, now, 0)).isEqualTo(SAVED);
+      assertThat(sequences.admit(sender, next, 0, 0, now, now, 0)).isEqualTo(SAVED);
       rows.put(sender, new Row(next + 1, now));
       if (random.nextInt(100) == 0) {
         byte[] checkpoint = sequences.encode();
@@ -145,6 +145,6 @@ class SequencesTest {
   }
 
   private static Verdict admit(Sequences sequences, long sequence, long floor) {
-    return sequences.admit(PRODUCER, sequence, floor, 1, 1, 0);
+    return sequences.admit(PRODUCER, sequence, floor, 0, 1, 1, 0);
   }
 }

@@ -1,6 +1,7 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -24,6 +25,7 @@ final class Outbox {
   private final ArrayDeque<Send> waiting = new ArrayDeque<>();
   private final Window window = new Window();
   private long nextSequence;
+  private int lastDigest;
   private long flyingBytes;
 
   /** Where this round is going; null until its first send leaves. */
@@ -67,6 +69,8 @@ final class Outbox {
 
   void add(Send send) {
     send.sequence = nextSequence++;
+    lastDigest = Records.digest(lastDigest, send.record, 0);
+    send.digest = lastDigest;
     send.doubts = 0;
     send.resent |= isHeldUp(); // It will arrive in a burst that is not heat.
     waiting.add(send);
@@ -102,6 +106,28 @@ final class Outbox {
     return send;
   }
 
+  /** Whether the appends that the lane has saved below {@code next} are this outbox's own. */
+  boolean matches(long next, int digest) {
+    Send first = first();
+    if (first == null || next <= first.sequence) {
+      return true;
+    }
+    Send last = next - 1 == first.sequence ? first : find(next - 1);
+    return last != null && last.digest == digest;
+  }
+
+  /** Null if it has no send of that number. */
+  private Send find(long sequence) {
+    for (ArrayDeque<Send> queue : List.of(flying, waiting)) {
+      for (Send send : queue) {
+        if (send.sequence >= sequence) {
+          return send.sequence == sequence ? send : null;
+        }
+      }
+    }
+    return null;
+  }
+
   /** Completes the sends numbered below {@code next}. */
   void saveBelow(long next) {
     while (first() != null && first().sequence < next) {
@@ -127,13 +153,9 @@ final class Outbox {
 
   /** One attempt at this send is known not to have been written. */
   void acquit(long sequence) {
-    for (ArrayDeque<Send> queue : List.of(flying, waiting)) {
-      for (Send send : queue) {
-        if (send.sequence >= sequence) {
-          send.doubts -= send.sequence == sequence && send.doubts > 0 ? 1 : 0;
-          return;
-        }
-      }
+    Send send = find(sequence);
+    if (send != null && send.doubts > 0) {
+      send.doubts--;
     }
   }
 

@@ -189,6 +189,7 @@ public final class ProducerCore implements Link.Listener {
               outbox.lane,
               send.sequence,
               outbox.first().sequence,
+              send.digest,
               send.stampMillis,
               outbox.round,
               send.resent,
@@ -221,7 +222,7 @@ public final class ProducerCore implements Link.Listener {
   @Override
   public void onReply(Link link, Reply reply) {
     if (reply instanceof Reply.Saved saved) {
-      onSaved(link, outboxes.get(saved.lane()), saved.sequence());
+      onSaved(link, outboxes.get(saved.lane()), saved);
     } else if (reply instanceof Reply.Refused refused) {
       onRefused(link, outboxes.get(refused.lane()), refused);
     } else if (reply instanceof Reply.Moved moved) {
@@ -273,8 +274,9 @@ public final class ProducerCore implements Link.Listener {
     return outboxes.values().stream().filter(outbox -> outbox.link == link).toList();
   }
 
-  private void onSaved(Link link, Outbox outbox, long sequence) {
-    if (outbox == null || sequence < outbox.first().sequence) {
+  private void onSaved(Link link, Outbox outbox, Reply.Saved saved) {
+    long next = saved.sequence() + 1;
+    if (outbox == null || next <= outbox.first().sequence || stopIfCloned(outbox, next, saved.digest())) {
       return;
     }
     if (link == outbox.link && link.node() != outbox.node) {
@@ -282,7 +284,7 @@ public final class ProducerCore implements Link.Listener {
     }
     long now = loop.nanos();
     outbox.measure(now, trips);
-    outbox.saveBelow(sequence + 1);
+    outbox.saveBelow(next);
     trips.onAnswer(now - outbox.progressAt);
     outbox.progressAt = now;
     outbox.unansweredSince = now;
@@ -291,6 +293,14 @@ public final class ProducerCore implements Link.Listener {
     } else {
       pump(outbox);
     }
+  }
+
+  /** Its message IDs are no longer unique either, so it cannot go on under new numbers. */
+  private boolean stopIfCloned(Outbox outbox, long next, int digest) {
+    if (!outbox.matches(next, digest)) {
+      stop("another process, such as a clone of this VM, is using this producer's ID");
+    }
+    return stoppedBecause != null;
   }
 
   private void onRefused(Link link, Outbox outbox, Reply.Refused refused) {
@@ -325,7 +335,9 @@ public final class ProducerCore implements Link.Listener {
   }
 
   private void onSealed(Outbox outbox, Refusal.Sealed sealed) {
-    if (!map.replace(outbox.lane, sealed.successors().lanes())) {
+    if (stopIfCloned(outbox, sealed.next(), sealed.digest())) {
+      return;
+    } else if (!map.replace(outbox.lane, sealed.successors().lanes())) {
       retryLater(outbox, "a node named successors that do not cover lane " + outbox.lane);
       return;
     }
@@ -358,7 +370,8 @@ public final class ProducerCore implements Link.Listener {
       Outbox outbox = outboxes.get(ended.lane());
       if (outbox == null) {
         map.replace(ended.lane(), moved.successors().lanes());
-      } else if (!outbox.isInDoubtBefore(moved.forgottenBeforeMillis())
+      } else if (!stopIfCloned(outbox, ended.next(), ended.digest())
+          && !outbox.isInDoubtBefore(moved.forgottenBeforeMillis())
           && map.replace(ended.lane(), moved.successors().lanes())) {
         outbox.saveBelow(ended.next());
         reroute(outbox);

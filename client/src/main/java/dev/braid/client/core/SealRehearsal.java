@@ -35,7 +35,7 @@ public final class SealRehearsal {
             halves,
             List.of(new Routes.ToLog(1, 1, 1, List.of(1))),
             List.of(new Routes.ToNode(1, new Address("node", 1))));
-    Reply refusal = new Reply.Refused(1, 0, 0, new Refusal.Sealed(0, 0, routes));
+    Reply refusal = new Reply.Refused(1, 0, 0, new Refusal.Sealed(0, 0, 0, routes));
     check(
         Reply.CODEC.decode(Reply.CODEC.encode(refusal)) instanceof Reply.Refused,
         "a refusal survives the wire");

@@ -11,6 +11,7 @@ public abstract class Send {
   final long deadlineNanos;
 
   long sequence;
+  int digest;
   long stampMillis;
   long sentAt;
 

@@ -37,7 +37,7 @@ class LaneFuzzTest {
 
             @Override
             public void onAppend(
-                long lane, long sequence, long floor, long stamp, int at, int length) {
+                long lane, long sequence, long floor, int digest, long stamp, int at, int length) {
               assertThat(at + length).isBetween(Entry.HEADER_BYTES, frame.length);
             }
 

@@ -66,6 +66,15 @@ public final class Records {
     return new ByteReader(bytes, from, 4).int32();
   }
 
+  /**
+   * Extends the digest of a producer's run of appends by one record. As in Raft's log matching,
+   * equal digests at one sequence number mean equal records up to it. So two processes with one
+   * producer ID, such as clones of a VM, cannot take each other's appends for their own.
+   */
+  public static int digest(int previous, byte[] bytes, int from) {
+    return previous * 0x9E3779B1 + checksum(bytes, from);
+  }
+
   public static long producer(byte[] bytes, int from) {
     return new ByteReader(bytes, from + 4, 8).int64();
   }

@@ -20,11 +20,12 @@ public sealed interface Refusal {
    * The lane has ended, which settles every append that the producer has sent to it.
    *
    * @param next those with lower sequence numbers are saved, and the others never will be
+   * @param digest that of the last one saved
    * @param forgottenBeforeMillis the lane no longer knows about appends with earlier stamps
    * @param successors routes that cover the lane's range
    */
   @Tag(3)
-  record Sealed(long next, long forgottenBeforeMillis, Routes successors) implements Refusal {
+  record Sealed(long next, int digest, long forgottenBeforeMillis, Routes successors) implements Refusal {
     /** The {@code next} of a lane that retention has removed. Its successors are a whole map. */
     public static final long RETIRED = -1;
   }

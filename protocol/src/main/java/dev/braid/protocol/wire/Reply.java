@@ -18,9 +18,13 @@ public sealed interface Reply {
   @Tag(2)
   record Goodbye(Problem problem) implements Reply {}
 
-  /** The producer's appends to this lane are saved, up to and including {@code sequence}. */
+  /**
+   * The producer's appends to this lane are saved, up to and including {@code sequence}.
+   *
+   * @param digest that of the append saved under this number, which may be a clone's
+   */
   @Tag(3)
-  record Saved(long lane, long sequence) implements Reply {}
+  record Saved(long lane, long sequence, int digest) implements Reply {}
 
   @Tag(4)
   record Refused(long lane, long sequence, int round, Refusal refusal) implements Reply {
@@ -85,6 +89,6 @@ public sealed interface Reply {
   @Tag(15)
   record Moved(List<Ended> lanes, long forgottenBeforeMillis, Routes successors) implements Reply {
     /** The producer's appends below {@code next} are saved, and no other will be. */
-    public record Ended(long lane, long next) {}
+    public record Ended(long lane, long next, int digest) {}
   }
 }

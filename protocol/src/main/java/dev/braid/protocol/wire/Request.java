@@ -26,6 +26,7 @@ public sealed interface Request {
    * Stores a record, if it is the next in its producer's sequence for this lane.
    *
    * @param floor the lowest sequence number that the producer still waits for; those below are void
+   * @param digest of this record and those numbered before it: see {@code Records.digest}
    * @param stampMillis when it was first sent to this lane, on the brokers' clock
    * @param round echoed in a refusal, so that the producer can tell old refusals from new
    * @param resent whether it was held up, or has been sent before; resends are not heat
@@ -36,6 +37,7 @@ public sealed interface Request {
       long lane,
       long sequence,
       long floor,
+      int digest,
       long stampMillis,
       int round,
       boolean resent,

@@ -51,13 +51,13 @@ class FramesTest {
 
   @Test
   void anAppendAndItsAnswersArePinned() {
-    Request.Append append = new Request.Append(1, 10_001, 5, 4, 1000, 2, true, new byte[] {-1});
-    pinned(Request.CODEC, append, "02 02 a29c01 0a 08 d00f 04 01 02ff");
+    Request.Append append = new Request.Append(1, 10_001, 5, 4, 9, 1000, 2, true, new byte[] {-1});
+    pinned(Request.CODEC, append, "02 02 a29c01 0a 08 12 d00f 04 01 02ff");
     pinned(
         Request.CODEC,
         new Request.Relay(3, Request.CODEC.encode(new Request.Locate(1))),
         "03 06 04 0402");
-    pinned(Reply.CODEC, new Reply.Saved(10_001, 5), "03 a29c01 0a");
+    pinned(Reply.CODEC, new Reply.Saved(10_001, 5, 9), "03 a29c01 0a 12");
     Routes routes =
         new Routes(
             List.of(new Routes.ToLane(2, 1, new Range(0, 64))),
@@ -65,8 +65,8 @@ class FramesTest {
             List.of(new Routes.ToNode(3, new Address("h", 80))));
     pinned(
         Reply.CODEC,
-        new Reply.Refused(1, 5, 2, new Refusal.Sealed(4, 0, routes)),
-        "04 02 0a 04 03 08 00 02 04 02 00 8001 02 04 0e 06 04 06 02 02 06 0268 a001");
+        new Reply.Refused(1, 5, 2, new Refusal.Sealed(4, 9, 0, routes)),
+        "04 02 0a 04 03 08 12 00 02 04 02 00 8001 02 04 0e 06 04 06 02 02 06 0268 a001");
   }
 
   @Test
@@ -86,7 +86,7 @@ class FramesTest {
     int mostInt = Integer.MIN_VALUE;
     byte[] record = new byte[Limits.RECORD_BYTES];
     Request.Append append =
-        new Request.Append(mostInt, most, most, most, most, mostInt, true, record);
+        new Request.Append(mostInt, most, most, most, mostInt, most, mostInt, true, record);
     assertThat(
             Request.CODEC.encode(new Request.Relay(mostInt, Request.CODEC.encode(append))).length)
         .isLessThanOrEqualTo(Limits.REQUEST_BYTES);
