@@ -238,3 +238,5 @@ See [membership.md](membership.md). No limit, timing or seed changed.
 | `ReplacementTest.theNewcomerIsKeptUntil…` is gone | The directory no longer guesses that a newcomer votes. `MembershipTest.aReplicaThatTheDirectoryDrops…` and `ReplacementTest.aNewcomerThatVotesAlready…` test what protects it now. In `anAccountThatIsOvertaken…`, the stale report has three voters, not two |
 | `EndlessElectionsTest` runs only with `-Dbraid.slow=true` | It takes 48 s. `RingTest` has quick versions |
 `MapFetcherTest` marks its answers with `UNKNOWN_TOPIC` in place of `DENIED`, which a call now tries on other nodes. `NarrowUplinkTest` gains a relayed row.
+`LossTest.aReadThatBreaksJustBeforeTheSeal…` cuts a worker from a parent's leader, and asserts that it gets nothing more. The worker now tunnels round the cut, and rightly gets all 15 messages in order.
+The test now also drops every `Tunnel`, so the worker again reaches the child's leader and not the parent's. Its assertions are the same.

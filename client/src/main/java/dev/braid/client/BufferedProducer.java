@@ -167,7 +167,9 @@ final class BufferedProducer implements Producer {
 
   /** Until a failure is reported, an equal message is a new one and not its retry. */
   private boolean isUnreported(Message message) {
-    return failing != null && !failing.future.isDone() && failing.indexedAs.equals(SubKey.of(message));
+    return failing != null
+        && !failing.future.isDone()
+        && failing.indexedAs.equals(SubKey.of(message));
   }
 
   private boolean hasRoomFor(Message message) {

@@ -35,7 +35,8 @@ class NarrowUplinkTest {
   void aProducerCatchesUpAfterABurst(int burst, int connections) {
     cluster.admin().createTopic("payments", 2_000, TopicSettings.DEFAULT.withSplitting(false));
     producer =
-        cluster.startProducer("payments", ProducerOptions.DEFAULT.withDirectConnections(connections));
+        cluster.startProducer(
+            "payments", ProducerOptions.DEFAULT.withDirectConnections(connections));
     cluster.await("the producer has its map", producer::isReady);
     cluster.world().network().tap(this::queueOnTheUplink);
     sendSteadily(2);

@@ -290,7 +290,8 @@ class AccessIT {
 
   private static Request.Append append(int topic, LaneInfo lane, long producer) {
     byte[] record = Records.encode(new MessageId(producer, 1), MESSAGE);
-    return new Request.Append(topic, lane.id(), 1, 1, 0, System.currentTimeMillis(), 0, false, record);
+    return new Request.Append(
+        topic, lane.id(), 1, 1, 0, System.currentTimeMillis(), 0, false, record);
   }
 
   private static Request.Status status(LaneInfo lane, String group, long worker) {

@@ -142,7 +142,12 @@ final class Redirects {
   private void tellOf(Companions companions, long producer, Client client) {
     List<Reply.Moved.Ended> ends =
         companions.lanes().stream()
-            .map(lane -> new Reply.Moved.Ended(lane.id(), lane.sequences().next(producer), lane.sequences().digest(producer)))
+            .map(
+                lane ->
+                    new Reply.Moved.Ended(
+                        lane.id(),
+                        lane.sequences().next(producer),
+                        lane.sequences().digest(producer)))
             .toList();
     client.send(
         new Reply.Moved(ends, term.lanes().forgottenBeforeMillis(), companions.successors()));

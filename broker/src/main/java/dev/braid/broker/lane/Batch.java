@@ -22,7 +22,13 @@ public final class Batch {
     void onClock(LogClock clock);
 
     void onAppend(
-        long lane, long sequence, long floor, int digest, long stampMillis, int recordAt, int recordLength);
+        long lane,
+        long sequence,
+        long floor,
+        int digest,
+        long stampMillis,
+        int recordAt,
+        int recordLength);
 
     void onCommand(Command command);
   }

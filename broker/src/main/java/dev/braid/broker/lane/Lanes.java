@@ -128,7 +128,13 @@ public final class Lanes {
 
           @Override
           public void onAppend(
-              long id, long sequence, long floor, int digest, long stampMillis, int at, int length) {
+              long id,
+              long sequence,
+              long floor,
+              int digest,
+              long stampMillis,
+              int at,
+              int length) {
             Lane lane = lanes.get(id);
             if (lane == null || lane.isSealed()) {
               outcomes.onAppend(Verdict.ENDED);

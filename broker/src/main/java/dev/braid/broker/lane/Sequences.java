@@ -22,9 +22,9 @@ public final class Sequences {
   private static final int LEAST_ROWS = 8;
 
   /**
-   * A hash table with a row's fields side by side. Every replica looks here for every
-   * message, and nearly always misses the CPU's cache, so two library maps would cost twice as
-   * much. A free row's next is 0.
+   * A hash table with a row's fields side by side. Every replica looks here for every message, and
+   * nearly always misses the CPU's cache, so two library maps would cost twice as much. A free
+   * row's next is 0.
    */
   private long[] table = new long[LEAST_ROWS * ROW];
 

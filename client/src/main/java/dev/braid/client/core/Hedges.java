@@ -46,7 +46,8 @@ final class Hedges {
     long silence = now - outbox.progressAt;
     Link link = outbox.link;
     boolean heard = now - link.heardAt() < Leaders.ASK_NANOS;
-    if (now - outbox.unansweredSince >= Leaders.ASK_NANOS && !(heard && link.node() == outbox.node)) {
+    if (now - outbox.unansweredSince >= Leaders.ASK_NANOS
+        && !(heard && link.node() == outbox.node)) {
       router.locate(outbox.log(), leaders);
     }
     if ((silence >= Leaders.ASK_NANOS && !heard)
@@ -70,7 +71,8 @@ final class Hedges {
     long unanswered = now - outbox.unansweredSince;
     if (outbox.hedges > 0 && unanswered >= Links.UNUSABLE_NANOS && now >= outbox.replaceRelayAt) {
       outbox.replaceRelayAt = now + Links.UNUSABLE_NANOS;
-      boolean followersTurn = unanswered >= 2 * Links.UNUSABLE_NANOS && router.isUnusable(outbox.node);
+      boolean followersTurn =
+          unanswered >= 2 * Links.UNUSABLE_NANOS && router.isUnusable(outbox.node);
       router.moveHomeTo(followersTurn ? leaders.another(outbox.log()) : outbox.node);
     }
   }

@@ -14,8 +14,8 @@ import java.util.TreeMap;
  *
  * <p>In a small cluster they go straight there. A larger one is divided by node ID into as many
  * districts as there may be connections, and in each a random node, the producer's home there,
- * relays to the rest. So a relay talks to its district, and not to the whole cluster. In
- * a small cluster each node is a district, and relays only to nodes that are unusable directly.
+ * relays to the rest. So a relay talks to its district, and not to the whole cluster. In a small
+ * cluster each node is a district, and relays only to nodes that are unusable directly.
  */
 final class NodeRouter {
   private static final long SUSPECT_NANOS = Clock.SECOND;

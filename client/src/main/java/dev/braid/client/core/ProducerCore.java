@@ -276,7 +276,9 @@ public final class ProducerCore implements Link.Listener {
 
   private void onSaved(Link link, Outbox outbox, Reply.Saved saved) {
     long next = saved.sequence() + 1;
-    if (outbox == null || next <= outbox.first().sequence || stopIfCloned(outbox, next, saved.digest())) {
+    if (outbox == null
+        || next <= outbox.first().sequence
+        || stopIfCloned(outbox, next, saved.digest())) {
       return;
     }
     if (link == outbox.link && link.node() != outbox.node) {

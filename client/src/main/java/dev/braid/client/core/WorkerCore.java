@@ -33,7 +33,6 @@ public final class WorkerCore implements Link.Listener {
   /** A node answers within this time even if it has no lease to renew. */
   private static final long IDLE_LINK_NANOS = Limits.LEASE_NANOS + IDLE_STATUS_NANOS;
 
-
   /** Who a worker is, and its limits. */
   public record Spec(
       long id,

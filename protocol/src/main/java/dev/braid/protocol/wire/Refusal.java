@@ -25,7 +25,8 @@ public sealed interface Refusal {
    * @param successors routes that cover the lane's range
    */
   @Tag(3)
-  record Sealed(long next, int digest, long forgottenBeforeMillis, Routes successors) implements Refusal {
+  record Sealed(long next, int digest, long forgottenBeforeMillis, Routes successors)
+      implements Refusal {
     /** The {@code next} of a lane that retention has removed. Its successors are a whole map. */
     public static final long RETIRED = -1;
   }

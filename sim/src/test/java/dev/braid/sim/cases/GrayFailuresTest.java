@@ -160,7 +160,9 @@ class GrayFailuresTest {
     shop.close();
     for (Traffic traffic : traffics) {
       assertThat(traffic.acknowledgements().longest()).as("writes").isLessThan(writeMillis);
-      assertThat(traffic.deliveriesTo(ledger).longest()).as("deliveries").isLessThan(DELIVERY_MILLIS);
+      assertThat(traffic.deliveriesTo(ledger).longest())
+          .as("deliveries")
+          .isLessThan(DELIVERY_MILLIS);
     }
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
 import dev.braid.sim.cluster.SimGroup;
 import dev.braid.sim.cluster.SimWorker;
 import dev.braid.sim.cluster.Trap;
@@ -90,6 +91,7 @@ class LossTest extends Stage {
     fill(9);
     awaitHandled(9);
     Machine leader = leaderOf(root);
+    cluster.aim().atRequest(Request.Tunnel.class, _ -> true).always().drop();
     Trap lastPage =
         cluster
             .aim()
