@@ -24,7 +24,7 @@ public sealed interface Change {
   record NodeRemoved(int node) implements Change {}
 
   /** From now on, only the disk with this incarnation may act as the node: see {@link Fence}. */
-  @Tag(20)
+  @Tag(21)
   record NodeAdmitted(int node, long incarnation) implements Change {}
 
   /** Creates a log, or changes where it should be. */
