@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Segments as snapshots](segments-as-snapshots.md): one way to catch up, refill and repair
 - [Restarted replicas](restarted-replicas.md): one rule for every disk that comes back
 - [A hole in the log](holes.md): power cut or damage, and why no command revives a log from one copy
+- [Lost and full disks](lost-and-full-disks.md): two empty replicas, and a reserve that followers keep
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it

@@ -6,7 +6,7 @@
 | A leader with a slow disk never handed over. Its request to take over waited for that very disk, and each attempt was given up after 100 ms. | The first run of the guard's own test. | `GuardsTest.aLeadersSlowDiskDelaysNothingAndItHandsOver` |
 | A replica knew only in memory that its disk had been empty or damaged. After one more restart its files looked sound, so an operator's word, or `trust-disk`, let it elect a log that lacked acknowledged entries. It now keeps a file named `loss` until it has caught up. | Reading the code, then a scripted test, which lost 20 entries. | `RestartTest.norAfterItHasCopiedALogAndRestarted`; `StoreTest.damageAmongCommittedEntriesIsRefilledAndCannotBeVouchedFor` |
 | An unreplicated log with a damaged entry cut off everything after it, and served on. It now leaves the files alone, and does not serve. | Reading the code, then a scripted test, which lost 12 entries. | `StoreTest.aLoneReplicaDoesNotServePastDamage` |
-| A replica stood for election, lost its disk, and stood again in the same term on a shorter log. A late vote for the first log elected the second. A vote now names the log that it is for. | Spin, with two restarts, once the model let two followers commit without the leader's disk as the code does. It takes 21 steps; 3,000 random runs had not found it. | `models/restart.pml`; `RestartTest.aVoteCountsOnlyForTheLogThatItWasGivenTo` |
+| A replica stood for election, lost its disk, and stood again in the same term on a shorter log. A late vote for the first log elected the second. A vote now names the log that it is for. | Spin, with two restarts, once the model let two followers commit without the leader's disk as the code does. It takes 21 steps; 3,000 random runs had not found it. | `models/restart.pml`; `RestartTest.aVoteCountsOnlyForTheRequestThatItAnswers` |
 | Without TLS, 1,500 clients that each sent part of a large frame, and 30 that never read, ran a node out of memory. Each connection was bounded, but not their sum. | Reading the code, then a test on real processes, which killed the node. | `BadInputIT.crowdsThatNeverFinishAFrameOrNeverReadHarmNobodyElse` |
 | `cluster health` flapped: a follower was out of sync if it was 50 ms behind. It now has a second. | A fault test on a busy machine. | Nothing but that test, `FaultsIT.aNodeThatIsGoneForGoodIsReplaced`, and only by chance |
 | MicroRaft, restored from a checkpoint in the last tenth of its snapshot interval, then claimed entries that it never had. A follower that needed one stopped the leader. Default settings were open to it. | The log alone, 2 of 6,000 seeds. | `GuardsTest.aRestoredLeaderDoesNotOfferEntriesThatItNeverLoaded` |
@@ -114,3 +114,12 @@
 | One node's refusal ended a producer or a worker for good, and so did the replacement of every node that it knew. | Scripted tests. | `StrandedProducerTest`, `OneNodeDeniesIT`, `NewAddressesIT` |
 | A producer resent what its connection still held, and so kept a link full that had 40% to spare. | A scripted test. | `NarrowUplinkTest` |
 | A clone of a producer had its sends acknowledged as duplicates of the original's, and they were never stored ([cloned-producers.md](cloned-producers.md)). | Reading the code, then a scripted test. | `ClonedProducerTest` |
+| Two nodes that started without their volumes accepted each other's testimony, and reopened a log from one stale copy: 217 of 1,999 acknowledged messages were lost ([lost-and-full-disks.md](lost-and-full-disks.md)). | Review. | `UnmountedDisksTest`, `RestartTest.twoEmptyDisks…`, `restart.pml` |
+| A wiped replica lowered its election floor when the peer that had set it was wiped too. | Looking for more of the same class. | `RestartTest.aWipedReplicaDoesNotLower…` |
+| A read error in the open segment passed for a torn tail, so the replica could be vouched for. | Review. | `BadSectorTest` |
+| `vouch` did nothing once the restart check was over, so an uncommitted entry on a dead leader blocked every election. | Review. | `LateVouchTest` |
+| Followers and refills ignored the disk reserve. With two disks at zero, a log could not commit the delete that would have freed them. | Review. | `DiskFillTest` |
+| After a failed fsync, a restart read unwritten pages from the page cache and took them for durable. | Reading; reproduced once the simulated disk behaved as Linux does. | `StoreTest.whatAFailedSyncLeft…`, `FileDiskTest.aSettledFile…` |
+| Recovery read all that followed a damaged entry into one array. | Reading. | `StoreTest.damageAtTheStart…` |
+| A refill kept expired segments, and those of its earlier attempts, until it was complete, and so could need twice the space. | Reading. | `StoreTest.aRefillFirstDeletes…` |
+| A vote could elect a candidate that had since been wiped and stood again in the same term, after the voter had been wiped too. A vote now echoes a nonce. | Spin, once two disks could be emptied. | `restart.pml`, `RestartTest.aVoteCountsOnlyFor…` |

@@ -31,7 +31,7 @@ add switches to the product. Do this again at any upgrade of MicroRaft.
 | testify to what is written, once synced | `aTestimonyCoversWhatIsStillBeingSynced` |
 | the inquiry's nonce | `aTestimonyFromBeforeTheRestartIsNotBelieved` |
 | adopt their term; count as having voted (each alone) | `itDoesNotVoteAgainInATermThatItHasForgotten` |
-| a vote names the log that it is for | `aVoteCountsOnlyForTheLogThatItWasGivenTo` |
+| a vote names the request that it answers | `aVoteCountsOnlyForTheRequestThatItAnswers` |
 | entries go once to a follower that has not answered | `OverloadTest.entriesGoOnlyOnceToAFollowerThatIsSlowToAnswer` |
 | only a format founds a log | `emptyDisksNeverFoundALogAgain` |
 | remember a loss across restarts | `norAfterItHasCopiedALogAndRestarted` |

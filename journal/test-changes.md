@@ -240,3 +240,13 @@ See [membership.md](membership.md). No limit, timing or seed changed.
 `MapFetcherTest` marks its answers with `UNKNOWN_TOPIC` in place of `DENIED`, which a call now tries on other nodes. `NarrowUplinkTest` gains a relayed row.
 `LossTest.aReadThatBreaksJustBeforeTheSeal…` cuts a worker from a parent's leader, and asserts that it gets nothing more. The worker now tunnels round the cut, and rightly gets all 15 messages in order.
 The test now also drops every `Tunnel`, so the worker again reaches the child's leader and not the parent's. Its assertions are the same.
+## Disk faults (not yet checked by a second reader)
+
+| Change | Why |
+| --- | --- |
+| `BadSectorTest` spoils the sector through `SimDisk`, and not through a wrapper of its own | The same sector, steps and assertion. The simulator now has read errors |
+| `UnmountedDisksTest` and `DiskFillTest` have more assertions, and the latter two more cases | Stricter |
+| `Node.segments` shows an unreadable file as empty, where it threw | For the new kind of damage; such a file still differs from a sound one |
+| Half of the simulator's failed syncs leave their writes in the page cache | Stricter, and what Linux does |
+| `RestartTest.aVoteCountsOnlyFor…` forges a vote with another nonce, and not another log; so does the model's broken variant | A vote now names the request, which implies the log |
+| `RefoundingTest` knows that the lone founder has the log from its report's detail, and not its role | It now waits for the other founders before it is a follower. The steps that follow are the same |

@@ -104,7 +104,7 @@ final class Node implements StateMachine {
               .forEach(
                   name ->
                       segments.put(
-                          name, HexFormat.of().formatHex(files.readAll(name).orElseThrow())));
+                          name, HexFormat.of().formatHex(files.readAll(name).orElse(new byte[0]))));
           return segments;
         });
   }

@@ -131,15 +131,14 @@ class RestartTest {
         new Letter(
             leader,
             forgetful,
-            new LogMessage.RequestVote(false, term, new Point(term, 99), false)));
+            new LogMessage.RequestVote(false, term, new Point(term, 99), false, 5)));
     cluster.world.runFor(20 * MILLISECOND);
-    assertThat(ballots)
-        .containsExactly(new LogMessage.Vote(false, term, false, new Point(term, 99)));
+    assertThat(ballots).containsExactly(new LogMessage.Vote(false, term, false, 5));
   }
 
   /** A vote for what it stood on before its disk was rolled back may arrive at any time. */
   @Test
-  void aVoteCountsOnlyForTheLogThatItWasGivenTo() {
+  void aVoteCountsOnlyForTheRequestThatItAnswers() {
     List<Letter> votes = new ArrayList<>();
     cluster.lose =
         letter ->
@@ -151,7 +150,7 @@ class RestartTest {
     cluster.await("a vote", () -> !votes.isEmpty());
     Letter letter = votes.getFirst();
     LogMessage.Vote vote = (LogMessage.Vote) letter.message();
-    Point forgotten = new Point(vote.last().term(), vote.last().index() + 1);
+    long forgotten = vote.nonce() + 1;
     cluster.deliver(
         new Letter(
             letter.from(), letter.to(), new LogMessage.Vote(false, vote.term(), true, forgotten)));
@@ -208,6 +207,57 @@ class RestartTest {
     cluster.world.runFor(SECOND);
     forgetful.run(forgetful.replica::vouch);
     assertNobodyLeadsUntilTheOldLeaderReturns();
+  }
+
+  @Test
+  void twoEmptyDisksDoNotReopenTheLogFromTheThird() {
+    writePastOneReplicaAndRollBackTheOther(true);
+    leader.machine.kill();
+    SimDisk.Backup volume = leader.disk.unmount();
+    cluster.heal();
+    leader.start();
+    forgetful.start();
+    cluster.world.runFor(SECOND);
+    assertThat(forgetful.replica.report().detail()).contains("nodes [1] lost data too");
+    assertThat(forgetful.count("log.two_copies_lost")).isOne();
+    cluster.world.runFor(10 * SECOND);
+    assertThat(cluster.leader()).isEmpty();
+
+    leader.machine.kill();
+    leader.disk.restore(volume);
+    assertNobodyLeadsUntilTheOldLeaderReturns();
+  }
+
+  /** What the leader said before it was wiped is the only record of what the other one lost. */
+  @Test
+  void aWipedReplicaDoesNotLowerItsFloorForAnotherWipedOne() {
+    writePastOneReplicaAndRollBackTheOther(true);
+    cluster.lose = letter -> letter.message() instanceof LogMessage.Append;
+    forgetful.start();
+    cluster.world.runFor(200 * MILLISECOND);
+    leader.machine.kill();
+    leader.disk.wipe();
+    leader.start();
+    cluster.heal();
+    cluster.world.runFor(10 * SECOND);
+    assertThat(cluster.leader()).isEmpty();
+  }
+
+  /** The leader testifies to an entry that nobody else has, and then loses its disk. */
+  @Test
+  void oneEmptyReplicaDoesNotBlockTwoIntactOnes() {
+    forgetful.machine.kill();
+    cluster.lose = letter -> letter.message() instanceof LogMessage.Append;
+    cluster.offer(1);
+    cluster.world.runFor(20 * MILLISECOND);
+    forgetful.start();
+    cluster.await("the inquiry", () -> forgetful.role() == Role.CATCHING_UP);
+    leader.machine.kill();
+    leader.disk.wipe();
+    cluster.heal();
+    leader.start();
+    cluster.write(1);
+    cluster.awaitAgreement();
   }
 
   @Test

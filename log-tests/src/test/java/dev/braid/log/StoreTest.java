@@ -67,12 +67,56 @@ class StoreTest {
     node.machine.kill();
     flip(node, FIRST, contents(node, FIRST).length - 1);
 
-    Recovery recovery = node.read(files -> new Recovery(LOG, 1, inReadsOfOneFrame(files)));
+    Recovery recovery =
+        node.read(files -> new Recovery(LOG, 1, inReadsOf(Node.FRAME_BYTES, files)));
     assertThat(recovery.isTorn()).isTrue();
     assertThat(recovery.isDamaged()).isFalse();
   }
 
-  private static Files inReadsOfOneFrame(Files real) {
+  @Test
+  void damageAtTheStartOfALargeSegmentIsJudgedInSmallReads() {
+    Cluster cluster = new Cluster(1, 1, ROOMY);
+    Node node = cluster.node(1);
+    cluster.write(20_000);
+    node.machine.kill();
+    node.tamper(folder -> folder.write(FIRST, 0, new byte[1_500_000]));
+
+    Recovery recovery = node.read(files -> new Recovery(LOG, 1, inReadsOf(300_000, files)));
+    assertThat(recovery.isDamaged()).isTrue();
+  }
+
+  /** Linux marks pages clean when their write-back fails, so a restart can still read them. */
+  @Test
+  void whatAFailedSyncLeftInThePageCacheIsNotTrusted() {
+    Cluster cluster = new Cluster(1, 1, ROOMY);
+    Node node = cluster.node(1);
+    for (int failure = 0; failure < 20; failure++) {
+      node.disk.failNextSync(true);
+      cluster.offer(1);
+      cluster.await("the failed sync", () -> !node.isUp());
+      node.start();
+      cluster.write(3);
+      node.machine.losePower();
+      node.start();
+      cluster.await("recovery", node::isServing);
+    }
+  }
+
+  /** The disk has room for the peer's segments or for its own, but not for both. */
+  @Test
+  void aRefillFirstDeletesWhatItsPeerNoLongerKeeps() {
+    Cluster cluster = new Cluster(CRAMPED);
+    cluster.retainedSegments = 20;
+    cluster.write(300);
+    Node away = cluster.node(3);
+    away.machine.kill();
+    cluster.write(300);
+    away.disk.leaveFree(10 * CRAMPED.segmentBytes());
+    away.start();
+    cluster.awaitAgreement();
+  }
+
+  private static Files inReadsOf(int mostBytes, Files real) {
     return new Files() {
       @Override
       public List<String> list() {
@@ -86,7 +130,7 @@ class StoreTest {
 
       @Override
       public boolean read(String file, long at, byte[] into, int from, int length) {
-        assertThat(length).isLessThanOrEqualTo(Node.FRAME_BYTES);
+        assertThat(length).isLessThanOrEqualTo(mostBytes);
         return real.read(file, at, into, from, length);
       }
 

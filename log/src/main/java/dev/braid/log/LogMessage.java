@@ -21,7 +21,8 @@ public sealed interface LogMessage {
 
   /** The entries up to {@code lastIndex} are synced. */
   @Tag(2)
-  record Appended(int term, long lastIndex, long flow, Standing standing) implements OfRaft {}
+  record Appended(int term, long lastIndex, long flow, Standing standing, DiskSpace space)
+      implements OfRaft {}
 
   /**
    * The entries did not follow on. It says where the sender's log ends, so that the leader need not
@@ -30,15 +31,18 @@ public sealed interface LogMessage {
   @Tag(3)
   record Mismatched(int term, long flow, Point last, long commitIndex) implements OfRaft {}
 
-  /** Asks for a vote; or with {@code preVote}, whether there would be one. */
-  @Tag(4)
-  record RequestVote(boolean preVote, int term, Point last, boolean sticky) implements OfRaft {}
-
   /**
-   * For the log that ends at {@code last}: the candidate may since have lost it, and stood again.
+   * Asks for a vote; or with {@code preVote}, whether there would be one.
+   *
+   * @param nonce new each time that the candidate starts
    */
+  @Tag(4)
+  record RequestVote(boolean preVote, int term, Point last, boolean sticky, long nonce)
+      implements OfRaft {}
+
+  /** Echoes the request's nonce: the candidate may since have lost its disk, and stood again. */
   @Tag(5)
-  record Vote(boolean preVote, int term, boolean granted, Point last) implements OfRaft {}
+  record Vote(boolean preVote, int term, boolean granted, long nonce) implements OfRaft {}
 
   @Tag(6)
   record TakeOver(int term, Point last) implements OfRaft {}
@@ -56,11 +60,13 @@ public sealed interface LogMessage {
    *
    * @param members those known to be committed, then any that follow in its log; none if it is
    *     empty
+   * @param lost its disk was found empty or damaged, and has not caught up
    */
   @Tag(11)
-  record Testimony(long nonce, int term, Point last, List<Members> members) implements LogMessage {
+  record Testimony(long nonce, int term, Point last, List<Members> members, boolean lost)
+      implements LogMessage {
     public static Testimony ofEmpty(long nonce, int term) {
-      return new Testimony(nonce, term, Point.START, List.of());
+      return new Testimony(nonce, term, Point.START, List.of(), true);
     }
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.LogMessage;
 import dev.braid.protocol.codec.MalformedException;
-import dev.braid.protocol.model.NodeReport;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.Trap;
@@ -57,6 +56,29 @@ class RefoundingTest {
     cluster.awaitWhole();
   }
 
+  /** Seed 759. A founder that had yet to copy the log must not count as a second lost disk. */
+  @Test
+  void aSlowFounderAndAWipedOneDoNotStopTheLog() {
+    SimNode added = cluster.addNode();
+    Trap testimonies =
+        cluster
+            .aim()
+            .atPeerFrame(frame -> frame.to() == added.machine() && isTestimony(frame.bytes()))
+            .always()
+            .drop();
+    world.runFor(5 * SECOND);
+    SimNode wiped =
+        cluster
+            .nodes()
+            .get(added.broker().view().log(LOG).orElseThrow().voters().getLast().node() - 1);
+    wiped.machine().kill();
+    wiped.machine().disk().wipe();
+    wiped.start();
+    world.runFor(2 * SECOND);
+    testimonies.disarm();
+    cluster.awaitWhole();
+  }
+
   /** It has its new folder, and has yet to save the directory. */
   private SimNode killANewFounder() {
     List<Machine> founders = new ArrayList<>();
@@ -84,7 +106,7 @@ class RefoundingTest {
         "it has the log",
         () ->
             added.broker().report().replicas().stream()
-                .anyMatch(it -> it.log() == LOG && it.role() == NodeReport.Role.FOLLOWER));
+                .anyMatch(it -> it.log() == LOG && it.detail().startsWith("has the new log")));
     world.network().isolate(added.machine());
     testimonies.disarm();
     return added.machine();

@@ -137,8 +137,8 @@ public final class Intake {
         || (planner.isHoldingBack(lane, meter, queue.messages)
             && meter.isHeaviest(arrival.position))) {
       hold(arrival);
-    } else if (term.node().isDiskFull()) {
-      arrival.pushBack("the disk of node " + term.node().id() + " is full");
+    } else if (!term.replica().hasRoom()) {
+      arrival.pushBack("the disks of log " + term.log() + " are full");
     } else if ((term.proposals().queuedBytes() > (queue.deferred > 0 ? LOG_HEAVY_BYTES : LOG_BYTES))
         || queue.bytes > LANE_BYTES
         || (queue.bytes > LANE_HEAVY_BYTES && meter.isHeaviest(arrival.position))) {

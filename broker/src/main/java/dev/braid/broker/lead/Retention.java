@@ -49,10 +49,21 @@ final class Retention {
               catalog.topic(topic).ifPresent(info -> retain(info.settings(), lanes, now)));
     }
     expiry.prune();
-    if (term.nanos() >= freeAt || (freeAt != Long.MAX_VALUE && term.node().isDiskFull())) {
+    if (term.replica().oldestSegment() < oldestNeeded()) {
+      freeSoon(); // Perhaps an earlier leader trimmed it.
+    }
+    if (term.nanos() >= freeAt || (freeAt != Long.MAX_VALUE && !term.replica().hasRoom())) {
       freeAt = Long.MAX_VALUE;
       closeSegment();
     }
+  }
+
+  /** The segment that closed last is always kept. */
+  private int oldestNeeded() {
+    return term.lanes().all().stream()
+        .flatMap(lane -> lane.index().runs().stream().limit(1))
+        .map(Run.Summary::segment)
+        .reduce(term.replica().openSegment() - 1, Math::min);
   }
 
   private void retain(TopicSettings settings, List<Lane> lanes, long now) {

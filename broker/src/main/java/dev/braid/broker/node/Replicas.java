@@ -134,6 +134,7 @@ public final class Replicas {
     } else {
       laneLogs.put(log, new LaneLog(node, log, replicas, roster, directoryCopy));
       replica = laneLogs.get(log).replica();
+      replica.setReserveBytes(node.tuning().diskReserveBytes());
     }
     hosted.put(log, new Hosted(id, replica));
     replica.start();

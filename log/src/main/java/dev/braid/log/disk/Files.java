@@ -15,8 +15,9 @@ public interface Files {
   boolean read(String file, long at, byte[] into, int from, int length);
 
   /**
-   * Makes what can be read of a file durable. A process that was killed leaves writes in the page
-   * cache that a power cut could still lose.
+   * Makes later reads of a file return only what is durable. A process that was killed leaves dirty
+   * pages, which this syncs. A failed fsync leaves pages that Linux marks clean though they were
+   * never written, which this drops from the page cache.
    */
   void settle(String file);
 

@@ -1,5 +1,6 @@
 package dev.braid.log.raft;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.Standing;
 
 /** What a leader knows of a follower. */
@@ -8,7 +9,11 @@ public final class Follower {
   long heardAt;
   Standing standing = Standing.UNFIT;
   long unfitAt = Long.MIN_VALUE;
+  DiskSpace space = DiskSpace.UNKNOWN;
   boolean loading;
+
+  /** The last entries that it was due were not sent, because its disk is full. */
+  boolean noRoom;
 
   /** The term and flow number of the entries that it has been sent, until it answers. */
   int unansweredTerm;
@@ -26,6 +31,10 @@ public final class Follower {
 
   public boolean hasBeenFitSince(long nanos) {
     return standing.fit() && unfitAt < nanos;
+  }
+
+  public DiskSpace space() {
+    return space;
   }
 
   public Standing standing() {

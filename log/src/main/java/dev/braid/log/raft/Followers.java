@@ -1,5 +1,6 @@
 package dev.braid.log.raft;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
@@ -25,6 +26,9 @@ final class Followers {
    */
   static final long QUIET_NANOS = 40 * Clock.MILLISECOND;
 
+  /** A full follower catches up on one log only if that takes at most this part of its space. */
+  private static final int CATCH_UP_DIVISOR = 8;
+
   private final ReplicaContext context;
   private final Tail tail;
   private final Archive archive;
@@ -33,6 +37,9 @@ final class Followers {
 
   /** Null unless a learner has yet to acknowledge its promotion. */
   Promotion promotion;
+
+  /** The term in which the log commits without its full followers; or 0. */
+  int leavingFullInTerm;
 
   Followers(ReplicaContext context, Tail tail, Archive archive, Consumer<Entry> onUnreadable) {
     this.context = context;
@@ -61,11 +68,15 @@ final class Followers {
                 new LogMessage.Append(
                     request.getTerm(), previous, request.getCommitIndex(), flow, false, frames));
     Entry first = tail.entry(previous.index() + 1);
-    // Guard: MicroRaft would send the same entries every 100 ms, and jam a slow link for good.
-    if (count == 0
+    follower.noRoom = count > 0 && lacksRoom(follower.space, request);
+    if (follower.noRoom && previous.index() < archive.latest().point().index()) {
+      // It cannot apply the trims that would free its disk, but a checkpoint shows their result.
+      sendGap(to, request.getTerm(), archive.latest().point(), flow);
+    } else if (count == 0
         || follower.loading
         || follower.unansweredTerm == request.getTerm()
         || isWithheldFrom(to)) {
+      // Guard: MicroRaft would send the same entries every 100 ms, and jam a slow link for good.
       send.accept(List.of());
     } else if (first == null || (first.frame() == null && !archive.keeps(first.segment()))) {
       sendGap(to, request.getTerm(), archive.latest().point(), flow);
@@ -92,7 +103,22 @@ final class Followers {
   }
 
   boolean isWithheldFrom(ReplicaId follower) {
-    return promotion != null && promotion.isWithheldFrom(follower);
+    return of(follower).noRoom || (promotion != null && promotion.isWithheldFrom(follower));
+  }
+
+  /** A full follower gets entries only while the log refuses messages, and if it lacks few. */
+  private boolean lacksRoom(DiskSpace space, AppendEntriesRequest request) {
+    if (!space.isFull()) {
+      return false;
+    }
+    boolean withhold =
+        leavingFullInTerm == request.getTerm()
+            || !tail.fitsIn(
+                request.getPreviousLogIndex() + 1,
+                request.getCommitIndex(),
+                space.freeBytes() / CATCH_UP_DIVISOR);
+    context.marks().hit(withhold ? "log.full_follower_left_behind" : "log.reserve_used");
+    return withhold;
   }
 
   /** Whether it is answering, and so is another, with which entries can commit. */

@@ -23,7 +23,7 @@ final class Outgoing implements Transport {
   private final RaftStorage storage;
   private final Followers followers;
   private boolean probedByGap;
-  private Point candidateLast = Point.START;
+  private long candidateNonce;
 
   Outgoing(
       ReplicaContext context,
@@ -44,8 +44,8 @@ final class Outgoing implements Transport {
   void inAnswerTo(LogMessage.OfRaft message, int term) {
     probedByGap =
         message instanceof LogMessage.Append append && append.gap() && append.term() >= term;
-    candidateLast =
-        message instanceof LogMessage.RequestVote request ? request.last() : candidateLast;
+    candidateNonce =
+        message instanceof LogMessage.RequestVote request ? request.nonce() : candidateNonce;
   }
 
   @Override
@@ -75,7 +75,8 @@ final class Outgoing implements Transport {
                   term,
                   success.getLastLogIndex(),
                   success.getFlowControlSequenceNumber(),
-                  owner.standing()));
+                  owner.standing(),
+                  owner.space()));
       case AppendEntriesFailureResponse _ when probedByGap -> onGap(to, term);
       case AppendEntriesFailureResponse failure ->
           sendOnceDurable(
@@ -84,9 +85,9 @@ final class Outgoing implements Transport {
                   term, failure.getFlowControlSequenceNumber(), tail.last(), raft.commitIndex()));
       // It promises nothing, and a leader with a slow disk must be able to leave.
       case TriggerLeaderElectionRequest _ ->
-          context.send(to, Translation.outgoing(message, candidateLast));
+          context.send(to, Translation.outgoing(message, owner.nonce(), candidateNonce));
       default -> {
-        LogMessage.OfRaft translated = Translation.outgoing(message, candidateLast);
+        LogMessage.OfRaft translated = Translation.outgoing(message, owner.nonce(), candidateNonce);
         if (translated instanceof LogMessage.RequestVote request) {
           stand(to, request);
         } else {

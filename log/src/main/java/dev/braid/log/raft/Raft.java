@@ -2,6 +2,7 @@ package dev.braid.log.raft;
 
 import static dev.braid.protocol.Invariant.check;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
@@ -46,6 +47,11 @@ public final class Raft {
     boolean mayElect(ReplicaId candidate, Point last);
 
     Standing standing();
+
+    DiskSpace space();
+
+    /** Tells this replica's requests for votes from those that it made before a restart. */
+    long nonce();
 
     /** Applied entries are committed, though after a restart MicroRaft does not yet know it. */
     long appliedIndex();
@@ -189,6 +195,11 @@ public final class Raft {
     return followers.of(id);
   }
 
+  /** For the rest of this term, or until told otherwise. */
+  public void leaveFullFollowersBehind(boolean leave) {
+    followers.leavingFullInTerm = leave ? state.term() : 0;
+  }
+
   /** Whether it leads, with nothing uncommitted and no hand-over under way. */
   public boolean isAtRest() {
     return isLeader() && state.commitIndex() == tail.last().index() && transfer() == null;
@@ -280,8 +291,8 @@ public final class Raft {
 
   /** Only once this replica's own vote is synced, since the two are counted together. */
   private void onVote(ReplicaId from, LogMessage.Vote vote) {
-    // Guard: a replica whose disk was rolled back may stand twice in a term, on two logs.
-    if (vote.granted() && !vote.last().equals(tail.last())) {
+    // Guard: a replica whose disk was rolled back may stand twice in a term.
+    if (vote.granted() && vote.nonce() != owner.nonce()) {
       context.marks().hit("log.stale_ballot");
     } else {
       hand(from, vote, List.of());
@@ -335,6 +346,7 @@ public final class Raft {
     if (isLeader() && appended.term() == state.term()) {
       follower(from).heardAt = context.nanos();
       follower(from).standing = appended.standing();
+      follower(from).space = appended.space();
       follower(from).unfitAt = appended.standing().fit() ? follower(from).unfitAt : context.nanos();
       follower(from).onAnswer(appended.flow());
     }

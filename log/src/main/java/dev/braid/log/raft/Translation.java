@@ -19,17 +19,21 @@ final class Translation {
   private Translation() {}
 
   /** Of a message about an election. Those about entries need more than it holds. */
-  static LogMessage.OfRaft outgoing(RaftMessage message, Point candidateLast) {
+  static LogMessage.OfRaft outgoing(RaftMessage message, long ownNonce, long candidateNonce) {
     int term = message.getTerm();
     return switch (message) {
       case PreVoteRequest m ->
           new LogMessage.RequestVote(
-              true, term, new Point(m.getLastLogTerm(), m.getLastLogIndex()), true);
+              true, term, new Point(m.getLastLogTerm(), m.getLastLogIndex()), true, ownNonce);
       case VoteRequest m ->
           new LogMessage.RequestVote(
-              false, term, new Point(m.getLastLogTerm(), m.getLastLogIndex()), m.isSticky());
-      case PreVoteResponse m -> new LogMessage.Vote(true, term, m.isGranted(), candidateLast);
-      case VoteResponse m -> new LogMessage.Vote(false, term, m.isGranted(), candidateLast);
+              false,
+              term,
+              new Point(m.getLastLogTerm(), m.getLastLogIndex()),
+              m.isSticky(),
+              ownNonce);
+      case PreVoteResponse m -> new LogMessage.Vote(true, term, m.isGranted(), candidateNonce);
+      case VoteResponse m -> new LogMessage.Vote(false, term, m.isGranted(), candidateNonce);
       case TriggerLeaderElectionRequest m ->
           new LogMessage.TakeOver(term, new Point(m.getLastLogTerm(), m.getLastLogIndex()));
       default -> throw new AssertionError("no such message is expected: " + message);

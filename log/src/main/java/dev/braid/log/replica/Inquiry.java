@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The rule for restarted replicas. A disk may be an old copy, or empty, and cannot tell; so it may
@@ -21,20 +23,29 @@ import java.util.stream.Stream;
  * remembers. So a restarted replica takes no part until all the others have testified: told it
  * their term and last entry. It then adopts their highest term, and helps elect no log behind
  * theirs until it has caught up.
+ *
+ * <p>That is safe if one disk has lost data. If two have, an entry may have been on those two
+ * alone. So a replica that knows it has lost data does not count the testimony of another such
+ * replica, and the log waits rather than reopen from one copy. An intact replica counts every
+ * testimony, so one empty replica never blocks two intact ones.
  */
 final class Inquiry {
+  private static final Logger LOG = LoggerFactory.getLogger(Inquiry.class);
   private static final long RETRY_NANOS = 100 * Clock.MILLISECOND;
 
   private final ReplicaContext context;
+  private final DiskTrust trust;
   private final long nonce;
   private final Map<ReplicaId, LogMessage.Testimony> testimonies = new TreeMap<>();
   private final Set<ReplicaId> askedBack = new TreeSet<>();
   private long askAt;
+  private boolean warned;
 
   /** Null until the inquiry is over. */
   private Point floor;
 
-  Inquiry(ReplicaContext context) {
+  Inquiry(ReplicaContext context, DiskTrust trust) {
+    this.trust = trust;
     this.context = context;
     this.nonce = context.host().random().nextLong();
   }
@@ -72,13 +83,42 @@ final class Inquiry {
   }
 
   void hear(ReplicaId from, LogMessage.Testimony testimony) {
-    if (testimony.nonce() == nonce) {
-      testimonies.put(from, testimony);
-      // Any set of testimonies given since the restart will do, so keep the easiest to reach.
-      if (floor != null && highest().isBehind(floor)) {
-        floor = highest();
-      }
+    if (testimony.nonce() != nonce || (!counts(testimony) && hasTestified(from))) {
+      return;
     }
+    testimonies.put(from, testimony);
+    List<Members> views = testimony.members();
+    if (!counts(testimony) && isVoter(from, views) && isVoter(context.self(), views) && !warned) {
+      warned = true;
+      context.marks().hit("log.two_copies_lost");
+      LOG.error(
+          "log {}: this node and node {} have both lost data; the log will not reopen from one"
+              + " copy",
+          context.log(),
+          from.node());
+    }
+    // Any set of testimonies given since the restart will do, so keep the easiest to reach.
+    if (floor != null && highest().isBehind(floor)) {
+      floor = highest();
+    }
+  }
+
+  private boolean counts(LogMessage.Testimony testimony) {
+    return !(testimony.lost() && trust.isLost());
+  }
+
+  private boolean hasTestified(ReplicaId peer) {
+    return testimonies.containsKey(peer) && counts(testimonies.get(peer));
+  }
+
+  /** What it is waiting for, in an operator's words. */
+  String describe(List<Members> own, Directive directive) {
+    Set<ReplicaId> missing = missing(own, directive);
+    List<Integer> lost =
+        missing.stream().filter(testimonies::containsKey).map(ReplicaId::node).toList();
+    return lost.isEmpty()
+        ? "and waits to hear from nodes " + missing.stream().map(ReplicaId::node).toList()
+        : "and nodes " + lost + " lost data too: it waits for an intact disk to come back";
   }
 
   void forget(int node) {
@@ -96,8 +136,8 @@ final class Inquiry {
     boolean mayHaveVoted = isVoter(context.self(), views);
     for (Members members : views) {
       // A majority that still has it as a learner proves that it was never more.
-      boolean majority =
-          2 * members.voters().stream().filter(this::knows).count() > members.voters().size();
+      long sure = members.voters().stream().filter(this::knows).filter(this::hasTestified).count();
+      boolean majority = 2 * sure > members.voters().size();
       if (mayHaveVoted || !majority) {
         // A learner hears of its promotion first, and so may already have stood for election.
         witnesses.addAll(members.all());
@@ -109,7 +149,12 @@ final class Inquiry {
       witnesses.addAll(info.voters());
     }
     witnesses.remove(context.self());
-    witnesses.removeAll(testimonies.keySet());
+    // A new learner has yet to catch up, but no commit has depended on it.
+    witnesses.removeIf(
+        it ->
+            isVoter(it, views) || info.voters().contains(it)
+                ? hasTestified(it)
+                : testimonies.containsKey(it));
     return witnesses;
   }
 
@@ -136,8 +181,37 @@ final class Inquiry {
         .toList();
   }
 
-  void conclude() {
-    floor = highest();
+  /** Before a log's first election, an empty disk has lost nothing. */
+  boolean isFounding(Directive directive) {
+    return directive.isFounder(context.self()) && term() == 0;
+  }
+
+  /**
+   * A log's first election waits until every founder has the log. Otherwise a slow founder would
+   * later pass for a wiped one, and a single lost disk would stop the log. The controller's own log
+   * has no directory to tell a restarted founder that it is one, and so does not wait.
+   */
+  boolean awaitsFounders(List<Members> own, Directive directive) {
+    return directive.version() > 0
+        && isFounding(directive)
+        && own.getFirst().voters().stream()
+            .filter(peer -> !peer.equals(context.self()))
+            .anyMatch(peer -> !knows(peer) || testimonies.get(peer).lost());
+  }
+
+  /** Differs from that of any earlier start of this replica. */
+  long nonce() {
+    return nonce;
+  }
+
+  /** Says whether the inquiry is over. A vouch ends it, or lifts the floor if it has ended. */
+  boolean tryToConclude(List<Members> own, Directive directive) {
+    if (trust.takeVouch()) {
+      floor = Point.START;
+    } else if (!isOver() && missing(own, directive).isEmpty()) {
+      floor = highest();
+    }
+    return isOver();
   }
 
   int term() {

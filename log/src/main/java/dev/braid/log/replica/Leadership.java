@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.Members;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Standing;
@@ -7,19 +8,23 @@ import dev.braid.log.raft.Raft;
 import dev.braid.log.store.Tail;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What a leader does for its log during one term, besides replicating entries. It hands the lead to
  * a better replica, or changes the log's members. It begins no change during a hand-over.
  */
 final class Leadership {
+  private final Raft raft;
   private final Tail tail;
   private final FollowerProgress followers;
   private final HandOver handOver;
   private final Membership membership;
   private long lastIndexAtTick;
+  private boolean quorumHasRoom = true;
 
   Leadership(ReplicaContext context, Raft raft, Tail tail) {
+    this.raft = raft;
     this.tail = tail;
     this.lastIndexAtTick = tail.last().index();
     this.followers = new FollowerProgress(context, raft);
@@ -34,6 +39,24 @@ final class Leadership {
 
   FollowerProgress followers() {
     return followers;
+  }
+
+  boolean quorumHasRoom() {
+    return quorumHasRoom;
+  }
+
+  /**
+   * While a quorum of voters has room, the log takes messages and leaves full followers behind.
+   * Otherwise it refuses messages, and full followers use their reserves to commit the rest.
+   */
+  void reviewSpace(Members members, DiskSpace own) {
+    List<ReplicaId> voters = members.voters();
+    Predicate<ReplicaId> isFull = peer -> raft.follower(peer).space().isFull();
+    long withRoom =
+        1 + followers.inSync().stream().filter(voters::contains).filter(isFull.negate()).count();
+    boolean enough = !own.isFull() && 2 * withRoom > voters.size();
+    quorumHasRoom = enough || voters.stream().noneMatch(isFull);
+    raft.leaveFullFollowersBehind(enough);
   }
 
   /** The commit index or a follower's progress may have changed. */

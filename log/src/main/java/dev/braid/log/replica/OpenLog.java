@@ -2,6 +2,7 @@ package dev.braid.log.replica;
 
 import static dev.braid.protocol.Invariant.check;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
@@ -47,6 +48,8 @@ final class OpenLog implements Raft.Owner {
     List<ReplicaId> wanted();
 
     Standing standing();
+
+    DiskSpace space();
 
     void onGap(ReplicaId leader);
 
@@ -143,14 +146,14 @@ final class OpenLog implements Raft.Owner {
     scrubber.tick(applier.members().all());
     if (leadership != null) {
       leadership.tick(applier.members(), owner.wanted(), owner.standing(), isDiskSlow());
+      leadership.reviewSpace(applier.members(), space());
       onChange();
     }
   }
 
   /** Once it has joined. */
-  NodeReport.OfReplica report() {
-    NodeReport.Role following =
-        inquiry.isCoveredBy(tail.last()) ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
+  NodeReport.OfReplica report(boolean caughtUp) {
+    NodeReport.Role following = caughtUp ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
     int broken = scrubber.brokenCount();
     return report(
         isServing() ? NodeReport.Role.LEADER : following,
@@ -175,6 +178,10 @@ final class OpenLog implements Raft.Owner {
 
   boolean isServing() {
     return leadership != null;
+  }
+
+  boolean quorumHasRoom() {
+    return leadership.quorumHasRoom();
   }
 
   boolean isIdle() {
@@ -280,6 +287,16 @@ final class OpenLog implements Raft.Owner {
   @Override
   public Standing standing() {
     return isDiskSlow() ? new Standing(false, owner.standing().reach()) : owner.standing();
+  }
+
+  @Override
+  public DiskSpace space() {
+    return owner.space();
+  }
+
+  @Override
+  public long nonce() {
+    return inquiry.nonce();
   }
 
   private boolean isDiskSlow() {

@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.log.ReplicaContext;
@@ -17,6 +18,7 @@ import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -41,15 +43,10 @@ public final class Replica {
   private final ReplicaFolder folder;
   private final StateMachine machine;
   private final Hooks hooks = new Hooks();
+  private final DiskTrust trust;
   private Inquiry inquiry;
   private Directive directive;
   private Standing standing = Standing.GOOD;
-
-  /** An operator or a setting says that the disk is not an old copy. */
-  private boolean vouched;
-
-  /** The disk is known to have lost something, so nobody may vouch for it. */
-  private boolean damaged;
 
   private boolean recovering;
   private boolean closed;
@@ -66,9 +63,9 @@ public final class Replica {
     this.context = context;
     this.folder = new ReplicaFolder(disk, folderName);
     this.machine = machine;
-    this.inquiry = new Inquiry(context);
+    this.trust = new DiskTrust(folder, context.settings().trustDisk());
+    this.inquiry = new Inquiry(context, trust);
     this.directive = Directive.none(context.log());
-    this.vouched = context.settings().trustDisk();
   }
 
   public void start() {
@@ -107,18 +104,25 @@ public final class Replica {
     standing = value;
   }
 
-  /** An operator swears that the disk is not an old copy. */
+  /** Keeps this much of the disk free of messages. See {@link DiskSpace}. */
+  public void setReserveBytes(long bytes) {
+    folder.reserveBytes = bytes;
+  }
+
+  /** An operator confirms that the disk is not an old copy. */
   public void vouch() {
-    vouched |= !inquiry.isOver();
-    advance();
+    if (!isCaughtUp()) {
+      trust.vouch();
+      advance();
+    }
   }
 
   /**
    * Another disk may have voted as this replica, so it takes no part until it has inquired anew.
    */
   public void distrust() {
-    vouched = false;
-    inquiry = new Inquiry(context);
+    var _ = trust.takeVouch();
+    inquiry = new Inquiry(context, trust);
     if (!recovering) {
       shut(this::recover);
     }
@@ -169,7 +173,8 @@ public final class Replica {
     } else {
       // Once synced, or a power cut could leave the asker waiting for an entry that nobody has.
       var testimony =
-          new LogMessage.Testimony(nonce, open.tail.term(), open.tail.last(), open.applier.views());
+          new LogMessage.Testimony(
+              nonce, open.tail.term(), open.tail.last(), views(), trust.isLost());
       open.tail.whenDurable(() -> context.send(to, testimony));
     }
   }
@@ -179,9 +184,8 @@ public final class Replica {
       return;
     }
     advance();
-    if (damaged && isCaughtUp()) {
-      damaged = false;
-      open.tail.whenDurable(folder::forgetLoss);
+    if (isCaughtUp()) {
+      trust.onCaughtUp(open.tail);
     }
     if (refill != null) {
       refill.tick();
@@ -202,21 +206,16 @@ public final class Replica {
     if (closed) {
       return;
     }
+    if (recovery.isDamaged() || recovery.remembersLoss()) {
+      trust.onLoss();
+    }
     if (recovery.isOnlyCopyDamaged()) {
       LOG.error("log {}: its only copy is damaged; leaving the files as they are", context.log());
-      damaged = true;
       recovering = false;
     } else {
-      damaged |= recovery.isDamaged() || recovery.remembersLoss();
-      noteAnyLoss();
+      trust.persist();
       recovery.tidy(folder.bulk);
       folder.bulk.sync(() -> onRecovered(recovery));
-    }
-  }
-
-  private void noteAnyLoss() {
-    if (damaged) {
-      folder.noteLoss();
     }
   }
 
@@ -231,7 +230,7 @@ public final class Replica {
           "log {}: the disk is damaged; what it lost will come from the other replicas",
           context.log());
       context.marks().hit("log.damage_at_recovery");
-      inquiry = new Inquiry(context);
+      inquiry = new Inquiry(context, trust);
     } else if (recovery.isTorn()) {
       context.marks().hit("log.torn_tail");
     }
@@ -252,27 +251,29 @@ public final class Replica {
       return;
     }
     inquiry.ask(views(), directive.info().replicas());
-    boolean heard = inquiry.missing(views(), directive).isEmpty();
     if (open == null) {
-      fill(heard);
-    } else if (!open.hasJoined()
-        && open.applier.isDone()
-        && (inquiry.isOver() || heard || (vouched && !damaged))) {
-      if (!inquiry.isOver()) {
-        inquiry.conclude();
+      fill();
+    } else if (open.hasJoined() || (open.applier.isDone() && !awaitsFounders())) {
+      if (inquiry.tryToConclude(views(), directive) && !open.hasJoined()) {
+        open.join();
       }
-      vouched = false;
-      open.join();
     }
   }
 
+  private boolean awaitsFounders() {
+    return term() == 0 && inquiry.awaitsFounders(views(), directive);
+  }
+
   /** With no log of its own, it copies a peer's; or founds the log, if nobody has one. */
-  private void fill(boolean heard) {
+  private void fill() {
     List<ReplicaId> sources = inquiry.sources();
-    if (!sources.isEmpty()) {
-      damaged = true; // Nobody may vouch for a disk that was empty.
+    if (!sources.isEmpty() && !inquiry.isFounding(directive)) {
+      trust.onLoss();
+    }
+    boolean heard = inquiry.missing(views(), directive).isEmpty();
+    if (!sources.isEmpty() && (heard || trust.isLost())) {
       hooks.onGap(sources.get(context.host().random().nextInt(sources.size())));
-    } else if (heard && !damaged && directive.isFounder(context.self())) {
+    } else if (heard && !trust.isLost() && directive.isFounder(context.self())) {
       install(Checkpoint.genesis(directive.info().voters()));
     }
   }
@@ -300,7 +301,7 @@ public final class Replica {
     Consumer<List<String>> onListed =
         names -> {
           if (!closed) {
-            noteAnyLoss();
+            trust.persist();
             folder.install(checkpoint, names);
             folder.bulk.sync(this::recover);
           }
@@ -337,8 +338,8 @@ public final class Replica {
     }
     LOG.warn("log {}: segment {} is damaged; reading the log again", context.log(), segment);
     context.marks().hit("log.damage_in_tail");
-    damaged = true;
-    inquiry = new Inquiry(context);
+    trust.onLoss();
+    inquiry = new Inquiry(context, trust);
     shut(this::recover);
   }
 
@@ -350,6 +351,11 @@ public final class Replica {
   /** Whether its log has a leader, and has had no work for a while. */
   public boolean isIdle() {
     return open != null && open.isIdle();
+  }
+
+  /** While it leads: whether its own disk, and a quorum's, have room for more messages. */
+  public boolean hasRoom() {
+    return !folder.space().isFull() && open.quorumHasRoom();
   }
 
   /** One entry is in flight at a time, so each is decided against committed state. */
@@ -372,6 +378,13 @@ public final class Replica {
   /** The number of the segment that is being written. Only while it leads. */
   public int openSegment() {
     return open.archive.latest().nextSegment();
+  }
+
+  public int oldestSegment() {
+    return open.archive.latest().segments().stream()
+        .findFirst()
+        .map(Segment::number)
+        .orElse(openSegment());
   }
 
   /** Whether it has a log, and the state machine has that log's state. */
@@ -423,14 +436,14 @@ public final class Replica {
     if (recovering) {
       return report(NodeReport.Role.RECOVERING, "");
     } else if (refill != null) {
-      return report(NodeReport.Role.CATCHING_UP, "copying segments from a peer");
+      return report(NodeReport.Role.CATCHING_UP, refill.describe());
     } else if (open != null && open.hasJoined()) {
-      return open.report();
+      return open.report(isCaughtUp() && !trust.isMarked());
+    } else if (open != null && awaitsFounders()) {
+      return report(NodeReport.Role.WAITING, "has the new log, and waits for its other founders");
     }
-    List<Integer> missing =
-        inquiry.missing(views(), directive).stream().map(ReplicaId::node).toList();
-    String plight = open == null ? "has no log" : damaged ? "was damaged" : "restarted";
-    return report(NodeReport.Role.WAITING, plight + ", and waits to hear from nodes " + missing);
+    String cause = open == null ? "has no log" : trust.isLost() ? "lost data" : "restarted";
+    return report(NodeReport.Role.WAITING, cause + ", " + inquiry.describe(views(), directive));
   }
 
   private NodeReport.OfReplica report(NodeReport.Role role, String detail) {
@@ -451,32 +464,25 @@ public final class Replica {
     }
 
     @Override
+    public DiskSpace space() {
+      return folder.space();
+    }
+
+    @Override
     public void onGap(ReplicaId source) {
       if (refill == null) {
-        List<Segment.Part> held = open == null ? List.of() : open.archive.latest().parts();
         refill =
             new Refill(
                 context,
-                folder.bulk,
+                folder,
                 source,
-                held,
+                Optional.ofNullable(open).map(it -> it.archive),
                 Replica.this::lacks,
                 checkpoint -> {
                   refill = null;
-                  checkpoint.ifPresent(this::onRefilled);
+                  checkpoint.ifPresent(Replica.this::install);
                 });
       }
-    }
-
-    private void onRefilled(Checkpoint checkpoint) {
-      context.marks().hit("log.refilled");
-      if (checkpoint.point().index() > 0) {
-        LOG.info(
-            "log {}: refilled from a peer, up to entry {}",
-            context.log(),
-            checkpoint.point().index());
-      }
-      install(checkpoint);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.store.Checkpoint;
@@ -15,22 +16,26 @@ import java.util.List;
 final class ReplicaFolder {
   final Folder live;
   final Folder bulk;
+  private final Disk disk;
+  long reserveBytes;
 
   ReplicaFolder(Disk disk, String folder) {
+    this.disk = disk;
     this.live = disk.open(folder);
     this.bulk = disk.open(folder);
   }
 
-  /**
-   * Records on disk that entries were lost. Once the files are tidied or refilled, nothing else
-   * would show it.
-   */
   void noteLoss() {
     SmallFile.replace(bulk, Recovery.LOSS_FILE, new byte[1]);
   }
 
-  void forgetLoss() {
+  void forgetLoss(Runnable done) {
     bulk.delete(Recovery.LOSS_FILE);
+    bulk.sync(done);
+  }
+
+  DiskSpace space() {
+    return new DiskSpace(disk.freeBytes(), reserveBytes);
   }
 
   /** Makes the log end at a checkpoint, given the names of the files that are here. */

@@ -5,8 +5,10 @@ import static dev.braid.protocol.Invariant.check;
 import dev.braid.log.Members;
 import dev.braid.log.disk.Folder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -104,7 +106,6 @@ public final class Archive {
     openChecksum.reset();
     Checkpoint checkpoint =
         new Checkpoint(last.point(), number + 1, members, segments, snapshot.state());
-    latest = checkpoint;
     tail.whenDurable(
         () -> {
           long at = 0;
@@ -112,13 +113,31 @@ public final class Archive {
             folder.write(Segment.indexFile(number), at, chunk);
             at += chunk.length;
           }
+        });
+    save(checkpoint, byNeed.get(false), onDurable);
+  }
+
+  /** Deletes the segments that a later, committed checkpoint no longer needs. */
+  public void retainOnly(Checkpoint later) {
+    Set<Segment> needed = new HashSet<>(later.segments());
+    Map<Boolean, List<Segment>> byNeed =
+        latest.segments().stream().collect(Collectors.partitioningBy(needed::contains));
+    if (!byNeed.get(false).isEmpty()) {
+      save(latest.withSegments(byNeed.get(true)), byNeed.get(false), () -> {});
+    }
+  }
+
+  private void save(Checkpoint checkpoint, List<Segment> unneeded, Runnable onDurable) {
+    latest = checkpoint;
+    tail.whenDurable(
+        () -> {
           SmallFile.replace(folder, Checkpoint.FILE, checkpoint.encode());
           folder.sync(
               () -> {
                 durable = checkpoint;
                 onDurable.run();
               });
-          byNeed.get(false).forEach(old -> old.parts().forEach(part -> folder.delete(part.name())));
+          unneeded.forEach(old -> old.parts().forEach(part -> folder.delete(part.name())));
         });
   }
 }

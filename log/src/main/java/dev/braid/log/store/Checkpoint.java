@@ -28,6 +28,10 @@ public record Checkpoint(
     return SmallFile.encode(CODEC, this);
   }
 
+  Checkpoint withSegments(List<Segment> others) {
+    return new Checkpoint(point, nextSegment, members, others, state);
+  }
+
   public List<Segment.Part> parts() {
     return segments.stream().flatMap(segment -> segment.parts().stream()).toList();
   }

@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
  *
  * <p>Whatever follows the first bad frame is cut off. A power cut may keep a later write and lose
  * an earlier one, so that is damage, and not a torn tail, only if a later frame says that this node
- * had synced the bad one. To the replica that is the same as an old disk: it is not believed until
- * its peers have spoken, and nobody may vouch for it.
+ * had synced the bad one, or if the disk reports a read error. To the replica that is the same as
+ * an old disk: it is not believed until its peers have spoken, and nobody may vouch for it.
  */
 public final class Recovery {
   /** The ending of a file that a refill has fetched and checked, and its checkpoint will adopt. */
@@ -31,6 +31,9 @@ public final class Recovery {
 
   static final String TERM_FILE = "term";
   static final Codec<Integer> TERM = Codec.of(Integer.class);
+
+  /** How much of a damaged segment is searched at a time. */
+  private static final int SEARCH_BYTES = 256 << 10;
 
   private final int log;
   private final int node;
@@ -84,10 +87,8 @@ public final class Recovery {
   /** True if the segment was closed, so that the log goes on in the next. */
   private boolean readSegment(Files files) {
     String file = Segment.logFile(segment);
+    files.settle(file);
     long size = files.size(file);
-    if (size > 0) {
-      files.settle(file);
-    }
     while (at < size) {
       Optional<Entry> next =
           frameAt(files, file, size, at)
@@ -108,20 +109,22 @@ public final class Recovery {
         return true;
       }
     }
-    lostSynced =
+    boolean proven =
         provesSynced(files, file, at) || provesSynced(files, Segment.logFile(segment + 1), 0);
+    lostSynced |= proven;
     return false;
   }
 
   private Optional<Entry> frameAt(Files files, String file, long size, long from) {
     byte[] head = new byte[8];
-    int length = files.read(file, from, head, 0, 8) ? ByteBuffer.wrap(head).getInt(4) : 0;
+    int length =
+        from + 8 <= size && read(files, file, from, head) ? ByteBuffer.wrap(head).getInt(4) : 0;
     if (length < Entry.HEADER_BYTES || length > Math.min(Entry.MAX_BYTES, size - from)) {
       return Optional.empty();
     }
     byte[] frame = new byte[length];
     try {
-      return files.read(file, from, frame, 0, length)
+      return read(files, file, from, frame)
           ? Optional.of(Entry.parse(log, frame))
           : Optional.empty();
     } catch (MalformedException bad) {
@@ -129,27 +132,42 @@ public final class Recovery {
     }
   }
 
+  /** Reads bytes that the file is known to have. */
+  private boolean read(Files files, String file, long from, byte[] into) {
+    boolean read = files.read(file, from, into, 0, into.length);
+    if (!read) {
+      onReadError();
+    }
+    return read;
+  }
+
+  /** A power cut loses writes but leaves their sectors readable, so this is damage. */
+  private void onReadError() {
+    lostSynced = true;
+  }
+
   /**
    * Searches the rest of a file for a whole frame that says this node had synced the missing one.
    */
   private boolean provesSynced(Files files, String file, int from) {
     long size = files.size(file);
-    if (size <= from) {
-      return false;
-    }
-    ByteBuffer rest = ByteBuffer.allocate(Math.toIntExact(size - from));
-    if (!files.read(file, from, rest.array(), 0, rest.limit())) {
-      return false;
-    }
-    for (int start = 0; start + Entry.HEADER_BYTES <= rest.limit(); start++) {
-      long ahead = rest.getLong(start + 12) - last().index();
-      if (rest.getInt(start + 8) == log
-          && ahead > 1
-          && ahead < size
-          && frameAt(files, file, size, (long) from + start)
-              .filter(entry -> entry.syncedOn(node) > last().index())
-              .isPresent()) {
-        return true;
+    for (long base = from; base + Entry.HEADER_BYTES <= size; base += SEARCH_BYTES) {
+      // Windows overlap by a header, so that each header is whole in one of them.
+      int length = (int) Math.min(size - base, SEARCH_BYTES + Entry.HEADER_BYTES);
+      ByteBuffer window = ByteBuffer.allocate(length);
+      if (!read(files, file, base, window.array())) {
+        return false;
+      }
+      for (int start = 0; start + Entry.HEADER_BYTES <= length; start++) {
+        long ahead = window.getLong(start + 12) - last().index();
+        if (window.getInt(start + 8) == log
+            && ahead > 1
+            && ahead < size
+            && frameAt(files, file, size, base + start)
+                .filter(entry -> entry.syncedOn(node) > last().index())
+                .isPresent()) {
+          return true;
+        }
       }
     }
     return false;
@@ -169,7 +187,7 @@ public final class Recovery {
       String stem =
           name.endsWith(FETCHED) ? name.substring(0, name.length() - FETCHED.length()) : name;
       // Without a checkpoint nothing is known to be useless, and a refill may reuse the segments.
-      boolean reusable = checkpoint.isEmpty() && (stem.endsWith(".log") || stem.endsWith(".index"));
+      boolean reusable = checkpoint.isEmpty() && Segment.isPart(stem);
       if (listed.contains(stem) && !stem.equals(name)) {
         folder.rename(name, stem);
       } else if (!listed.contains(name) && !kept.contains(name) && !reusable) {

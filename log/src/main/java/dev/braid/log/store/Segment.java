@@ -42,6 +42,11 @@ public record Segment(
     return stem(number) + ".index";
   }
 
+  /** Whether a file of this name belongs to a segment. */
+  public static boolean isPart(String file) {
+    return file.endsWith(".log") || file.endsWith(".index");
+  }
+
   private static String stem(int number) {
     String digits = Integer.toString(number);
     return "0".repeat(10 - digits.length()) + digits;

@@ -85,6 +85,15 @@ public final class Tail {
     return point.equals(entry == null ? base : entry.point());
   }
 
+  /** Whether the entries in this range, both ends included, are here and take at most so much. */
+  public boolean fitsIn(long from, long to, long bytes) {
+    long left = bytes;
+    for (long index = from; index <= to && left >= 0; index++) {
+      left = entry(index) == null ? -1 : left - entry(index).length();
+    }
+    return left >= 0;
+  }
+
   public int term() {
     return term;
   }

@@ -2,6 +2,7 @@ package dev.braid.server.disk;
 
 import dev.braid.log.disk.Files;
 import dev.braid.server.disk.OpenFiles.Handle;
+import dev.braid.server.memory.Kernel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -91,6 +92,8 @@ final class FolderReader implements Files, AutoCloseable {
     try {
       open(file).channel.force(false);
       Folders.sync(folder);
+      Kernel.evict(folder.resolve(file), 0, Long.MAX_VALUE);
+      window.limit(0);
     } catch (NoSuchFileException missing) {
       // There is nothing to lose.
     } catch (IOException e) {

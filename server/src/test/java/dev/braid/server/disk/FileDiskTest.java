@@ -3,9 +3,12 @@ package dev.braid.server.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.braid.log.disk.Folder;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,6 +46,23 @@ class FileDiskTest {
   void close() throws IOException {
     disk.close();
     assertThat(failures).isEmpty();
+  }
+
+  /** After a failed fsync, the page cache may hold what the device does not. */
+  @Test
+  void aSettledFileIsReadFromTheDevice() throws IOException {
+    assumeTrue(List.of("ext4", "xfs").contains(Files.getFileStore(root).type()));
+    folder.write("a", 0, new byte[1 << 20]);
+    sync(folder);
+    read(
+        files -> {
+          files.settle("a");
+          return true;
+        });
+    try (FileChannel file = FileChannel.open(root.resolve("log/a"));
+        Arena arena = Arena.ofConfined()) {
+      assertThat(file.map(FileChannel.MapMode.READ_ONLY, 0, 1 << 20, arena).isLoaded()).isFalse();
+    }
   }
 
   @Test

@@ -22,7 +22,9 @@ public final class SimDisk implements Disk {
     TRUNCATED,
     ZEROED_CHUNK,
     MISPLACED_CHUNK,
-    DELETED
+    DELETED,
+    /** Reads of a range fail, as with a bad sector. */
+    UNREADABLE
   }
 
   /** The whole disk at one moment, to be rolled back to. */
@@ -96,7 +98,10 @@ public final class SimDisk implements Disk {
     syncNanosPerRead = syncNanos;
   }
 
-  /** The next sync fails, which loses or tears what it covered and stops the process. */
+  /**
+   * The next sync fails and stops the process. What it covered is lost or torn, though it may stay
+   * readable in the page cache.
+   */
   public void failNextSync(boolean fail) {
     failing = fail;
   }
@@ -143,6 +148,7 @@ public final class SimDisk implements Disk {
     switch (damage) {
       case DELETED -> files(path.folder).remove(path.file);
       case TRUNCATED -> file.alter(content -> content.resize(Math.min(content.size, at)));
+      case UNREADABLE -> file.makeUnreadable(at, at + chunk.length);
       case ZEROED_CHUNK -> overwrite(file, at, chunk);
       case FLIPPED_BIT -> {
         file.read(at, chunk, 0, chunk.length);
@@ -158,6 +164,23 @@ public final class SimDisk implements Disk {
       }
     }
     return true;
+  }
+
+  /** Spoils a range of one file: reads of it fail, or else return zeros. */
+  public void spoil(String folder, String name, int from, int to, boolean unreadable) {
+    SimFile file = files(folder).get(name);
+    if (unreadable) {
+      file.makeUnreadable(from, to);
+    } else {
+      overwrite(file, from, new byte[to - from]);
+    }
+  }
+
+  /** Leaves an empty mount point, as when a node starts before its volume is mounted. */
+  public Backup unmount() {
+    Backup volume = backUp();
+    wipe();
+    return volume;
   }
 
   private static void overwrite(SimFile file, int at, byte[] chunk) {
@@ -197,7 +220,11 @@ public final class SimDisk implements Disk {
       failing = false;
       world.say("a sync fails on " + machine);
       machine.kill();
-      losePageCache();
+      if (dice.nextBoolean()) {
+        losePageCache();
+      } else {
+        files.forEach(SimFile::failSync);
+      }
       return false;
     }
     files.forEach(file -> file.sync(onDurable));

@@ -40,12 +40,20 @@ final class SimFile {
   private Content durable = new Content();
   private boolean existsDurably;
 
+  /** Reads of this range fail, until the file is cut short of it or replaced. */
+  private int badFrom;
+
+  private int badTo;
+
+  /** The page cache holds writes that a failed sync marked clean. */
+  private boolean cacheIsAhead;
+
   int size() {
     return cached.size;
   }
 
   boolean read(long at, byte[] into, int from, int length) {
-    if (at < 0 || at + length > cached.size) {
+    if (at < 0 || at + length > cached.size || (at < badTo && badFrom < at + length)) {
       return false;
     }
     System.arraycopy(cached.bytes, (int) at, into, from, length);
@@ -64,6 +72,30 @@ final class SimFile {
     }
     unsynced.clear();
     existsDurably = true;
+  }
+
+  /** As Linux does: the writes stay readable, and no later sync writes them. */
+  void failSync() {
+    unsynced.clear();
+    cacheIsAhead = true;
+  }
+
+  /** Only after a sync. */
+  void dropCache() {
+    if (cacheIsAhead) {
+      cacheIsAhead = false;
+      cached = durable.copy();
+    }
+  }
+
+  void makeUnreadable(int from, int to) {
+    badFrom = from;
+    badTo = to;
+  }
+
+  void truncate(int size) {
+    alter(content -> content.resize(Math.min(size, content.size)));
+    badTo = size <= badFrom ? 0 : badTo;
   }
 
   /** Changes what is cached and what is durable alike. */
@@ -94,6 +126,7 @@ final class SimFile {
     unsynced.stream().filter(this::hasLanded).forEach(write -> onDurable.accept(write.bytes));
     unsynced.clear();
     existsDurably = true;
+    cacheIsAhead = false;
     cached = durable.copy();
     return true;
   }

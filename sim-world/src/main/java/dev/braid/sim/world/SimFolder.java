@@ -70,7 +70,7 @@ final class SimFolder implements Folder, Files {
           int kept = (int) Math.min(size, target.size());
           disk.allot(kept - target.size());
           disk.sync(List.of(target));
-          target.alter(content -> content.resize(Math.min(kept, content.size)));
+          target.truncate(kept);
         });
   }
 
@@ -219,8 +219,8 @@ final class SimFolder implements Folder, Files {
   @Override
   public void settle(String file) {
     SimFile found = disk.filesIfAny(name).get(file);
-    if (found != null && process.isAlive()) {
-      disk.sync(List.of(found));
+    if (found != null && process.isAlive() && disk.sync(List.of(found))) {
+      found.dropCache();
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.sim.cluster;
 
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.node.Broker;
+import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Host;
@@ -27,15 +28,20 @@ public final class SimNode {
 
   /** Starts its process. Only the first start of a founding node formats. */
   public void start() {
-    start(broker == null ? settings.formatNodes() : 0);
+    start(settings.log());
+  }
+
+  /** Starts its process with other settings for its logs, this once. */
+  public void start(LogSettings log) {
+    start(broker == null ? settings.formatNodes() : 0, log);
   }
 
   /** Repeats the command of its first start, as an operator does until the cluster has formed. */
   public void startAsFounder() {
-    start(settings.formatNodes());
+    start(settings.formatNodes(), settings.log());
   }
 
-  private void start(int formatNodes) {
+  private void start(int formatNodes, LogSettings log) {
     if (broker != null) {
       addMarks(earlierMarks);
     }
@@ -47,11 +53,7 @@ public final class SimNode {
             host,
             machine.disk(),
             new BrokerSettings(
-                self,
-                List.copyOf(settings.seeds()),
-                formatNodes,
-                settings.log(),
-                settings.tuning()));
+                self, List.copyOf(settings.seeds()), formatNodes, log, settings.tuning()));
     machine.listen(broker);
     host.loop().execute(broker::start);
   }
