@@ -100,6 +100,30 @@ class MembershipTest {
     assertThat(cluster.node(1).replica.voters()).hasSize(4);
   }
 
+  /**
+   * Found by Spin. Node 1 keeps a promotion that no other voter has, so it needs the learner's
+   * vote. Node 2 is elected meanwhile, and is lost before any voter has its first entry.
+   */
+  @Test
+  void aLearnerNeverRunsAheadOfEveryVoter() {
+    beginReplacement();
+    awaitLetter(letter -> carries(letter, Step.PROMOTE));
+    Node old = cluster.node(1);
+    cluster.lose =
+        letter ->
+            letter.from() == old
+                || (letter.to() == old && letter.from() != cluster.node(4))
+                || (letter.message() instanceof LogMessage.Append && letter.to() != cluster.node(4))
+                || (letter.message() instanceof LogMessage.RequestVote
+                    && letter.from() != cluster.node(2));
+    cluster.await("node 2 is elected", () -> cluster.node(4).replica.leader() == 2);
+    cluster.world.runFor(100 * MILLISECOND);
+    cluster.node(2).machine.losePower();
+    cluster.heal();
+
+    cluster.write(1);
+  }
+
   /** Only the learner has its promotion, so only it can tell node 1 whom that has voted for. */
   @Test
   void aRestartedVoterWaitsForTheLearner() {

@@ -63,12 +63,15 @@ public sealed interface PeerMessage {
   /**
    * To the controller, with news of the logs that the sender leads. Any node answers it with {@link
    * Update}.
+   *
+   * @param answered whether the controller has lately answered one, which shows a round trip
    */
   @Tag(10)
   record Heartbeat(
       NodeInfo node,
       long incarnation,
       long version,
+      boolean answered,
       List<Change> news,
       List<Load> loads,
       List<Adopted> adopted)
@@ -170,6 +173,10 @@ public sealed interface PeerMessage {
 
   @Tag(35)
   record Expired(int log, long lane) implements ToLeader {}
+
+  /** Through a third node, since {@code from} cannot reach {@code to}. */
+  @Tag(36)
+  record Forward(int from, int to, ToLeader message) implements PeerMessage {}
 
   /** On a connection of its own, which a relay dials, and on which the answers come back. */
   sealed interface OfRelay extends PeerMessage {}

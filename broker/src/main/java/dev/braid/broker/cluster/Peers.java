@@ -40,6 +40,9 @@ public final class Peers {
   /** A node that is sent nothing introduces itself again within this time. */
   private static final long CLAIM_NANOS = 2 * SILENCE_NANOS;
 
+  /** A dial that has not been welcomed by then is taken for a cut link. */
+  private static final long DIAL_NANOS = 100 * Clock.MILLISECOND;
+
   /** A cluster this small keeps its connections, so that a split waits for no handshake. */
   private static final int FEW_NODES = 32;
 
@@ -77,6 +80,35 @@ public final class Peers {
       host.loop().execute(() -> toSelf.accept(message));
     } else {
       send(node, PeerMessage.CODEC.encode(message));
+      if (message instanceof PeerMessage.ToLeader toLeader && isCutOffFrom(node)) {
+        forward(node, toLeader);
+      }
+    }
+  }
+
+  private boolean isCutOffFrom(int node) {
+    Line line = byNode.get(node);
+    return line != null && line.seemsCut();
+  }
+
+  /**
+   * Two leaders may each keep their majority and yet not reach each other, which no election would
+   * repair. Each retry goes through another node, at random, until one gets through.
+   */
+  private void forward(int node, PeerMessage.ToLeader message) {
+    List<Line> open =
+        byNode.values().stream().filter(it -> it.connection != null && !it.seemsCut()).toList();
+    if (!open.isEmpty()) {
+      Line via = open.get(host.random().nextInt(open.size()));
+      send(via.node, new PeerMessage.Forward(self.id(), node, message));
+    }
+  }
+
+  /** The node had to reach this one through a third, so the answers had better do the same. */
+  public void onForwarded(int node) {
+    Line line = byNode.get(node);
+    if (line != null) {
+      line.forwardUntil = host.loop().nanos() + SILENCE_NANOS;
     }
   }
 
@@ -245,6 +277,7 @@ public final class Peers {
     private long sentAt;
     private long unansweredSince;
     private long sendClockAt;
+    private long forwardUntil = Long.MIN_VALUE;
     private boolean welcomed;
     private boolean warned;
     private PeerMessage.Introduce introducedAs;
@@ -269,6 +302,12 @@ public final class Peers {
       long now = host.loop().nanos();
       return now - claimedAt < CLAIM_NANOS
           && (connection == null || now - dialledAt > WELCOME_NANOS);
+    }
+
+    boolean seemsCut() {
+      long now = host.loop().nanos();
+      return now < forwardUntil
+          || (!welcomed && (connection == null || now - dialledAt > DIAL_NANOS));
     }
 
     void hangUp() {

@@ -61,8 +61,10 @@ final class Adoptions {
     return firstLogBehind(versions, version);
   }
 
+  /** A log that has yet to form has no lanes, and gets none by an older directory than this. */
   private OptionalInt firstLogBehind(Map<Integer, Long> heard, long version) {
     return directory.logsOfLanes().stream()
+        .filter(log -> log.term() > 0)
         .mapToInt(LogInfo::id)
         .filter(log -> heard.getOrDefault(log, 0L) < version)
         .findFirst();

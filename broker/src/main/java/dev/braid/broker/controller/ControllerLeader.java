@@ -6,6 +6,7 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
@@ -77,6 +78,10 @@ final class ControllerLeader {
               from, PeerMessage.Update.from(directory, heartbeat.version(), node.id(), List.of()));
       propose();
       return;
+    }
+    liveness.observe(heartbeat, node.nanos());
+    if (heartbeat.answered() && directory.node(heartbeat.node().id()).isEmpty()) {
+      reviewAt = node.nanos(); // A node that joins would otherwise wait for its next heartbeat.
     }
     heartbeat.adopted().forEach(adopted -> confirmationsDue |= adoptions.hear(adopted));
     releaseHeld();
@@ -232,9 +237,14 @@ final class ControllerLeader {
     if (!liveness.isAnyCold(node.nanos())) {
       move.ifPresent(node.peers()::sendToLeader);
     }
+    Set<Integer> leaderless = liveness.leaderless(node.nanos());
     List<Change> changes =
-        new ArrayList<>(new Placement(directory, node.tuning().logsPerNode(), lost).decide());
-    tidyVersion = move.isEmpty() && changes.isEmpty() && lost.isEmpty() ? directory.version() : 0;
+        new ArrayList<>(
+            new Placement(directory, node.tuning().logsPerNode(), lost, leaderless).decide());
+    boolean moving = !directory.logs().stream().allMatch(LogInfo::isSettled);
+    tidyVersion =
+        move.isEmpty() && changes.isEmpty() && lost.isEmpty() && !moving ? directory.version() : 0;
+    lost.removeIf(id -> liveness.isHeard(id, node.nanos()));
     directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
     lost.forEach(id -> changes.add(new Change.NodeRemoved(id)));
     return changes;

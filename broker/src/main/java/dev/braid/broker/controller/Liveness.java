@@ -3,10 +3,13 @@ package dev.braid.broker.controller;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,8 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which nodes are alive, and how much of the directory each was sent, as heard in one term of the
- * controller.
+ * Which nodes are alive, which logs have leaders, and how much of the directory each node was sent,
+ * as heard in one term of the controller. A node is up only while round trips to it succeed: one
+ * that can dial but cannot be dialled sends heartbeats, and is of no use.
  */
 final class Liveness {
   private static final Logger LOG = LoggerFactory.getLogger(Liveness.class);
@@ -29,6 +33,7 @@ final class Liveness {
   private static final class Heard {
     NodeInfo info;
     long incarnation;
+    long firstHeardAt;
     long heardAt;
     long version = -1;
   }
@@ -36,6 +41,8 @@ final class Liveness {
   private final Directory directory;
   private final long since;
   private final Map<Integer, Heard> heard = new TreeMap<>();
+  private final Map<Integer, Long> roundTripAt = new HashMap<>();
+  private final Map<Integer, Long> ledAt = new HashMap<>();
   private long coldUntil = Long.MIN_VALUE;
 
   Liveness(Directory directory, long now) {
@@ -53,6 +60,7 @@ final class Liveness {
       return false;
     }
     Heard last = heard.computeIfAbsent(node.id(), id -> new Heard());
+    last.firstHeardAt = last.info != null && isAlive(last, now) ? last.firstHeardAt : now;
     last.info = node;
     last.incarnation = incarnation;
     last.heardAt = now;
@@ -86,8 +94,15 @@ final class Liveness {
             it -> LOG.warn("node {} has another disk, and its last one is fenced", it.id()));
         changes.add(new Change.NodeAdmitted(last.info.id(), last.incarnation));
       }
-      if (isAlive(last, now)
-          && known.filter(it -> it.up() && it.info().equals(last.info)).isEmpty()) {
+      if (!hasRoundTrip(last, now)) {
+        if (known.isEmpty() && isAlive(last, now) && now - last.firstHeardAt >= DOWN_NANOS) {
+          LOG.warn(
+              "node {} sends heartbeats, but does not answer at {}",
+              last.info.id(),
+              last.info.address());
+          changes.add(new Change.NodeChanged(new NodeStatus(last.info, false, false)));
+        }
+      } else if (known.filter(it -> it.up() && it.info().equals(last.info)).isEmpty()) {
         LOG.info("node {} is up at {}", last.info.id(), last.info.address());
         coldUntil = now + NodeContext.COLD_NANOS;
         boolean draining = known.filter(NodeStatus::draining).isPresent();
@@ -101,6 +116,27 @@ final class Liveness {
       }
     }
     return changes;
+  }
+
+  /** Of a heartbeat that {@link #hear} has accepted. */
+  void observe(PeerMessage.Heartbeat heartbeat, long now) {
+    if (heartbeat.answered()) {
+      roundTripAt.put(heartbeat.node().id(), now);
+    }
+    heartbeat.loads().forEach(load -> ledAt.put(load.log(), now));
+  }
+
+  /** Whether its heartbeats arrive, be it up or not. */
+  boolean isHeard(int node, long now) {
+    return heard.containsKey(node) && isAlive(heard.get(node), now);
+  }
+
+  /** The logs whose leaders, if they have any, have not reported lately. */
+  Set<Integer> leaderless(long now) {
+    return directory.logsOfLanes().stream()
+        .map(LogInfo::id)
+        .filter(log -> now - ledAt.getOrDefault(log, since) >= DOWN_NANOS)
+        .collect(Collectors.toSet());
   }
 
   boolean isAnyCold(long now) {
@@ -131,8 +167,12 @@ final class Liveness {
     return now - last.heardAt < DOWN_NANOS;
   }
 
+  private boolean hasRoundTrip(Heard last, long now) {
+    Long at = roundTripAt.get(last.info.id());
+    return at != null && now - at < DOWN_NANOS;
+  }
+
   private long silenceOf(NodeStatus node, long now) {
-    Heard last = heard.get(node.id());
-    return now - (last == null ? since : last.heardAt);
+    return now - roundTripAt.getOrDefault(node.id(), since);
   }
 }

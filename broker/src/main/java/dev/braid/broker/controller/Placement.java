@@ -32,19 +32,22 @@ final class Placement {
   private final Directory directory;
   private final int logsPerNode;
   private final Set<Integer> lost;
+  private final Set<Integer> leaderless;
   private final List<NodeStatus> available;
   private final boolean zoned;
   private final boolean founding;
   private final Map<Integer, Integer> replicas = new HashMap<>();
   private final Map<Integer, Integer> leads = new HashMap<>();
   private final Map<Integer, Integer> fills = new HashMap<>();
+  private final Map<Integer, Integer> stalledFills = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
 
   /** The {@code lost} nodes have been down so long that they are not expected back. */
-  Placement(Directory directory, int logsPerNode, Set<Integer> lost) {
+  Placement(Directory directory, int logsPerNode, Set<Integer> lost, Set<Integer> leaderless) {
     this.directory = directory;
     this.logsPerNode = logsPerNode;
     this.lost = lost;
+    this.leaderless = leaderless;
     this.founding = directory.logsOfLanes().isEmpty();
     this.available = directory.nodes().stream().filter(NodeStatus::isAvailable).toList();
     this.zoned =
@@ -61,7 +64,7 @@ final class Placement {
             log ->
                 log.wanted().stream()
                     .filter(it -> !log.voters().contains(it))
-                    .forEach(it -> fills.merge(it.node(), 1, Integer::sum)));
+                    .forEach(it -> fillsLike(log).merge(it.node(), 1, Integer::sum)));
   }
 
   List<Change> decide() {
@@ -183,7 +186,7 @@ final class Placement {
   private void replace(LogInfo log, ReplicaId old, int node) {
     want(log, old, newReplica(node));
     replicas.merge(node, 1, Integer::sum);
-    fills.merge(node, 1, Integer::sum);
+    fillsLike(log).merge(node, 1, Integer::sum);
   }
 
   private void want(LogInfo log, ReplicaId old, ReplicaId instead) {
@@ -227,8 +230,13 @@ final class Placement {
   }
 
   private boolean mayFill(LogInfo log, int node) {
-    return fills.getOrDefault(node, 0) < FILLS_PER_NODE
+    return fillsLike(log).getOrDefault(node, 0) < FILLS_PER_NODE
         && log.replicas().stream().noneMatch(replica -> replica.node() == node);
+  }
+
+  /** Logs with no leader copy nothing, so they are counted apart, and hold up only one another. */
+  private Map<Integer, Integer> fillsLike(LogInfo log) {
+    return leaderless.contains(log.id()) ? stalledFills : fills;
   }
 
   private static List<Integer> others(LogInfo log, ReplicaId replica) {

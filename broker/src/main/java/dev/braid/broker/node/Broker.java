@@ -20,6 +20,7 @@ import dev.braid.log.replica.Replica;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
@@ -129,14 +130,21 @@ public final class Broker implements Connection.Listener {
         && node.nanos() >= foundAt
         && directory.node(node.id()).filter(NodeStatus::up).isPresent()
         && !directory.logsOfLanes().isEmpty()
-        && directory.logs().stream().allMatch(log -> log.term() > 0)
+        && directory.logs().stream().allMatch(log -> log.term() > 0 || isSpare(log))
         && replicas
             .all()
             .map(Replica::report)
+            .filter(it -> directory.log(it.log()).filter(this::isSpare).isEmpty())
             .allMatch(
                 it ->
                     it.role() == NodeReport.Role.LEADER
                         || (it.role() == NodeReport.Role.FOLLOWER && it.leader() != Ids.NO_NODE));
+  }
+
+  /** A log that was added after the founding has no lanes until it forms, and may never form. */
+  private boolean isSpare(LogInfo log) {
+    int founded = node.directory().founding().nodes() * node.tuning().logsPerNode();
+    return log.term() == 0 && log.id() > founded;
   }
 
   public ClusterView view() {

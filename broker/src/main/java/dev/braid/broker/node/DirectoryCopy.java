@@ -188,11 +188,12 @@ public final class DirectoryCopy {
             node.settings().self(),
             fence.incarnation(),
             directory.version(),
+            isAnswered(),
             replicas.news(),
             replicas.leaders().map(Leader::load).toList(),
             replicas.leaders().map(Leader::adopted).toList());
     Set<Integer> targets = new TreeSet<>(List.of(controller()));
-    if (answeredAt == 0 || node.nanos() - answeredAt > LOST_NANOS) {
+    if (!isAnswered()) {
       // Any node can say where the controller has gone, and pass on what it has heard from it.
       directory
           .log(Ids.CONTROLLER_LOG)
@@ -210,6 +211,10 @@ public final class DirectoryCopy {
       turn++;
     }
     targets.forEach(target -> node.peers().send(target, heartbeat));
+  }
+
+  private boolean isAnswered() {
+    return answeredAt != 0 && node.nanos() - answeredAt <= LOST_NANOS;
   }
 
   void onHeartbeat(int from, PeerMessage.Heartbeat heartbeat) {
@@ -233,6 +238,9 @@ public final class DirectoryCopy {
     if (update.clusterId() != fence.clusterId()) {
       return;
     } else if (from == update.controller()) {
+      if (!isAnswered()) {
+        beatSoon(); // It counts as up only once it has said that it hears the controller.
+      }
       answeredAt = node.nanos();
       controller = from;
       quietest = update.quietest().isEmpty() ? quietest : update.quietest();

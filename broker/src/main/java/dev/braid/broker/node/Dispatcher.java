@@ -157,6 +157,7 @@ public final class Dispatcher {
           leader.onPeerMessage(from, toLeader);
         }
       }
+      case PeerMessage.Forward forward -> onForward(from, forward);
       case PeerMessage.Introduce introduce -> node.peers().learn(introduce);
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
       case PeerMessage.WallClock reading -> node.clock().onReading(from, reading.millis());
@@ -167,6 +168,16 @@ public final class Dispatcher {
       case PeerMessage.QuorumReply reply -> reads.onReply(from, reply);
       case PeerMessage.ReadFor read -> onReadFor(from, read);
       case PeerMessage.OfRelay _ -> throw new MalformedException("only a relay hears that");
+    }
+  }
+
+  private void onForward(int from, PeerMessage.Forward forward) {
+    if (forward.to() == node.id()) {
+      node.marks().hit("node.forward_received");
+      node.peers().onForwarded(forward.from());
+      onPeerMessage(forward.from(), forward.message());
+    } else if (forward.from() == from) {
+      node.peers().send(forward.to(), forward);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A leader's followers, and the sending of entries to them. MicroRaft says which; the bytes are
@@ -32,16 +33,20 @@ final class Followers {
   private final ReplicaContext context;
   private final Tail tail;
   private final Archive archive;
+  private final Predicate<ReplicaId> mustWait;
   private final Consumer<Entry> onUnreadable;
   private final Map<ReplicaId, Follower> followers = new HashMap<>();
-
-  /** Null unless a learner has yet to acknowledge its promotion. */
-  Promotion promotion;
 
   /** The term in which the log commits without its full followers; or 0. */
   int leavingFullInTerm;
 
-  Followers(ReplicaContext context, Tail tail, Archive archive, Consumer<Entry> onUnreadable) {
+  Followers(
+      ReplicaContext context,
+      Tail tail,
+      Archive archive,
+      Predicate<ReplicaId> mustWait,
+      Consumer<Entry> onUnreadable) {
+    this.mustWait = mustWait;
     this.context = context;
     this.tail = tail;
     this.archive = archive;
@@ -103,7 +108,7 @@ final class Followers {
   }
 
   boolean isWithheldFrom(ReplicaId follower) {
-    return of(follower).noRoom || (promotion != null && promotion.isWithheldFrom(follower));
+    return of(follower).noRoom || mustWait.test(follower);
   }
 
   /** A full follower gets entries only while the log refuses messages, and if it lacks few. */

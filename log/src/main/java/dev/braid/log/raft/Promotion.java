@@ -17,10 +17,6 @@ record Promotion(ReplicaId learner, Point entry, long proposedAt) {
   /** Writes wait meanwhile. */
   private static final long TIMEOUT_NANOS = Clock.SECOND;
 
-  boolean isWithheldFrom(ReplicaId follower) {
-    return !follower.equals(learner);
-  }
-
   boolean hasTimedOut(long now) {
     return now - proposedAt > TIMEOUT_NANOS;
   }

@@ -81,12 +81,16 @@ public final class Raft {
   private boolean stopped;
   private boolean needsRestart;
 
+  /** Null unless a learner has yet to acknowledge its promotion. */
+  private Promotion promotion;
+
   public Raft(ReplicaContext context, Tail tail, Archive archive, Owner owner) {
     this.context = context;
     this.tail = tail;
 
     this.owner = owner;
-    this.followers = new Followers(context, tail, archive, this::onUnreadable);
+    this.followers =
+        new Followers(context, tail, archive, this::mustWaitForEntries, this::onUnreadable);
     this.timekeeper = new Timekeeper(context, this::afterTasks, this::node);
     this.storage = new RaftStorage(tail, this::commitIndex, this::commit);
     this.outgoing = new Outgoing(context, this, owner, tail, storage, followers);
@@ -221,7 +225,7 @@ public final class Raft {
     } else if (step == MemberChange.Step.PROMOTE) {
       check(isAtRest() && members.votingMemberCount() == 3, "three voters at rest gain a fourth");
       Point entry = new Point(state.term(), tail.last().index() + 1);
-      followers.promotion = new Promotion(subject, entry, context.nanos());
+      promotion = new Promotion(subject, entry, context.nanos());
     }
     boolean accepted =
         isAccepted(
@@ -401,8 +405,8 @@ public final class Raft {
   private void afterTasks() {
     if (storage.failure != null) {
       throw failure(storage.failure);
-    } else if (followers.promotion != null) {
-      settle(followers.promotion);
+    } else if (promotion != null) {
+      settlePromotion();
     } else if (isRingFull()) {
       context.marks().hit("log.ring_grown");
       stopForRestart();
@@ -421,19 +425,32 @@ public final class Raft {
     }
   }
 
-  private void settle(Promotion promotion) {
+  /**
+   * Guard: a learner cannot stand, and once promoted in one voter's log would refuse its vote if it
+   * were ahead of every survivor. So it is sent nothing until this term has a commit.
+   */
+  private boolean mustWaitForEntries(ReplicaId follower) {
+    if (promotion != null) {
+      return !follower.equals(promotion.learner());
+    }
+    Entry committed = tail.entry(state.commitIndex());
+    return (committed == null || committed.point().term() != state.term())
+        && !state.isVotingMember(new Endpoint(follower));
+  }
+
+  private void settlePromotion() {
     if (state.term() > promotion.entry().term()) {
-      followers.promotion = null; // A later leader may have counted this copy.
+      promotion = null; // A later leader may have counted this copy.
     } else if (isLeader() && matchIndex(promotion.learner()) >= promotion.entry().index()) {
-      followers.promotion = null;
+      promotion = null;
       timekeeper.execute(node::broadcastAppendEntriesRequest);
     } else if (!isLeader() || promotion.hasTimedOut(context.nanos())) {
       check(tail.last().equals(promotion.entry()), "nothing follows a withheld promotion");
       check(commitIndex() < promotion.entry().index(), "a withheld promotion is uncommitted");
       context.marks().hit("log.promotion_dropped");
-      followers.promotion = null;
       stopForRestart();
       tail.truncateFrom(promotion.entry().index());
+      promotion = null;
     }
   }
 
