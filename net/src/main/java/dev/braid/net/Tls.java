@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -66,11 +67,18 @@ public final class Tls {
     }
   }
 
-  /** The name that the other end has proved by a certificate, if it has. */
+  /**
+   * The name that the other end has proved by a certificate that is valid now. TLS checks the dates
+   * only in a full handshake, and not when a session is resumed.
+   */
   public static Optional<String> peerName(SSLSession session) {
     try {
-      return nameIn((X509Certificate) session.getPeerCertificates()[0]);
-    } catch (SSLPeerUnverifiedException showedNone) {
+      Certificate[] chain = session.getPeerCertificates();
+      for (Certificate certificate : chain) {
+        ((X509Certificate) certificate).checkValidity();
+      }
+      return nameIn((X509Certificate) chain[0]);
+    } catch (SSLPeerUnverifiedException | CertificateException noneOrExpired) {
       return Optional.empty();
     }
   }

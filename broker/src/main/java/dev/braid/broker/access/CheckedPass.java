@@ -171,7 +171,7 @@ final class CheckedPass implements Pass {
     }
     Optional<TopicInfo> topic = access.directory().topic(append.topic());
     Optional<Problem> problem =
-        topic.isPresent() ? need(Action.PRODUCE, topic.get().name()) : unknown(append.topic());
+        topic.isPresent() ? needById(Action.PRODUCE, topic.get()) : unknown(append.topic());
     producingTo = problem.isEmpty() ? append.topic() : null;
     return problem;
   }
@@ -195,7 +195,7 @@ final class CheckedPass implements Pass {
         access
             .directory()
             .topic(status.topic())
-            .flatMap(topic -> needToJoin(topic.name(), status.group()));
+            .flatMap(topic -> needToJoin(topic.name(), shownName(topic), status.group()));
     joined = problem.isEmpty() ? status : joined;
     return problem;
   }
@@ -219,7 +219,8 @@ final class CheckedPass implements Pass {
       case Operation.SeekGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.DeleteGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.EnsureGroup it ->
-          need(Action.ADMINISTER, it.topic()).flatMap(_ -> needToJoin(it.topic(), it.group()));
+          need(Action.ADMINISTER, it.topic())
+              .flatMap(_ -> needToJoin(it.topic(), it.topic(), it.group()));
       case Operation.ReadLane it -> needOnLane(Action.CONSUME, it.lane());
       case Operation.SplitLane it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.MoveLane it -> needOnLane(Action.ADMINISTER, it.lane());
@@ -242,8 +243,19 @@ final class CheckedPass implements Pass {
             .map(LaneInfo::topic)
             .flatMap(access.directory()::topic);
     return topic.isPresent()
-        ? need(action, topic.get().name())
+        ? needById(action, topic.get())
         : defer("this node knows of no lane " + lane);
+  }
+
+  private Optional<Problem> needById(Action action, TopicInfo topic) {
+    return rules.allows(principal, action, topic.name())
+        ? ALLOWED
+        : mayNot(action + " topic " + shownName(topic));
+  }
+
+  /** A refusal must not reveal the name of a topic that was asked for by an ID. */
+  private String shownName(TopicInfo topic) {
+    return rules.allowsSeeing(principal, topic.name()) ? topic.name() : "#" + topic.id();
   }
 
   private Optional<Problem> need(Action action, String topic) {
@@ -252,10 +264,10 @@ final class CheckedPass implements Pass {
         : mayNot(action + (topic.equals(Rules.ALL) ? " the whole cluster" : " topic " + topic));
   }
 
-  private Optional<Problem> needToJoin(String topic, String group) {
+  private Optional<Problem> needToJoin(String topic, String shownName, String group) {
     return rules.allowsJoining(principal, topic, group)
         ? ALLOWED
-        : mayNot("consume topic " + topic + " in group " + group);
+        : mayNot("consume topic " + shownName + " in group " + group);
   }
 
   private Optional<Problem> mayNot(String what) {
@@ -275,6 +287,13 @@ final class CheckedPass implements Pass {
       access.audit(connection, problem.get());
     }
     return problem;
+  }
+
+  @Override
+  public Optional<Problem> revocation() {
+    boolean known =
+        access.rules().principal(certifiedName, token).filter(access.rules()::knows).isPresent();
+    return share == null || known ? ALLOWED : audit(deny(principal + " has been revoked"));
   }
 
   @Override

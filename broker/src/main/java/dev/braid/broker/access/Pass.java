@@ -19,6 +19,11 @@ public interface Pass {
     return Optional.empty();
   }
 
+  /** Why its hello would no longer be welcome, now that the rules have changed. */
+  default Optional<Problem> revocation() {
+    return Optional.empty();
+  }
+
   /** Whether it has sent so much that it should be closed. */
   default boolean isFlooding() {
     return false;

@@ -4,10 +4,12 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.regex.Pattern;
 
 /** How nodes, producers and workers show who they are, in a cluster that has credentials. */
 public final class Identities {
   private static final String NODE_PREFIX = "braid-node-";
+  private static final Pattern NODE_NAME = Pattern.compile(NODE_PREFIX + "[1-9][0-9]{0,9}");
 
   /** An ID has only 63 bits, so each guess at its secret is made this many times dearer. */
   private static final int ROUNDS = 256;
@@ -20,7 +22,7 @@ public final class Identities {
   }
 
   public static boolean isNode(String name) {
-    return name.startsWith(NODE_PREFIX);
+    return NODE_NAME.matcher(name).matches();
   }
 
   /** The producer's or worker's ID that belongs to whoever knows the secret. */

@@ -168,13 +168,16 @@ public final class Security implements AutoCloseable {
     try {
       return switch (words.length == 2 ? words[0].toLowerCase(Locale.ROOT) : "") {
         case "bearer" -> words[1];
-        case "basic" ->
-            new String(Base64.getDecoder().decode(words[1]), UTF_8).replaceFirst("[^:]*:", "");
+        case "basic" -> passwordIn(new String(Base64.getDecoder().decode(words[1]), UTF_8));
         default -> "";
       };
     } catch (IllegalArgumentException notBase64) {
       return "";
     }
+  }
+
+  private static String passwordIn(String userAndPassword) {
+    return userAndPassword.substring(userAndPassword.indexOf(':') + 1);
   }
 
   @Override
