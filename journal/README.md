@@ -9,6 +9,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 **The design**
 - [Segments as snapshots](segments-as-snapshots.md): one way to catch up, refill and repair
 - [Restarted replicas](restarted-replicas.md): one rule for every disk that comes back
+- [Fencing](fencing.md): reused node IDs, re-created topics and late commands
 - [A hole in the log](holes.md): power cut or damage, and why no command revives a log from one copy
 - [Lost and full disks](lost-and-full-disks.md): two empty replicas, and a reserve that followers keep
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone

@@ -123,3 +123,10 @@
 | Recovery read all that followed a damaged entry into one array. | Reading. | `StoreTest.damageAtTheStart…` |
 | A refill kept expired segments, and those of its earlier attempts, until it was complete, and so could need twice the space. | Reading. | `StoreTest.aRefillFirstDeletes…` |
 | A vote could elect a candidate that had since been wiped and stood again in the same term, after the voter had been wiped too. A vote now echoes a nonce. | Spin, once two disks could be emptied. | `restart.pml`, `RestartTest.aVoteCountsOnlyFor…` |
+| A replaced node came back, and both disks voted: two leaders, and 20 of 20 acknowledged messages lost. A new cluster joined an old one that dialled it ([fencing.md](fencing.md#disks)). | Review. | `SameIdTest`, `TwinsTest` |
+| A producer that started just after a delete and re-create got the old topic's map, and its acknowledged message was dropped. A deleted parent counted as finished ([fencing.md](fencing.md#maps)). | Review. | `RecreatedTopicTest`, `DeletedTopicTest` |
+| A command's late first attempt ran after its retry was answered ([fencing.md](fencing.md#commands)). | Review. | `LateCommandTest` |
+| Producers and workers of a destroyed cluster worked on in the next one at its addresses. | Review. | `SameIdTest.clientsThatOutlive…` |
+| The controller added to an immutable list, and stopped, if a node was lost while the cluster waited for its founders. | Review. | `SlowFoundingTest` |
+| An expired certificate worked on by resuming its TLS session, and `braid-node-exporter` passed for a node. Refusals named hidden topics, and revoked clients kept their idle connections. | Review. | `AccessGapsIT` |
+| A password with no colon took quadratic time on the HTTP port's one thread. | Review. | `SlowPasswordIT` |

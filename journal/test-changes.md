@@ -210,7 +210,10 @@ The benchmark's and the audit's producers call `resume` after they record a fail
   group's, until 5 s after its backlog was read, and is now each lane's, until 1 s after the group has caught up there. It can last longer than before only in a lane that is still behind, which `caught_up_s` reports.
 - `SafetyTest.aLateRedeliveryIsNeitherACopyNorOutOfOrder` passed a lone redelivery of an order's first message. That is now a violation, and the test replays the whole order.
 - `BenchTest`'s outside fault program, which only records its call, now fails the run, since nobody carried the fault out.
-## Commands with tickets (not yet checked)
+## Fencing (not yet checked)
+
+`SameIdTest.aNodeThatReturnsAfterItsReplacementLosesNothing` required its 20 sends to be acknowledged while their client could reach only node 1 and the replaced disk. That acknowledgement is the bug.
+It now requires that none is acknowledged then, and that all 20 are acknowledged and stored after the partition heals. Its faults and times are the same.
 
 `LateCommandTest` delayed the first frame that carried the operation. That frame now only asks for a ticket, so delaying it would test nothing.
 It delays the first frame that has a ticket instead, by the same times and with the same assertions, and has five more cases.

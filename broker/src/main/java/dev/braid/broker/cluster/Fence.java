@@ -1,14 +1,16 @@
 package dev.braid.broker.cluster;
 
 import dev.braid.log.LogMessage;
+import dev.braid.protocol.model.Address;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
  * Decides which peers this node listens to, so that a reused node ID or address cannot give a log
  * two leaders.
  *
- * <p><b>Clusters.</b> A node learns its cluster's ID from one of its own seeds, and never from a
- * node that dials it. It ignores every other cluster.
+ * <p><b>Clusters.</b> A node learns its cluster's ID from one of its own seeds, and never from any
+ * other node that dials it. It ignores every other cluster.
  *
  * <p><b>Disks.</b> Each disk holds an incarnation number, and the controller admits one incarnation
  * for each node ID, each higher than the last. A replica on a newly admitted disk takes no part
@@ -17,11 +19,13 @@ import java.util.random.RandomGenerator;
  */
 public final class Fence {
   private final Directory directory;
+  private final List<Address> seeds;
   private long seedsClusterId;
   private long incarnation;
   private long savedFenceVersion;
 
-  Fence(Directory directory) {
+  Fence(Directory directory, List<Address> seeds) {
+    this.seeds = seeds;
     this.directory = directory;
   }
 
@@ -38,6 +42,12 @@ public final class Fence {
   /** Whether both that cluster ID and this node's are known, and they differ. */
   public boolean isForeign(long clusterId) {
     return clusterId != 0 && clusterId() != 0 && clusterId != clusterId();
+  }
+
+  public void onIntroduced(PeerMessage.Introduce sender) {
+    if (isSeed(sender.node().address())) {
+      onSeedIn(sender.clusterId());
+    }
   }
 
   void onSeedIn(long clusterId) {
@@ -76,8 +86,14 @@ public final class Fence {
     return isAdmitted(sender) || isJoining(message) || message instanceof PeerMessage.Update;
   }
 
+  /** The founders are seeds, and do not all learn the new cluster's ID at the same moment. */
   private boolean isSameCluster(PeerMessage.Introduce sender) {
-    return sender.clusterId() == clusterId();
+    return sender.clusterId() == clusterId()
+        || (sender.clusterId() == 0 && isSeed(sender.node().address()));
+  }
+
+  boolean isSeed(Address address) {
+    return seeds.contains(address);
   }
 
   /** The controller's founders work together before there is anyone to admit them. */

@@ -55,18 +55,19 @@ public final class Peers {
   private final Consumer<PeerMessage> toSelf;
   private final IntConsumer onRefused;
   private final Map<Integer, Line> byNode = new TreeMap<>();
-  private final Map<Address, Line> bySeed = new LinkedHashMap<>();
+  private final Map<Address, Line> byAddress = new LinkedHashMap<>();
 
   public Peers(
       Host host,
       NodeInfo self,
+      List<Address> seeds,
       Directory directory,
       Consumer<PeerMessage> toSelf,
       IntConsumer onRefused) {
     this.host = host;
     this.self = self;
     this.directory = directory;
-    this.fence = new Fence(directory);
+    this.fence = new Fence(directory, seeds);
     this.toSelf = toSelf;
     this.onRefused = onRefused;
   }
@@ -165,9 +166,9 @@ public final class Peers {
                     .forEach(node -> send(node, message)));
   }
 
-  public void sendToSeed(Address seed, PeerMessage message) {
-    bySeed
-        .computeIfAbsent(seed, address -> new Line(address, Ids.NO_NODE))
+  public void sendToAddress(Address address, PeerMessage message) {
+    byAddress
+        .computeIfAbsent(address, _ -> new Line(address, Ids.NO_NODE))
         .send(PeerMessage.CODEC.encode(message));
   }
 
@@ -181,7 +182,8 @@ public final class Peers {
 
   /** Without this, a node would in time be connected to every other. */
   public void closeIdle() {
-    bySeed.values().forEach(line -> line.hangUpIfIdle(SILENCE_NANOS));
+    byAddress.values().forEach(line -> line.hangUpIfIdle(SILENCE_NANOS));
+    byAddress.values().removeIf(line -> line.connection == null && !fence.isSeed(line.address));
     if (directory.nodes().size() > FEW_NODES) {
       byNode.values().forEach(line -> line.hangUpIfIdle(IDLE_NANOS));
     }
@@ -189,7 +191,7 @@ public final class Peers {
 
   /** The node that has answered at a seed's address, or {@link Ids#NO_NODE}. */
   public int nodeAt(Address seed) {
-    return bySeed.containsKey(seed) ? bySeed.get(seed).answeredAs : Ids.NO_NODE;
+    return byAddress.containsKey(seed) ? byAddress.get(seed).answeredAs : Ids.NO_NODE;
   }
 
   public List<Integer> known() {
@@ -379,7 +381,7 @@ public final class Peers {
           case Reply.Welcome welcome when node == Ids.NO_NODE || welcome.node() == node -> {
             welcomed = true;
             answeredAs = welcome.node();
-            if (node == Ids.NO_NODE) {
+            if (node == Ids.NO_NODE && fence.isSeed(address)) {
               onSeedAnswered(address, welcome);
             }
           }

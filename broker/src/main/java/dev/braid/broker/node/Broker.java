@@ -29,6 +29,7 @@ import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Problem;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -44,6 +45,9 @@ public final class Broker implements Connection.Listener {
 
   /** How long a node that has handed over stays, to tell clients where to go. */
   private static final long FAREWELL_NANOS = 300 * Clock.MILLISECOND;
+
+  /** A revoked client is refused at once, and is disconnected once it has had time to learn why. */
+  private static final long REVOCATION_NANOS = 5 * Clock.SECOND;
 
   private final NodeContext node;
   private final AccessControl access;
@@ -63,7 +67,14 @@ public final class Broker implements Connection.Listener {
 
   public Broker(Host host, Disk disk, BrokerSettings settings) {
     Directory directory = new Directory();
-    Peers peers = new Peers(host, settings.self(), directory, this::onOwnMessage, this::onRefused);
+    Peers peers =
+        new Peers(
+            host,
+            settings.self(),
+            settings.seeds(),
+            directory,
+            this::onOwnMessage,
+            this::onRefused);
     node =
         new NodeContext(
             host,
@@ -88,6 +99,13 @@ public final class Broker implements Connection.Listener {
    */
   public void enforce(Rules rules, int connections) {
     access.enforce(rules, connections);
+    node.loop().schedule(REVOCATION_NANOS, this::closeRevoked);
+  }
+
+  private void closeRevoked() {
+    for (Session session : List.copyOf(sessions.values())) {
+      session.pass.revocation().ifPresent(why -> session.end(why.code(), why.message()));
+    }
   }
 
   public void start() {

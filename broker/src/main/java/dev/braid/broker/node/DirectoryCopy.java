@@ -205,7 +205,7 @@ public final class DirectoryCopy {
       for (int i = 0; i < seeds.size(); i++) {
         if (i < FOUNDERS
             || i == FOUNDERS + Math.floorMod(node.id() + turn, seeds.size() - FOUNDERS)) {
-          node.peers().sendToSeed(seeds.get(i), heartbeat);
+          node.peers().sendToAddress(seeds.get(i), heartbeat);
         }
       }
       turn++;
@@ -218,6 +218,13 @@ public final class DirectoryCopy {
   }
 
   void onHeartbeat(int from, PeerMessage.Heartbeat heartbeat) {
+    if (heartbeat.version() > 0 && heartbeat.incarnation() < directory.incarnationOf(from)) {
+      // What is sent to its ID goes to its replacement, so it would never learn that it is fenced.
+      node.peers()
+          .sendToAddress(
+              heartbeat.node().address(),
+              PeerMessage.Update.from(directory, heartbeat.version(), Ids.NO_NODE, List.of()));
+    }
     replicas
         .controller()
         .filter(Controller::isLeading)

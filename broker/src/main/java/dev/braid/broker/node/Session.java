@@ -122,6 +122,7 @@ public final class Session implements Client {
     boolean first = introduced == null;
     if (message instanceof PeerMessage.Introduce introduce && introduce.node().id() == peer) {
       introduced = introduce;
+      fence.onIntroduced(introduce);
       theirClusterId = introduce.clusterId();
     } else if (first || message instanceof PeerMessage.Introduce) {
       throw new MalformedException("a node must introduce itself, by the ID in its hello");
