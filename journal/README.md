@@ -18,6 +18,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Clients go around a node that they cannot use](unusable-nodes.md)
 - [Cloned producers](cloned-producers.md): an acknowledgement names the records that it is for
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage
+- [Poison messages](poison.md): bad message, bad worker or outage; and why brokers write the dead letters
 - [A node's threads](node-threads.md), and [clocks](clocks.md) that are wrong, or that move
 - [A log's time](log-time.md): why nothing expires by a wall clock, or by a stale directory
 - [Security](security.md), and [the console](console.md)

@@ -130,3 +130,5 @@
 | The controller added to an immutable list, and stopped, if a node was lost while the cluster waited for its founders. | Review. | `SlowFoundingTest` |
 | An expired certificate worked on by resuming its TLS session, and `braid-node-exporter` passed for a node. Refusals named hidden topics, and revoked clients kept their idle connections. | Review. | `AccessGapsIT` |
 | A password with no colon took quadratic time on the HTTP port's one thread. | Review. | `SlowPasswordIT` |
+| One worker whose handler threw on everything looked idle, so it kept its slices and was given more. Once one of its lanes split, nobody read the children ([poison.md](poison.md)). | A review, with a handler that had lost its database. | `BrokenWorkerTest` |
+| One poison message stopped its slice, unseen; and after an automatic split, its whole lane ([poison.md](poison.md)). | The same review. | `PoisonTest` |

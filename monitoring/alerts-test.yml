@@ -22,6 +22,10 @@ tests:
       - {series: 'braid_topic_heat_ratio{job="braid", topic="t"}', values: 0.4x60 1.5x30}
       - {series: 'braid_group_lag_seconds{job="braid", topic="t", group="g"}', values: 0x60 0+60x30}
       - {series: 'braid_group_waiting_lanes{job="braid", topic="t", group="g"}', values: 0x60 4x30}
+      - {series: 'braid_group_stuck_seconds{job="braid", topic="t", group="g", key="k"}', values: _x60 0+60x30}
+      - {series: 'braid_group_parent_stuck_messages{job="braid", topic="t", group="g"}', values: 0x60 1x30}
+      - {series: 'braid_group_failing_workers{job="braid", topic="t", group="g"}', values: 0x60 1x30}
+      - {series: 'braid_group_parked_sub_keys{job="braid", topic="t", group="g"}', values: 0x60 1x30}
     promql_expr_test:
       - {eval_time: 60m, expr: 'max_over_time(ALERTS[1h])', exp_samples: []}
       - eval_time: 85m
@@ -41,6 +45,10 @@ tests:
           - {value: 1, labels: '{alertname="BraidLaneStaysHot"}'}
           - {value: 1, labels: '{alertname="BraidGroupLagging"}'}
           - {value: 1, labels: '{alertname="BraidGroupHeldByParent"}'}
+          - {value: 1, labels: '{alertname="BraidMessageStuck"}'}
+          - {value: 1, labels: '{alertname="BraidStuckMessageHoldsChildren"}'}
+          - {value: 1, labels: '{alertname="BraidWorkersFailing"}'}
+          - {value: 1, labels: '{alertname="BraidSubKeysParked"}'}
 
   - name: no log at all has a leader, and damage was found before the first scrape
     interval: 1m

@@ -85,3 +85,26 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.group }} has not finished a sealed lane of {{ $labels.topic }}, which holds up its children."}
+
+      - alert: BraidMessageStuck
+        expr: topk by (job, topic, group) (1, braid_group_stuck_seconds) > 60
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.group }} throws {{ $labels.exception }} on message {{ $labels.id }} of {{ $labels.topic }}: key {{ $labels.key }}, sub-key {{ $labels.sub_key }}, offset {{ $labels.offset }}."}
+
+      - alert: BraidStuckMessageHoldsChildren
+        expr: sum by (job, topic, group) (braid_group_parent_stuck_messages) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.group }} is stuck on a message in a sealed lane of {{ $labels.topic }}, so every key in that lane's children waits."}
+
+      - alert: BraidWorkersFailing
+        expr: max by (job, topic, group) (max_over_time(braid_group_failing_workers[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} workers of {{ $labels.group }} throw on every message of {{ $labels.topic }}."}
+
+      - alert: BraidSubKeysParked
+        expr: sum by (job, topic, group) (braid_group_parked_sub_keys) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.group }} has parked {{ $value }} sub-keys of {{ $labels.topic }}, whose messages go to its dead-letter topic."}

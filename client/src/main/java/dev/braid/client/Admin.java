@@ -3,8 +3,10 @@ package dev.braid.client;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.List;
@@ -42,6 +44,32 @@ public interface Admin extends AutoCloseable {
   void seekGroup(String topic, String group, long startMillis);
 
   void deleteGroup(String topic, String group);
+
+  /**
+   * Gives a group a dead-letter topic, for life. A topic that has to be created keeps its messages
+   * for ever. Calling this again changes only the attempts.
+   *
+   * @param attempts how often a message must fail while others succeed, or {@link
+   *     DeadLetterPolicy#MANUAL}
+   */
+  void setDeadLetters(String topic, String group, String deadLetterTopic, int attempts);
+
+  /**
+   * Passes over a message that {@link #inspect} shows a group to be stuck on. It is never handled.
+   */
+  void skipMessage(long lane, int group, MessageId id);
+
+  /** Sends such a message, and all later ones of its sub-key, to the group's dead-letter topic. */
+  void deadLetterMessage(long lane, int group, MessageId id);
+
+  /**
+   * Has a parked sub-key's dead letters replayed to the group, ahead of its live messages. Returns
+   * before they are.
+   *
+   * @param parked the ID of a {@link ParkedSubKey} that {@link #inspect} shows in this lane
+   * @param from the number of the first dead letter to replay; earlier ones are discarded
+   */
+  void releaseSubKey(long lane, int group, long parked, long from);
 
   void splitLane(long lane, int ways);
 

@@ -7,6 +7,7 @@ import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
@@ -87,6 +88,26 @@ final class BlockingAdmin implements Admin {
   @Override
   public void deleteGroup(String topic, String group) {
     call(new Operation.DeleteGroup(topic, group), Result.Done.class);
+  }
+
+  @Override
+  public void setDeadLetters(String topic, String group, String deadLetterTopic, int attempts) {
+    call(new Operation.SetDeadLetters(topic, group, deadLetterTopic, attempts), Result.Done.class);
+  }
+
+  @Override
+  public void skipMessage(long lane, int group, MessageId id) {
+    call(new Operation.SkipMessage(lane, group, id), Result.Done.class);
+  }
+
+  @Override
+  public void deadLetterMessage(long lane, int group, MessageId id) {
+    call(new Operation.DeadLetterMessage(lane, group, id), Result.Done.class);
+  }
+
+  @Override
+  public void releaseSubKey(long lane, int group, long parked, long from) {
+    call(new Operation.ReleaseSubKey(lane, group, parked, from), Result.Done.class);
   }
 
   @Override

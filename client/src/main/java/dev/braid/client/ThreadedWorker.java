@@ -135,7 +135,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     if (failure != null) {
       logFailure(call, failure);
     }
-    boolean more = failure == null ? core.inbox().succeed(call) : core.inbox().fail(call);
+    boolean more = failure == null ? core.inbox().succeed(call) : core.inbox().fail(call, failure);
     if (more && Thread.currentThread() != thread) {
       wake();
     }

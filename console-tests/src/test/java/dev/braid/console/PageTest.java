@@ -75,7 +75,7 @@ class PageTest {
 
       auditIsStuck = true;
       shop.record("stuck", "the audit will not get past this");
-      until(() -> assertThat(page.text("#lags")).contains("auditbehind"));
+      until(() -> assertThat(page.text("#lags")).contains("auditstuck on 1 message"));
       shop.sale(true);
       until(() -> assertThat(page.text("#braid .labels")).contains("waits for"));
       until(() -> assertThat(page.text("#braid .place")).contains("audit is here"));
@@ -105,6 +105,8 @@ class PageTest {
   private void assertOtherPages(Browser page) throws IOException {
     page.click("nav [href='#groups']");
     until(() -> assertThat(page.text("[data-page=groups]")).contains("ledger-1", "sealed"));
+    assertThat(page.text("[data-page=groups]"))
+        .contains("Stuck message", "IOException: the audit's database is down");
     page.photograph("groups");
 
     page.click("nav [href='#brokers']");

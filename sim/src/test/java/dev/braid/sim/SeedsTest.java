@@ -62,6 +62,8 @@ class SeedsTest {
         .contains(
             "intake.duplicate", "intake.out_of_order", "intake.pushed_back", "intake.bad_stamp")
         .contains("intake.redirected", "intake.redirected_from_retired", "intake.released")
+        .contains("group.failure_isolated", "group.failure_moved", "group.skipped", "group.parked")
+        .contains("group.parked_inherited", "group.replay_begun", "group.unparked")
         .contains("lane.retired", "lane.trimmed", "node destroyed")
         .contains("log.lead_declined", "log.term_learned_on_trial", "log.witness_gone")
         .contains("node.replica_dropped", "seal.merge", "seal.move", "seal.split")

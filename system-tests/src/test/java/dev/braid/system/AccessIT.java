@@ -19,6 +19,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
@@ -295,7 +296,8 @@ class AccessIT {
   }
 
   private static Request.Status status(LaneInfo lane, String group, long worker) {
-    return new Request.Status(lane.topic(), group, worker, "", Long.MAX_VALUE, true, 0, 0, 0, 1);
+    return new Request.Status(
+        lane.topic(), group, worker, "", Long.MAX_VALUE, true, HandlerHealth.UNKNOWN, 0, 0, 0, 1);
   }
 
   private static byte[] encode(Request request) {

@@ -11,11 +11,14 @@ import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Failure;
+import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
@@ -247,8 +250,23 @@ class BadInputIT {
               new Request.Locate((int) odd),
               new Request.Progress(odd, odd, odd, odd),
               new Request.Return(odd, odd),
+              new Request.Failed(
+                  odd,
+                  new Failure(
+                      odd, new MessageId(odd, odd), new SubKey("", ""), (int) odd, (int) odd, "")),
+              new Request.Call(odd, new Operation.ReleaseSubKey(odd, (int) odd, odd, odd)),
               new Request.Status(
-                  (int) odd, "none", odd, "", odd, true, odd, Double.NaN, (int) odd, (int) odd),
+                  (int) odd,
+                  "none",
+                  odd,
+                  "",
+                  odd,
+                  true,
+                  HandlerHealth.FAILING,
+                  odd,
+                  Double.NaN,
+                  (int) odd,
+                  (int) odd),
               new Request.Call(odd, new Operation.SplitLane(odd, (int) odd)),
               new Request.Call(odd, new Operation.ReadLane(odd, Range.ALL, odd))));
       for (LaneInfo lane : view.lanes()) {

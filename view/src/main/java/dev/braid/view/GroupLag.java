@@ -1,6 +1,8 @@
 package dev.braid.view;
 
+import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport.OfCursor;
 import dev.braid.protocol.model.NodeReport.OfLane;
@@ -13,8 +15,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** How far behind a group is, lane by lane. Sealed lanes that it has finished are left out. */
-public record GroupLag(Total group, List<InLane> lanes, List<WorkerRow> workers) {
+/**
+ * How far behind a group is, lane by lane. Sealed lanes that it has finished are left out.
+ *
+ * @param deadLetters its dead-letter policy, in words; or null
+ */
+public record GroupLag(
+    Total group,
+    List<InLane> lanes,
+    List<WorkerRow> workers,
+    List<StuckMessage> stuck,
+    List<ParkedRow> parked,
+    String deadLetters) {
   /** The lag is at least this much, and may be more if any lane's leader did not answer. */
   public record Total(
       String topic,
@@ -51,11 +63,14 @@ public record GroupLag(Total group, List<InLane> lanes, List<WorkerRow> workers)
       List<String> workers) {}
 
   /** One worker. */
-  public record WorkerRow(String id, String name, boolean taking, double busy, long slices) {}
+  public record WorkerRow(
+      String id, String name, boolean taking, boolean failing, double busy, long slices) {}
 
   public static GroupLag of(Snapshot now, TopicInfo topic, GroupInfo group) {
     List<InLane> lanes = new ArrayList<>();
     List<OfSlice> slices = new ArrayList<>();
+    List<StuckMessage> stuck = new ArrayList<>();
+    Map<Long, ParkedRow> parked = new TreeMap<>();
     int unanswered = 0;
     for (LaneInfo info : now.lanesOf(topic)) {
       Optional<OfLane> lane = now.activity(info.id());
@@ -66,6 +81,11 @@ public record GroupLag(Total group, List<InLane> lanes, List<WorkerRow> workers)
         if (cursor.group() == group.id() && !finished) {
           lanes.add(inLane(lane.get(), cursor));
           slices.addAll(cursor.slices());
+        }
+        if (cursor.group() == group.id()) {
+          cursor.stuck().forEach(it -> stuck.add(StuckMessage.of(lane.get(), it)));
+          // For a moment both a parent and its child list a sub-key. The child comes later.
+          cursor.parked().forEach(it -> parked.put(it.id(), ParkedRow.of(info.id(), it)));
         }
       }
     }
@@ -79,7 +99,22 @@ public record GroupLag(Total group, List<InLane> lanes, List<WorkerRow> workers)
             lanes.stream().mapToLong(InLane::lagMessages).sum(),
             lanes.stream().mapToDouble(InLane::lagSeconds).max().orElse(0),
             unanswered);
-    return new GroupLag(total, lanes, workers);
+    String policy = group.deadLetters().map(it -> describe(now, it)).orElse(null);
+    return new GroupLag(total, lanes, workers, stuck, List.copyOf(parked.values()), policy);
+  }
+
+  private static String describe(Snapshot now, DeadLetterPolicy policy) {
+    String topic =
+        now.view.topics().stream()
+            .filter(it -> it.id() == policy.topic())
+            .map(TopicInfo::name)
+            .findAny()
+            .orElse("a hidden topic");
+    return "Dead letters go to "
+        + topic
+        + (policy.attempts() == DeadLetterPolicy.MANUAL
+            ? ", at an operator's command."
+            : " after " + policy.attempts() + " counted attempts.");
   }
 
   public static List<Total> totals(Snapshot now, List<TopicInfo> topics) {
@@ -93,7 +128,10 @@ public record GroupLag(Total group, List<InLane> lanes, List<WorkerRow> workers)
     return new GroupLag(
         group,
         lanes.stream().filter(lane -> lane.lagMessages > 0 || !lane.waitingFor.isEmpty()).toList(),
-        workers);
+        workers,
+        stuck,
+        parked,
+        deadLetters);
   }
 
   public String text() {
@@ -111,14 +149,19 @@ public record GroupLag(Total group, List<InLane> lanes, List<WorkerRow> workers)
     Table<WorkerRow> workerTable =
         new Table<>(workers)
             .left("WORKER", WorkerRow::id)
-            .left("STATE", worker -> worker.taking ? "taking" : "not taking")
+            .left(
+                "STATE",
+                worker -> worker.failing ? "failing" : worker.taking ? "taking" : "not taking")
             .right("BUSY", worker -> Units.percent(worker.busy))
             .right("SLICES", WorkerRow::slices)
             .left("NAME", WorkerRow::name);
     return Total.table(List.of(group))
         + "\n"
         + laneTable
-        + (workers.isEmpty() ? "" : "\n" + workerTable);
+        + (workers.isEmpty() ? "" : "\n" + workerTable)
+        + (stuck.isEmpty() ? "" : "\n" + StuckMessage.table(stuck))
+        + (parked.isEmpty() ? "" : "\n" + ParkedRow.table(parked))
+        + (deadLetters == null ? "" : "\n" + deadLetters + "\n");
   }
 
   private static InLane inLane(OfLane lane, OfCursor cursor) {
@@ -151,6 +194,7 @@ public record GroupLag(Total group, List<InLane> lanes, List<WorkerRow> workers)
                     Long.toHexString(worker.worker()),
                     worker.name(),
                     worker.taking(),
+                    worker.health() == HandlerHealth.FAILING,
                     worker.busy(),
                     slices.stream().filter(slice -> slice.worker() == worker.worker()).count()))
         .toList();

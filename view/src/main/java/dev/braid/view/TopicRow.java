@@ -52,7 +52,7 @@ public record TopicRow(
   }
 
   private String retention() {
-    String age = Units.duration(retentionMillis);
+    String age = retentionMillis == Long.MAX_VALUE ? "for ever" : Units.duration(retentionMillis);
     return retentionBytes == null ? age : age + " or " + Units.bytes(retentionBytes);
   }
 }

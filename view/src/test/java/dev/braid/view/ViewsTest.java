@@ -132,7 +132,14 @@ class ViewsTest {
 
   private static OfLane activity(LaneInfo lane, long lag, Long... waitingFor) {
     OfCursor cursor =
-        new OfCursor(GROUP.id(), lag, lag == 0 ? 0 : 2_500, List.of(waitingFor), List.of());
+        new OfCursor(
+            GROUP.id(),
+            lag,
+            lag == 0 ? 0 : 2_500,
+            List.of(waitingFor),
+            List.of(),
+            List.of(),
+            List.of());
     return new OfLane(
         lane.id(), 1, !lane.equals(MERGED), 0, 500, 1, 1, 0, List.of(), List.of(cursor));
   }

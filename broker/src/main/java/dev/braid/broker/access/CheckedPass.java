@@ -127,7 +127,7 @@ final class CheckedPass implements Pass {
       case Request.Append append -> judgeAppend(append);
       case Request.Relay relay -> judge(unwrap(relay));
       case Request.Status status -> judgeStatus(status);
-      case Request.Progress _, Request.Return _ ->
+      case Request.Progress _, Request.Return _, Request.Failed _ ->
           joined != null ? ALLOWED : deny(principal + " has not said which worker it is");
       case Request.Call call -> judgeCall(call.operation());
       case Request.Prove prove -> prove(prove.secret());
@@ -221,6 +221,10 @@ final class CheckedPass implements Pass {
       case Operation.EnsureGroup it ->
           need(Action.ADMINISTER, it.topic())
               .flatMap(_ -> needToJoin(it.topic(), it.topic(), it.group()));
+      case Operation.SetDeadLetters it ->
+          need(Action.ADMINISTER, it.topic())
+              .or(() -> need(Action.ADMINISTER, it.deadLetterTopic()));
+      case Operation.OnCursor it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.ReadLane it -> needOnLane(Action.CONSUME, it.lane());
       case Operation.SplitLane it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.MoveLane it -> needOnLane(Action.ADMINISTER, it.lane());

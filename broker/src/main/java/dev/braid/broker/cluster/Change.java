@@ -49,6 +49,10 @@ public sealed interface Change {
   @Tag(9)
   record GroupDeleted(int group) implements Change {}
 
+  /** Replaces a group with one of the same ID. */
+  @Tag(30)
+  record GroupAltered(GroupInfo group) implements Change {}
+
   @Tag(10)
   record LanesSealed(Seal seal) implements Change {}
 

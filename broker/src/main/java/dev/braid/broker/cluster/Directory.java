@@ -230,6 +230,7 @@ public final class Directory {
         lastId = group.id();
         awaitLogs(group.topic(), group.id());
       }
+      case Change.GroupAltered(GroupInfo group) -> groups.put(group.id(), group);
       case Change.GroupDeleted(int id) -> {
         GroupInfo group = groups.remove(id);
         unconfirmed.removeIf(it -> it.group == id);

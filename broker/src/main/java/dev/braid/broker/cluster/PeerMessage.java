@@ -8,8 +8,11 @@ import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import java.util.List;
 import java.util.Optional;
 
@@ -143,8 +146,10 @@ public sealed interface PeerMessage {
   @Tag(30)
   record Await(int log, long parent, int group, Range range, long child) implements ToLeader {}
 
+  /** Answers {@link Await}, with the sub-keys that the group left parked in the parent. */
   @Tag(31)
-  record Finished(int log, long parent, int group, long child) implements ToLeader {}
+  record Finished(int log, long parent, int group, long child, List<ParkedSubKey> parked)
+      implements ToLeader {}
 
   /** A slice, and the worker that has it. */
   record Taker(long worker, long grant) {}
@@ -177,6 +182,29 @@ public sealed interface PeerMessage {
   /** Through a third node, since {@code from} cannot reach {@code to}. */
   @Tag(36)
   record Forward(int from, int to, ToLeader message) implements PeerMessage {}
+  /** For a leader's dead-letter duties. */
+  sealed interface OfDeadLetters extends ToLeader {}
+
+  /** Asks for {@link Inherited} once the child has committed its parents' parked sub-keys. */
+  @Tag(60)
+  record AwaitInherited(int log, long child, int group, long parent) implements OfDeadLetters {}
+
+  @Tag(61)
+  record Inherited(int log, long child, int group, long parent) implements OfDeadLetters {}
+
+  /** Appends one sub-key's consecutive dead letters to a lane. Answered only if all are saved. */
+  @Tag(62)
+  record AppendDeadLetters(
+      int log, int fromLog, long call, int topic, long lane, List<byte[]> records)
+      implements OfDeadLetters {}
+
+  @Tag(63)
+  record ReadDeadLetters(int log, int fromLog, long call, Operation.ReadLane read)
+      implements OfDeadLetters {}
+
+  /** Answers {@link AppendDeadLetters} or {@link ReadDeadLetters}. */
+  @Tag(64)
+  record DeadLettersAnswer(int log, long call, Result result) implements OfDeadLetters {}
 
   /** On a connection of its own, which a relay dials, and on which the answers come back. */
   sealed interface OfRelay extends PeerMessage {}

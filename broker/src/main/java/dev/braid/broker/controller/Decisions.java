@@ -2,6 +2,7 @@ package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
+import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
@@ -10,6 +11,7 @@ import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
@@ -28,6 +30,10 @@ final class Decisions {
   private static final int MAX_TOPICS = 1_000;
   private static final int MAX_GROUPS = 1_000;
   private static final String NAME = "[A-Za-z0-9_][A-Za-z0-9._-]{0,199}";
+
+  /** For a dead-letter topic: a dead letter may be a payment's only copy. */
+  private static final TopicSettings KEEP_FOREVER =
+      new TopicSettings(Long.MAX_VALUE, Long.MAX_VALUE, false);
 
   /** The changes to commit, and the answer to give once they are. */
   record Decision(List<Change> changes, Result result) {
@@ -55,8 +61,7 @@ final class Decisions {
 
       case Operation.CreateTopic create -> createTopic(create);
       case Operation.AlterTopic alter -> withTopic(alter.topic(), topic -> alter(topic, alter));
-      case Operation.DeleteTopic delete ->
-          withTopic(delete.topic(), topic -> Decision.of(new Change.TopicDeleted(topic.id())));
+      case Operation.DeleteTopic delete -> withTopic(delete.topic(), this::deleteTopic);
       case Operation.EnsureGroup ensure ->
           withTopic(ensure.topic(), topic -> ensureGroup(topic, ensure));
       case Operation.SeekGroup seek when seek.startMillis() < GroupSettings.END ->
@@ -68,6 +73,8 @@ final class Decisions {
               delete.topic(),
               delete.group(),
               group -> Decision.of(new Change.GroupDeleted(group.id())));
+      case Operation.SetDeadLetters set ->
+          withGroup(set.topic(), set.group(), group -> setDeadLetters(group, set));
       case Operation.DrainNode drain -> drain(drain);
       default -> throw new AssertionError("not the controller's: " + operation);
     };
@@ -151,7 +158,14 @@ final class Decisions {
   private Decision seek(GroupInfo group, Operation.SeekGroup seek) {
     GroupSettings settings = new GroupSettings(seek.startMillis(), group.settings().strict());
     return Decision.of(
-        new Change.GroupDeleted(group.id()), created(group.topic(), group.name(), settings));
+        new Change.GroupDeleted(group.id()),
+        new Change.GroupCreated(
+            new GroupInfo(
+                directory.lastId() + 1,
+                group.topic(),
+                group.name(),
+                settings,
+                group.deadLetters())));
   }
 
   private Decision ensureGroup(TopicInfo topic, Operation.EnsureGroup ensure) {
@@ -168,6 +182,46 @@ final class Decisions {
 
   private Change created(int topic, String name, GroupSettings settings) {
     return new Change.GroupCreated(new GroupInfo(directory.lastId() + 1, topic, name, settings));
+  }
+
+  /** Parked sub-keys need their dead letters, so a group keeps one dead-letter topic for life. */
+  private Decision setDeadLetters(GroupInfo group, Operation.SetDeadLetters set) {
+    Optional<TopicInfo> existing = directory.topic(set.deadLetterTopic());
+    int topic = existing.map(TopicInfo::id).orElse(directory.lastId() + 1);
+    if (set.attempts() != DeadLetterPolicy.MANUAL && set.attempts() < 2) {
+      return Decision.refuse(
+          Problem.Code.INVALID,
+          "one attempt cannot tell a bad message from an outage: allow 2 or more");
+    } else if (topic == group.topic()) {
+      return Decision.refuse(Problem.Code.INVALID, "a topic cannot hold its own dead letters");
+    } else if (group.deadLetters().filter(policy -> policy.topic() != topic).isPresent()) {
+      return Decision.refuse(
+          Problem.Code.INVALID, "group " + group.name() + " has another dead-letter topic already");
+    }
+    Decision creation =
+        existing.isPresent()
+            ? Decision.of()
+            : createTopic(new Operation.CreateTopic(set.deadLetterTopic(), 1, KEEP_FOREVER));
+    if (creation.result() instanceof Result.Failed) {
+      return creation;
+    }
+    List<Change> changes = new ArrayList<>(creation.changes());
+    changes.add(
+        new Change.GroupAltered(
+            group.withDeadLetters(new DeadLetterPolicy(topic, set.attempts()))));
+    return new Decision(changes, creation.result());
+  }
+
+  private Decision deleteTopic(TopicInfo topic) {
+    return directory.groups().stream()
+        .filter(group -> group.deadLetters().filter(it -> it.topic() == topic.id()).isPresent())
+        .findFirst()
+        .map(
+            group ->
+                Decision.refuse(
+                    Problem.Code.INVALID,
+                    "topic " + topic.name() + " holds the dead letters of group " + group.name()))
+        .orElseGet(() -> Decision.of(new Change.TopicDeleted(topic.id())));
   }
 
   private Decision drain(Operation.DrainNode drain) {

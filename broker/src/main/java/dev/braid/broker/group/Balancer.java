@@ -64,7 +64,8 @@ final class Balancer {
 
   private boolean mayRejoin(Feed feed) {
     List<Flow> flows = feed.flows();
-    if (flows.stream().anyMatch(flow -> !flow.isActive() || flow.hasStraggler())) {
+    if (flows.stream().anyMatch(flow -> !flow.isActive() || flow.hasStraggler())
+        || feed.isStuck()) {
       return false;
     } else if (flows.stream().allMatch(feed::isDone)) {
       return flows.size() > 1 || flows.getFirst().worker != 0;

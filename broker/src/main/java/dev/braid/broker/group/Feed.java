@@ -10,20 +10,27 @@ import dev.braid.broker.lead.Cuts;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One group's reading of one lane: a flow for each slice of its cursor, and the changing of those
  * slices.
  */
 final class Feed {
+  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
   private static final long NO_STOP = Long.MAX_VALUE;
 
   /** How long the quicker slices may wait for the slower, in order to rejoin. */
@@ -33,9 +40,16 @@ final class Feed {
   final GroupInfo group;
   final BacklogReader backlog;
   final long sinceMillis;
+  final Failures failures;
+  final DeadLetters deadLetters;
 
   /** The parents that the group is not yet known to have finished. */
   final Set<Long> waitingFor = new TreeSet<>();
+
+  /**
+   * What the finished parents had parked in its range. It is not released until that is committed.
+   */
+  final List<ParkedSubKey> parkedInParents = new ArrayList<>();
 
   long askParentsAt;
   long reslicedAt;
@@ -49,7 +63,13 @@ final class Feed {
   private long stopAt = NO_STOP;
   private boolean started;
 
-  Feed(Term term, Roster roster, BacklogThrottle throttle, Lane lane, GroupInfo group) {
+  Feed(
+      Term term,
+      Roster roster,
+      BacklogThrottle throttle,
+      DeadLetterTopics topics,
+      Lane lane,
+      GroupInfo group) {
     this.term = term;
     this.roster = roster;
     this.reader = new PageReader(term.replica());
@@ -59,6 +79,9 @@ final class Feed {
     this.group = group;
     this.sinceMillis = cursor().sinceMillis();
     this.start = new TimeSearch(term.replica(), lane.index(), sinceMillis);
+    this.failures = new Failures(term, this);
+    this.deadLetters = new DeadLetters(term, this, topics);
+
     if (!cursor().released()) {
       waitingFor.addAll(lane.info().parents());
     }
@@ -80,8 +103,25 @@ final class Feed {
     return flows;
   }
 
+  Flow flowAt(long position) {
+    return flows.stream().filter(flow -> flow.range.contains(position)).findAny().orElseThrow();
+  }
+
+  /** How many slices have a single position. */
+  long isolatedSlices() {
+    return flows.stream().filter(flow -> flow.range.width() == 1).count();
+  }
+
+  /**
+   * Whether a slice cannot go on with the lane's messages. A seal would make all the children wait
+   * for it.
+   */
+  boolean isStuck() {
+    return failures.isAnyStuck() || flows.stream().anyMatch(ReplayFlow.class::isInstance);
+  }
+
   boolean isReleased() {
-    return waitingFor.isEmpty();
+    return waitingFor.isEmpty() && (parkedInParents.isEmpty() || cursor().released());
   }
 
   /** Not before its parents are finished, nor while a group that it replaces may hold leases. */
@@ -126,7 +166,9 @@ final class Feed {
   private Flow newFlow(Slice slice, boolean inherited) {
     Double planned = plannedShares.remove(slice.range());
     double share = planned == null ? 1.0 / cursor().slices().size() : planned;
-    return new Flow(term, this, slice, share, inherited);
+    return deadLetters
+        .replayFlowOf(slice, inherited)
+        .orElseGet(() -> new Flow(term, this, slice, share, inherited));
   }
 
   static void end(List<Flow> ended, Map<Long, Flow> byGrant) {
@@ -193,6 +235,30 @@ final class Feed {
     replace(flow, List.of(new Cuts.Piece(flow.range, flow.share)), List.of(worker));
   }
 
+  /**
+   * Gives a position a slice of its own, for this worker. The rest stays with the flow's worker.
+   */
+  void isolate(Flow flow, long position, long worker) {
+    Range range = flow.range;
+    long[] bounds =
+        LongStream.of(range.start(), position, position + 1, range.end()).distinct().toArray();
+    List<Cuts.Piece> pieces =
+        IntStream.range(1, bounds.length)
+            .mapToObj(i -> new Range(bounds[i - 1], bounds[i]))
+            .map(part -> new Cuts.Piece(part, flow.share * part.width() / range.width()))
+            .toList();
+    replace(
+        flow,
+        pieces,
+        pieces.stream().map(it -> it.range().contains(position) ? worker : flow.worker).toList());
+  }
+
+  /** Takes a slice back from its worker, and then proposes a command that includes its reslice. */
+  void regrant(Flow flow, Function<Command.Reslice, Command> command, Runnable committed) {
+    flow.amendment = new Flow.Amendment(command, committed);
+    move(flow, 0);
+  }
+
   /** Stops every slice at one offset, where they can become one. */
   void rejoin() {
     long stop = lane.end();
@@ -234,16 +300,30 @@ final class Feed {
 
   /** Whether the flow will never have anything more to send. */
   boolean isDone(Flow flow) {
-    return lane.isSealed() && flow.handled() == lane.end();
+    return lane.isSealed() && flow.handled() == lane.end() && !(flow instanceof ReplayFlow);
   }
 
   private void reslice(List<Flow> old, List<Slice> slices) {
     old.forEach(Flow::onReplaced);
-    term.proposals()
-        .hurry(
-            new Command.Reslice(
-                lane.id(), group.id(), old.stream().map(flow -> flow.grant).toList(), slices),
-            result -> {});
+    var reslice =
+        new Command.Reslice(
+            lane.id(), group.id(), old.stream().map(flow -> flow.grant).toList(), slices);
+    Flow.Amendment amendment = old.getFirst().amendment;
+    if (amendment == null) {
+      term.proposals().hurry(reslice, _ -> {});
+    } else {
+      term.proposals().hurry(amendment.command().apply(reslice), _ -> amendment.committed().run());
+    }
+  }
+
+  /** Logs an exception to the group's promises. Keys and errors come from clients. */
+  void audit(String event) {
+    LOG.warn(
+        "AUDIT: in group {} ({}), lane {}, {}",
+        group.name(),
+        group.id(),
+        lane.id(),
+        event.replaceAll("\\p{Cntrl}", " "));
   }
 
   NodeReport.OfCursor report() {
@@ -262,7 +342,14 @@ final class Feed {
         flows.stream()
             .map(flow -> new NodeReport.OfSlice(flow.range, flow.handled(), flow.worker))
             .toList();
+    List<NodeReport.OfStuck> stuck = failures.report();
     return new NodeReport.OfCursor(
-        group.id(), Math.round(lag), lagMillis, List.copyOf(waitingFor), slices);
+        group.id(),
+        Math.max(Math.round(lag), stuck.size()),
+        lagMillis,
+        List.copyOf(waitingFor),
+        slices,
+        stuck,
+        deadLetters.report());
   }
 }

@@ -1,5 +1,6 @@
 package dev.braid.broker.group;
 
+import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
@@ -9,14 +10,20 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 
 /** All the reading of one log's lanes, for one term. */
@@ -42,11 +49,15 @@ public final class Feeds {
   private final Balancer balancer;
   private final Recalls recalls;
   private final BacklogThrottle throttle;
+  private final DeadLetterTopics deadLetterTopics;
   private final Map<Long, List<Feed>> byLane = new TreeMap<>();
   private final Map<Long, Flow> byGrant = new LinkedHashMap<>();
 
   /** The feeds that may yet have something to send. */
   private List<Feed> active = List.of();
+
+  /** The feeds that have parked sub-keys, which are not yet their children's. */
+  private List<Feed> parking = List.of();
 
   private long shape = -1;
   private long commitAt;
@@ -59,6 +70,7 @@ public final class Feeds {
     this.gate = new ParentGate(term, this::feedOf);
     this.recalls = new Recalls(term);
     this.throttle = new BacklogThrottle(term);
+    this.deadLetterTopics = new DeadLetterTopics(term);
     this.balancer = new Balancer(term, messagesPerSecond);
   }
 
@@ -89,6 +101,11 @@ public final class Feeds {
     for (Feed feed : active) {
       feed.pump();
     }
+    for (Feed feed : parking) {
+      if (feed.isWaitedOn()) {
+        feed.deadLetters.pump();
+      }
+    }
   }
 
   private void sync(boolean inherited) {
@@ -107,7 +124,7 @@ public final class Feeds {
         if (lane.cursor(group.id()) != null && feedOf(lane.id(), group.id()) == null) {
           byLane
               .computeIfAbsent(lane.id(), id -> new ArrayList<>())
-              .add(new Feed(term, roster, throttle, lane, group));
+              .add(new Feed(term, roster, throttle, deadLetterTopics, lane, group));
         }
       }
     }
@@ -119,6 +136,11 @@ public final class Feeds {
                 feed ->
                     !feed.hasFinished(Range.ALL)
                         || feed.flows().stream().anyMatch(flow -> flow.worker != 0))
+            .toList();
+    parking =
+        byLane.values().stream()
+            .flatMap(List::stream)
+            .filter(feed -> feed.cursor().parking().awaitsChildren())
             .toList();
     for (Feed feed : active) {
       gate.ask(feed);
@@ -171,6 +193,7 @@ public final class Feeds {
             flow.worker != 0 && flow.member() != null && (commit || flow.awaitsFirstLease());
       }
     }
+    parking.forEach(feed -> feed.deadLetters.pump());
     if (leasesDue) {
       term.proposals().want(); // A commit shows that this node still leads.
     }
@@ -199,6 +222,29 @@ public final class Feeds {
     }
   }
 
+  public void onFailed(long worker, Request.Failed failed) {
+    Flow flow = byGrant.get(failed.grant());
+    if (flow != null && flow.worker == worker && !flow.isReplaced()) {
+      flow.feed.failures.onFailure(flow, failed.failure());
+    }
+  }
+
+  public void perform(Operation.OnCursor operation, Consumer<Result> done) {
+    Feed feed = feedOf(operation.lane(), operation.group());
+    if (feed == null) {
+      done.accept(
+          Result.Failed.of(
+              Problem.Code.UNKNOWN_GROUP,
+              "group " + operation.group() + " does not read lane " + operation.lane()));
+      return;
+    }
+    switch (operation) {
+      case Operation.SkipMessage skip -> feed.failures.skip(skip.id(), done);
+      case Operation.DeadLetterMessage it -> feed.failures.deadLetter(it.id(), done);
+      case Operation.ReleaseSubKey release -> feed.deadLetters.release(release, done);
+    }
+  }
+
   private void proceed(Flow flow) {
     if (flow.feed.isDone(flow)) {
       flow.feed.commit(flow);
@@ -220,6 +266,25 @@ public final class Feeds {
     gate.onFinished(finished);
   }
 
+  /**
+   * Dead letters for this log's lanes go to its {@code intake}, and are read by its {@code reader}.
+   */
+  public void onDeadLetters(
+      int from,
+      PeerMessage.OfDeadLetters message,
+      BiConsumer<Client, Request.Append> intake,
+      BiConsumer<Operation.ReadLane, Consumer<Result>> reader) {
+    switch (message) {
+      case PeerMessage.AwaitInherited question -> gate.onAwaitInherited(from, question);
+      case PeerMessage.Inherited it ->
+          Optional.ofNullable(feedOf(it.parent(), it.group()))
+              .ifPresent(feed -> feed.deadLetters.onInherited(it.child()));
+      case PeerMessage.AppendDeadLetters append -> deadLetterTopics.onAppend(from, append, intake);
+      case PeerMessage.ReadDeadLetters read -> deadLetterTopics.onRead(from, read, reader);
+      case PeerMessage.DeadLettersAnswer it -> deadLetterTopics.end(it.call(), it.result());
+    }
+  }
+
   public void onWasRead(PeerMessage.WasRead read) {
     Feed feed = feedOf(read.lane(), read.group());
     if (feed != null) {
@@ -235,7 +300,7 @@ public final class Feeds {
     for (Feed feed : feedsOf(lane.id())) {
       Team team = feed.team();
       if (team.lastingCostNanos() > slowest.costNanos()
-          && (!ifHelped || team.couldRead(extraLanes(lane)))) {
+          && (!ifHelped || (team.couldRead(extraLanes(lane)) && !feed.isStuck()))) {
         slowest = new Readers(team.lastingCostNanos(), team.spareWorkers());
       }
     }
@@ -271,6 +336,7 @@ public final class Feeds {
         .allMatch(
             feed ->
                 feed.isReleased()
+                    && !feed.isStuck()
                     && feed.flows().stream()
                         .allMatch(
                             flow ->

@@ -3,6 +3,7 @@ package dev.braid.broker.group;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.broker.cluster.Client;
+import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.PageReader;
 import dev.braid.broker.lane.PageRequest;
 import dev.braid.broker.lane.Slice;
@@ -14,6 +15,7 @@ import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The sending of one slice to its worker, under credit and a lease.
@@ -28,7 +30,7 @@ import java.util.List;
  * answer only statuses that came while this node was known to lead, and a new leader waits out a
  * whole lease; so a deposed leader cannot keep a second worker going.
  */
-final class Flow {
+sealed class Flow permits ReplayFlow {
   private enum State {
     ACTIVE,
 
@@ -54,6 +56,9 @@ final class Flow {
   private static final long PAUSING_NANOS = 60 * Clock.MILLISECOND;
   private static final long STUCK_NANOS = 100 * Clock.MILLISECOND;
 
+  /** Turns the reslice that ends a flow into a command that does more, and hears of its commit. */
+  record Amendment(Function<Command.Reslice, Command> command, Runnable committed) {}
+
   final long grant;
   final Range range;
   final long worker;
@@ -71,6 +76,9 @@ final class Flow {
 
   /** The highest offset that has been proposed as its progress. */
   private long committed;
+
+  /** Null for a plain reslice. */
+  Amendment amendment;
 
   long cutAgainAt;
 
@@ -216,7 +224,7 @@ final class Flow {
    * Tells the worker of the slice, if its present connection has not been told. False if it cannot
    * be.
    */
-  private boolean announce() {
+  boolean announce() {
     Member member = member();
     if (member == null
         || (state != State.ACTIVE && state != State.RECALLING)
@@ -224,7 +232,7 @@ final class Flow {
       return false;
     } else if (client != member.client()) {
       client = member.client();
-      client.send(new Reply.Assign(grant, feed.lane.id(), range, handled));
+      client.send(assignment());
       received = handled;
       leasedStamp = 0;
       knownToWorker = false;
@@ -232,6 +240,30 @@ final class Flow {
       rewindTo(handled);
     }
     return true;
+  }
+
+  Reply.Assign assignment() {
+    return new Reply.Assign(
+        grant,
+        feed.lane.id(),
+        range,
+        handled,
+        feed.failures.attemptsOf(this),
+        feed.deadLetters.parkedIn(range));
+  }
+
+  /** The offset of its oldest unhandled message, as its worker numbers them. */
+  long nextOffset() {
+    return handled;
+  }
+
+  /** The reslice that ends it, changed so as to pass over that message. */
+  Command skipping(Command.Reslice reslice) {
+    List<Slice> slices =
+        reslice.slices().stream()
+            .map(it -> new Slice(0, it.range(), handled + 1, it.worker()))
+            .toList();
+    return new Command.Reslice(reslice.lane(), reslice.group(), reslice.grants(), slices);
   }
 
   /**

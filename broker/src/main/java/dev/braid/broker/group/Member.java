@@ -1,6 +1,7 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
+import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Request;
 
@@ -68,6 +69,10 @@ public final class Member {
 
   boolean isConnected(long now) {
     return client.isOpen() && now - latest.at < SILENT_NANOS;
+  }
+
+  HandlerHealth health() {
+    return status().health();
   }
 
   double busy() {

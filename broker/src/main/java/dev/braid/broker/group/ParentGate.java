@@ -2,11 +2,14 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -71,8 +74,10 @@ final class ParentGate {
             : parent.hasFinished(question.range());
     if (finished) {
       long child = question.child();
+      List<ParkedSubKey> parked = parent == null ? List.of() : parent.cursor().parking().subKeys();
       var answer =
-          new PeerMessage.Finished(Ids.logOf(child), question.parent(), question.group(), child);
+          new PeerMessage.Finished(
+              Ids.logOf(child), question.parent(), question.group(), child, parked);
       term.node().peers().send(from, answer);
     }
     // With no feed, the log has yet to adopt the group, or has dropped it.
@@ -90,15 +95,37 @@ final class ParentGate {
 
   /**
    * What the parent's log has committed stays true, so delivery need not wait for this log to
-   * record it.
+   * record it; unless sub-keys are parked, which workers must be told with their grants.
    */
   void onFinished(PeerMessage.Finished finished) {
     Feed child = feeds.of(finished.child(), finished.group());
-    if (child != null && child.waitingFor.remove(finished.parent()) && child.isReleased()) {
+    if (child == null || !child.waitingFor.remove(finished.parent())) {
+      return;
+    }
+    child.parkedInParents.addAll(
+        new Parking(finished.parked(), false).within(child.lane.info().range()));
+    if (child.waitingFor.isEmpty()) {
       term.mark("group.released");
-      term.proposals().add(new Command.Release(finished.child(), finished.group()));
+      term.proposals()
+          .add(
+              new Command.Release(
+                  finished.child(), finished.group(), List.copyOf(child.parkedInParents)));
       child.pump();
       answer();
+    }
+  }
+
+  /** Tells a parent that it may be retired, once its child no longer needs to ask it. */
+  void onAwaitInherited(int from, PeerMessage.AwaitInherited question) {
+    Feed child = feeds.of(question.child(), question.group());
+    if (child == null ? term.lanes().isGone(question.child()) : child.cursor().released()) {
+      long parent = question.parent();
+      term.node()
+          .peers()
+          .send(
+              from,
+              new PeerMessage.Inherited(
+                  Ids.logOf(parent), question.child(), question.group(), parent));
     }
   }
 }

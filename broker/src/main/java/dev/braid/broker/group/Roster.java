@@ -60,6 +60,7 @@ public final class Roster {
                   member.id(),
                   status.name(),
                   member.isLive(node.nanos()),
+                  status.health(),
                   status.busy(),
                   status.costNanos()));
         }

@@ -2,6 +2,7 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Request;
 import java.util.Collection;
@@ -117,12 +118,34 @@ public final class Team {
     return chosen.map(Member::id).orElse(0L);
   }
 
+  /**
+   * A worker to try a failing message on, at random so that an outage does not herd every slice to
+   * one; or 0 if there is no other.
+   */
+  long another(long worker, Random random) {
+    List<Member> others = live().stream().filter(member -> member.id() != worker).toList();
+    List<Member> succeeding = others.stream().filter(Team::isSucceeding).toList();
+    List<Member> choice = succeeding.isEmpty() ? others : succeeding;
+    return choice.isEmpty() ? 0 : choice.get(random.nextInt(choice.size())).id();
+  }
+
+  private static boolean isSucceeding(Member member) {
+    return member.health() == HandlerHealth.SUCCEEDING;
+  }
+
+  /** A worker that fails everything is given no work, unless the fault may be everyone's. */
+  private static List<Member> withoutBroken(List<Member> members) {
+    return members.stream().anyMatch(Team::isSucceeding)
+        ? members.stream().filter(member -> member.health() != HandlerHealth.FAILING).toList()
+        : members;
+  }
+
   private void refresh() {
     long now = clock.nanos();
     if (now >= refreshAt) {
       refreshAt = now + REFRESH_NANOS;
       members.values().removeIf(member -> now - member.heardAt() > 2 * Limits.LEASE_NANOS);
-      live = members.values().stream().filter(member -> member.isLive(now)).toList();
+      live = withoutBroken(members.values().stream().filter(member -> member.isLive(now)).toList());
       spareWorkers = (int) live.stream().filter(member -> member.busy() < SPARE_BELOW).count();
       long[] costs =
           live.stream()

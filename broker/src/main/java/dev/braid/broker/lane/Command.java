@@ -4,6 +4,7 @@ import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.List;
@@ -80,9 +81,9 @@ public sealed interface Command {
   @Tag(5)
   record Opened(long reservation) implements Command {}
 
-  /** The group has finished all the lane's parents. */
+  /** The group has finished all the lane's parents, in which it left these sub-keys parked. */
   @Tag(6)
-  record Release(long lane, int group) implements Command {}
+  record Release(long lane, int group, List<ParkedSubKey> parked) implements Command {}
 
   /** A slice's progress, fenced by its grant. */
   @Tag(7)
@@ -106,4 +107,9 @@ public sealed interface Command {
   /** Forgets the producers that have been silent for a whole window. */
   @Tag(11)
   record Forget(long windowMillis) implements Command {}
+
+  /** Changes a group's parked sub-keys; if with a reslice, then only if that applies. */
+  @Tag(20)
+  record ChangeParking(long lane, int group, Optional<Reslice> reslice, Parking.Change change)
+      implements Command {}
 }

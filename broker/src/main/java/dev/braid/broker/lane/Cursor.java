@@ -2,11 +2,13 @@ package dev.braid.broker.lane;
 
 import static dev.braid.protocol.Invariant.check;
 
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /**
  * One group's committed place in one lane.
@@ -15,19 +17,57 @@ import java.util.function.LongSupplier;
  * @param sinceMillis messages that are older than this are skipped
  * @param slices in range order; they cover the lane
  */
-public record Cursor(int group, boolean released, long sinceMillis, List<Slice> slices) {
-  /** Everything below this has been handled. */
+public record Cursor(
+    int group, boolean released, long sinceMillis, List<Slice> slices, Parking parking) {
+  /** Everything below this has been handled, or is in the dead-letter topic. */
   public long offset() {
-    return slices.stream().mapToLong(Slice::offset).min().orElseThrow();
+    return LongStream.concat(
+            slices.stream().mapToLong(Slice::offset),
+            parking.subKeys().stream().mapToLong(ParkedSubKey::offset))
+        .min()
+        .orElseThrow();
   }
 
-  public boolean hasReached(long offset, Range range) {
+  /** The offset of the slice that covers a position. */
+  public long offsetAt(long position) {
     return slices.stream()
-        .allMatch(slice -> slice.offset() >= offset || !slice.range().overlaps(range));
+        .filter(slice -> slice.range().contains(position))
+        .findAny()
+        .orElseThrow()
+        .offset();
   }
 
-  Cursor release() {
-    return new Cursor(group, true, sinceMillis, slices);
+  /** With any sub-key parked, every range waits for the whole lane, so that the list is final. */
+  public boolean hasReached(long offset, Range range) {
+    Range awaited = parking.isEmpty() ? range : Range.ALL;
+    return parking.isSettledAt(offset)
+        && slices.stream()
+            .allMatch(slice -> slice.offset() >= offset || !slice.range().overlaps(awaited));
+  }
+
+  /**
+   * Workers may hold its slices already, with no word of the parked sub-keys. They have been sent
+   * nothing, so new grants need not wait for their leases.
+   */
+  Cursor release(List<ParkedSubKey> parked, LongSupplier newGrant) {
+    if (released || parked.isEmpty()) {
+      return new Cursor(group, true, sinceMillis, slices, parking);
+    }
+    Cursor regranted = reslice(slices.stream().map(Slice::grant).toList(), slices, newGrant);
+    return new Cursor(
+        group, true, sinceMillis, regranted.slices, Parking.inheriting(parked, offset()));
+  }
+
+  /** No sub-key is released from a lane that the group has finished: its children have the list. */
+  Cursor changeParking(Command.ChangeParking command, boolean finished, LongSupplier newId) {
+    Cursor resliced =
+        command.reslice().map(it -> reslice(it.grants(), it.slices(), newId)).orElse(this);
+    if ((command.reslice().isPresent() && resliced == this)
+        || (finished && command.change() instanceof Parking.Release)) {
+      return this;
+    }
+    return new Cursor(
+        group, released, sinceMillis, resliced.slices, parking.apply(command.change(), newId));
   }
 
   Cursor advance(long grant, long offset) {
@@ -37,7 +77,7 @@ public record Cursor(int group, boolean released, long sinceMillis, List<Slice> 
             slice.grant() == grant && offset > slice.offset()
                 ? new Slice(grant, slice.range(), offset, slice.worker())
                 : slice);
-    return new Cursor(group, released, sinceMillis, next);
+    return new Cursor(group, released, sinceMillis, next, parking);
   }
 
   /** Unchanged, if the grants are not those of adjacent slices. */
@@ -57,6 +97,6 @@ public record Cursor(int group, boolean released, long sinceMillis, List<Slice> 
         slice ->
             old.add(
                 new Slice(newGrant.getAsLong(), slice.range(), slice.offset(), slice.worker())));
-    return new Cursor(group, released, sinceMillis, next);
+    return new Cursor(group, released, sinceMillis, next, parking);
   }
 }

@@ -33,7 +33,8 @@ final class Grants {
         long since = sinceMillis(lane, group, nowMillis);
         long offset = since == GroupSettings.END ? lane.end() : lane.index().offsetBefore(since);
         Slice whole = new Slice(next(), lane.info().range(), offset, workerOf(group, readers));
-        lane.cursors.put(group.id(), new Cursor(group.id(), released, since, List.of(whole)));
+        lane.cursors.put(
+            group.id(), new Cursor(group.id(), released, since, List.of(whole), Parking.NONE));
       }
     }
   }

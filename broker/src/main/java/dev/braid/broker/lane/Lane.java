@@ -112,9 +112,11 @@ public final class Lane {
     return seal != null;
   }
 
-  /** Whether nothing is left of it but its record. */
+  /** Whether nothing is left of it but its record: no message, and no parked sub-key to pass on. */
   public boolean isSpent() {
-    return isSealed() && index.start() == end();
+    return isSealed()
+        && index.start() == end()
+        && cursors.values().stream().noneMatch(cursor -> cursor.parking().awaitsChildren());
   }
 
   public Optional<Seal> seal() {

@@ -169,7 +169,7 @@ public final class Lanes {
   }
 
   private long apply(Command command) {
-    shape += command instanceof Command.Advance ? 0 : 1;
+    shape += isProgress(command) ? 0 : 1;
     switch (command) {
       case Command.Reserve reserve -> {
         return ids.reserve(reserve);
@@ -180,7 +180,9 @@ public final class Lanes {
       case Command.Adopt adopt -> adopt(adopt);
       case Command.Open open -> open(open);
       case Command.Opened opened -> openings.remove(opened.reservation());
-      case Command.Release it -> update(it.lane(), it.group(), Cursor::release);
+      case Command.Release it ->
+          update(it.lane(), it.group(), cursor -> cursor.release(it.parked(), grants::next));
+      case Command.ChangeParking it -> changeParking(it);
       case Command.Advance it ->
           update(it.lane(), it.group(), cursor -> cursor.advance(it.grant(), it.offset()));
       case Command.Reslice it ->
@@ -204,6 +206,23 @@ public final class Lanes {
       find(trim.lane())
           .ifPresent(lane -> lane.index().trim(Math.min(trim.offset(), lane.readByAll())));
     }
+  }
+
+  private static boolean isProgress(Command command) {
+    return command instanceof Command.Advance
+        || (command instanceof Command.ChangeParking change && change.reslice().isEmpty());
+  }
+
+  private void changeParking(Command.ChangeParking command) {
+    Lane lane = lanes.get(command.lane());
+    update(
+        command.lane(),
+        command.group(),
+        cursor ->
+            cursor.changeParking(
+                command,
+                lane.isSealed() && cursor.hasReached(lane.end(), Range.ALL),
+                grants::next));
   }
 
   private void update(long lane, int group, UnaryOperator<Cursor> change) {

@@ -64,6 +64,8 @@ public final class Dispatcher {
               progress.grant(), leader -> leader.feeds().onProgress(session.worker, progress));
       case Request.Return returned ->
           withLeader(returned.grant(), leader -> leader.feeds().onReturn(session.worker, returned));
+      case Request.Failed failed ->
+          withLeader(failed.grant(), leader -> leader.feeds().onFailed(session.worker, failed));
       case Request.Status status -> onStatus(session, status);
       case Request.Call call ->
           operations.perform(

@@ -131,12 +131,16 @@ final class Leader {
       case PeerMessage.Expire expire -> housekeeper.expiry().onExpire(from, expire);
       case PeerMessage.Expired expired -> housekeeper.expiry().onExpired(expired);
       case PeerMessage.WasRead read -> feeds.onWasRead(read);
+      case PeerMessage.OfDeadLetters it ->
+          feeds.onDeadLetters(from, it, this::onAppend, this::read);
     }
   }
 
   void perform(Operation.OnLane operation, Consumer<Result> done) {
     if (operation instanceof Operation.ReadLane read) {
       read(read, done);
+    } else if (operation instanceof Operation.OnCursor onCursor) {
+      feeds.perform(onCursor, done);
     } else {
       planner.manualSeals().perform(operation, done);
     }

@@ -2,6 +2,7 @@ package dev.braid.broker.seal;
 
 import dev.braid.broker.group.Feeds;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
@@ -152,11 +153,17 @@ final class Merges {
   private List<List<Lane>> rows(List<Lane> fragments, Predicate<Lane> test) {
     List<List<Lane>> rows = new ArrayList<>();
     double heat = 0;
+    int parked = 0;
     for (Lane lane : fragments) {
       if (isHome(lane) && test.test(lane)) {
         heat += calms.get(lane.id()).heat;
-        if (rows.isEmpty() || heat > MERGED || !adjoins(rows.getLast().getLast(), lane)) {
+        parked += mostParked(lane);
+        if (rows.isEmpty()
+            || heat > MERGED
+            || parked > Parking.MAX_SUB_KEYS
+            || !adjoins(rows.getLast().getLast(), lane)) {
           rows.add(new ArrayList<>());
+          parked = mostParked(lane);
           heat = calms.get(lane.id()).heat;
         }
         rows.getLast().add(lane);
@@ -164,6 +171,10 @@ final class Merges {
     }
     rows.removeIf(row -> row.size() < 2);
     return rows;
+  }
+
+  private static int mostParked(Lane lane) {
+    return lane.cursors().stream().mapToInt(it -> it.parking().subKeys().size()).max().orElse(0);
   }
 
   static boolean adjoins(Lane left, Lane right) {

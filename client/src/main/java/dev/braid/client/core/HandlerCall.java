@@ -26,6 +26,11 @@ public final class HandlerCall {
   State state = State.FREE;
   long beganAt;
 
+  /** Its place among the worker's calls, and that of the latest to have succeeded when it began. */
+  long number;
+
+  long latestSuccess;
+
   HandlerCall() {}
 
   public int size() {

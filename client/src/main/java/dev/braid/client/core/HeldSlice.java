@@ -1,6 +1,8 @@
 package dev.braid.client.core;
 
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
 
@@ -29,12 +31,14 @@ final class HeldSlice {
   }
 
   final long grant;
+  final ParkedFilter parked;
   final PageQueue pages;
   final Unfinished unfinished = new Unfinished();
 
   /** Unfinished messages whose predecessors have been handled, and that have never failed. */
   final ArrayDeque<Pending> unblocked = new ArrayDeque<>();
 
+  private final Reply.Assign assign;
   private State state = State.ACTIVE;
   private long drainingSince;
 
@@ -65,10 +69,19 @@ final class HeldSlice {
   private long unreportedBytes;
   private long reportedMark = -1;
 
-  HeldSlice(long grant, long offset, long now) {
-    this.grant = grant;
-    this.pages = new PageQueue(offset);
+  HeldSlice(Reply.Assign assign, long now) {
+    this.grant = assign.grant();
+    this.assign = assign;
+    this.parked = new ParkedFilter(assign.parked());
+    this.pages = new PageQueue(assign.offset());
     this.leasedAt = now;
+  }
+
+  /** Adds the failures under earlier grants, which are known only for the slice's first message. */
+  Delivery withEarlierAttempts(Delivery delivery) {
+    return assign.attempts() > 0 && delivery.offset() == assign.offset()
+        ? delivery.afterFailures(assign.attempts())
+        : delivery;
   }
 
   State state() {

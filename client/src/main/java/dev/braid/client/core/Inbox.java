@@ -1,7 +1,12 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Failure;
+import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -35,6 +40,7 @@ public final class Inbox {
   private final Reports reports;
   private final HandlerTimer timer;
   private final Scheduler scheduler;
+  private final CallOutcomes outcomes = new CallOutcomes();
   private final Map<Long, HeldSlice> slices = new LinkedHashMap<>();
 
   /**
@@ -60,21 +66,48 @@ public final class Inbox {
    * caller must end it with {@link #succeed}, {@link #fail} or {@link #cancel}.
    */
   public synchronized HandlerCall begin() {
-    return scheduler.mayBegin() ? scheduler.begin(clock.nanos()) : null;
+    HandlerCall call = scheduler.mayBegin() ? scheduler.begin(clock.nanos()) : null;
+    if (call != null) {
+      outcomes.onBegun(call);
+    }
+    return call;
   }
 
   /** The handler has returned. Says whether another call may be able to begin. */
   public synchronized boolean succeed(HandlerCall call) {
     long now = clock.nanos();
+    outcomes.onSucceeded(call, now);
     scheduler.onHandled(call, now);
     return afterCall(call, now);
   }
 
   /** The handler has thrown. Says whether another call may be able to begin. */
-  public synchronized boolean fail(HandlerCall call) {
+  public synchronized boolean fail(HandlerCall call, Throwable error) {
     long now = clock.nanos();
+    if (call.size() == 1 && call.state != HandlerCall.State.TIMED_OUT) {
+      outcomes.onFailedAlone(call, call.messages.get(0), now);
+      reportFailure(call.messages.get(0), error);
+    }
     scheduler.onFailed(call, now);
     return afterCall(call, now);
+  }
+
+  /**
+   * The leader hears only of a message that holds up its slice, and only once a retry has failed.
+   */
+  private void reportFailure(Pending message, Throwable error) {
+    Delivery delivery = message.delivery;
+    if (delivery.attempt() > 1 && message == message.slice.unfinished.first()) {
+      var failure =
+          new Failure(
+              delivery.offset(),
+              delivery.id(),
+              SubKey.of(delivery.message()),
+              delivery.attempt(),
+              message.countedFailures,
+              error.toString());
+      reports.send(message.slice.node, new Request.Failed(message.slice.grant, failure));
+    }
   }
 
   /** The handler was not called. */
@@ -106,8 +139,7 @@ public final class Inbox {
       return;
     }
     HeldSlice slice =
-        slices.computeIfAbsent(
-            assign.grant(), grant -> new HeldSlice(grant, assign.offset(), clock.nanos()));
+        slices.computeIfAbsent(assign.grant(), grant -> new HeldSlice(assign, clock.nanos()));
     slice.node = node;
     shareBuffer();
     reports.send(node, slice.report());
@@ -136,7 +168,11 @@ public final class Inbox {
       return;
     }
     long before = slice.bytes();
-    slice.pages.add(deliver.page());
+    try {
+      slice.pages.add(slice.parked.apply(deliver.page()));
+    } catch (MalformedException damaged) {
+      return; // Its leader sends it again.
+    }
     scheduler.charge(slice.bytes() - before);
     if (deliver.urgent()) {
       slice.reportOnReaching(deliver.page().to());
@@ -263,6 +299,10 @@ public final class Inbox {
 
   synchronized long busyNanos() {
     return timer.busyNanos(clock.nanos());
+  }
+
+  synchronized HandlerHealth health() {
+    return outcomes.health(clock.nanos());
   }
 
   synchronized boolean isStuck() {

@@ -72,7 +72,7 @@ final class PageQueue {
     Pending message = null;
     if (delivery.offset() >= consumed) {
       consumed = delivery.offset() + 1;
-      message = new Pending(slice, delivery, reader.recordBytes());
+      message = new Pending(slice, slice.withEarlierAttempts(delivery), reader.recordBytes());
       unfinished.add(message, reader);
     }
     if (!reader.hasNext()) {

@@ -33,6 +33,17 @@ final class Pending {
   /** When it may be tried again, once it has failed alone. */
   long retryAt;
 
+  /**
+   * How many calls have failed on it alone under this grant, and how many of those {@link
+   * CallOutcomes} counts.
+   */
+  int failures;
+
+  int countedFailures;
+
+  /** How many calls had begun when it last failed. */
+  long callsAtFailure;
+
   Pending(HeldSlice slice, Delivery delivery, int bytes) {
     this.slice = slice;
     this.delivery = delivery;
@@ -49,10 +60,5 @@ final class Pending {
         "a sub-key is in one call at a time");
     call = messages;
     messages.add(this);
-  }
-
-  /** How many calls have failed on it alone. */
-  int failures() {
-    return delivery.attempt() - 1;
   }
 }

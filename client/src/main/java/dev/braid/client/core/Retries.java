@@ -48,14 +48,16 @@ final class Retries {
 
   /** Every message that is itself at fault comes through here, once for each attempt. */
   private void onFailedAlone(Pending message, long now) {
-    message.slice.failingSubKeys += message.failures() == 0 ? 1 : 0;
-    message.retryAt = now + (FIRST_BACKOFF_NANOS << Math.min(message.failures(), MAX_DOUBLINGS));
-    message.delivery = message.delivery.nextAttempt();
+    message.slice.failingSubKeys += message.failures == 0 ? 1 : 0;
+    message.retryAt =
+        now + (FIRST_BACKOFF_NANOS << Math.min(message.delivery.attempt() - 1, MAX_DOUBLINGS));
+    message.delivery = message.delivery.afterFailures(1);
+    message.failures++;
     backingOff.add(message);
   }
 
   void onHandled(Pending message) {
-    message.slice.failingSubKeys -= message.failures() > 0 ? 1 : 0;
+    message.slice.failingSubKeys -= message.failures > 0 ? 1 : 0;
   }
 
   /** A message of a failed call is free to be tried again. */
@@ -75,7 +77,7 @@ final class Retries {
     int limit = 0;
     for (Iterator<Pending> all = suspects.iterator(); all.hasNext(); ) {
       Pending message = all.next();
-      if (!message.slice.mayCall(now) || (isAtLimit(message.slice) && message.failures() == 0)) {
+      if (!message.slice.mayCall(now) || (isAtLimit(message.slice) && message.failures == 0)) {
         continue;
       }
       limit = call.isEmpty() ? message.batchLimit : limit;

@@ -259,6 +259,7 @@ public final class WorkerCore implements Link.Listener {
 
   private boolean isNews(Request.Status status) {
     return status.taking() != broadcast.taking()
+        || status.health() != broadcast.health()
         || status.slices() != broadcast.slices()
         || Math.abs(status.busy() - broadcast.busy()) >= NEWSWORTHY_BUSY;
   }
@@ -271,6 +272,7 @@ public final class WorkerCore implements Link.Listener {
         spec.name(),
         loop.nanos(),
         !paused && !inbox.isStuck(),
+        inbox.health(),
         inbox.costNanos(),
         busy,
         inbox.size(),
@@ -295,8 +297,9 @@ public final class WorkerCore implements Link.Listener {
   private void report(int node, Request request) {
     Link link = links.to(node);
     if (link != null) {
-      if (!toldAt.containsKey(node)) {
-        tell(node, status()); // A new connection must say whose it is.
+      // A new connection must say whose it is, and a failure is judged by the worker's health.
+      if (!toldAt.containsKey(node) || request instanceof Request.Failed) {
+        tell(node, status());
       }
       link.send(request);
     }

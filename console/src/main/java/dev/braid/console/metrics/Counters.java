@@ -33,6 +33,12 @@ final class Counters {
     name("intake.redirected", "redirected.appends", "Appends sent on from a sealed lane.");
     name("intake.pushed_back", "pushed.back.appends", "Appends refused for now, to be retried.");
     name("intake.bad_stamp", "expired.appends", "Appends stamped too far from their log's clock.");
+
+    name("group.skipped", "skipped.messages", "Stuck messages that an operator skipped.");
+    name(
+        "group.parked",
+        "parkings",
+        "Stuck messages that were dead-lettered, parking their sub-keys.");
     name("log.elected", "elections", "Elections that this node has won.");
     name("log.file_repaired", "repairs", "Damaged files that were fetched again from a peer.");
     name("node.connection_refused", "refused.connections", "Connections ended for a fault.");

@@ -4,18 +4,22 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingDouble;
 
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.NodeReport.HotKey;
 import dev.braid.protocol.model.NodeReport.OfCursor;
 import dev.braid.protocol.model.NodeReport.OfLane;
 import dev.braid.protocol.model.NodeReport.OfReplica;
+import dev.braid.protocol.model.NodeReport.OfStuck;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.TopicInfo;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,6 +34,9 @@ final class Gauges {
   private static final double HOT_MESSAGES_PER_SECOND = 1_000;
 
   private static final int HOT_KEYS = 3;
+
+  /** So many of a group's stuck messages get a series of their own. */
+  private static final int STUCK_MESSAGES = 3;
 
   private final boolean ready;
   private final ClusterView view;
@@ -139,6 +146,44 @@ final class Gauges {
     gauge("group.parent.lag.messages", tags, lag(inParents), "Those that are in sealed lanes.");
     gauge("group.waiting.lanes", tags, waiting, "Lanes that wait for a parent to be finished.");
     gauge("group.workers", tags, workers, "Workers that are connected to this node.");
+    failures(tags, group, all, inParents);
+  }
+
+  private void failures(Tags tags, GroupInfo group, List<OfCursor> all, List<OfCursor> inParents) {
+    long failing =
+        report.workers().stream()
+            .filter(it -> it.group() == group.id() && it.health() == HandlerHealth.FAILING)
+            .count();
+    long parked = all.stream().mapToLong(cursor -> cursor.parked().size()).sum();
+    gauge("group.failing.workers", tags, failing, "Workers that throw on every new message.");
+    gauge("group.stuck.messages", tags, stuck(all).count(), "Messages that keep failing.");
+    gauge(
+        "group.parent.stuck.messages",
+        tags,
+        stuck(inParents).count(),
+        "Those that are in sealed lanes.");
+    gauge("group.parked.sub.keys", tags, parked, "Sub-keys that go to the dead-letter topic.");
+    stuck(all)
+        .sorted(Comparator.comparingLong(OfStuck::millis).reversed())
+        .limit(STUCK_MESSAGES)
+        .forEach(it -> stuckMessage(tags, it));
+  }
+
+  /** Only the exception's class is a label, since its message may differ at each attempt. */
+  private void stuckMessage(Tags group, OfStuck stuck) {
+    Failure failure = stuck.failure();
+    Tags tags =
+        group
+            .and("id", failure.id().toString())
+            .and("key", failure.subKey().key())
+            .and("sub_key", failure.subKey().subKey())
+            .and("offset", Long.toString(failure.offset()))
+            .and("exception", failure.error().split(":", 2)[0]);
+    gauge("group.stuck.seconds", tags, stuck.millis() / 1e3, "How long a message has been stuck.");
+  }
+
+  private static Stream<OfStuck> stuck(List<OfCursor> cursors) {
+    return cursors.stream().flatMap(cursor -> cursor.stuck().stream());
   }
 
   private static List<OfCursor> cursors(GroupInfo group, Stream<OfLane> lanes) {

@@ -81,6 +81,38 @@ export function showTrace({ lanes, messages, complete }) {
   );
 }
 
+function failures({ stuck, parked, dead_letters: policy }) {
+  const subKey = [
+    ["Key", (row) => row.key.slice(0, 64)],
+    ["Sub-key", (row) => row.sub_key.slice(0, 64)],
+    ["Lane", (row) => row.lane, "number"],
+  ];
+  const error = ["Error", (row) => element("code", "", row.error), "prose"];
+  const stuckColumns = [
+    ["Stuck message", (row) => span("bad", row.id)],
+    ...subKey,
+    ["Offset", (row) => `${row.replayed ? "dead letter " : ""}${row.offset}`, "number"],
+    ["Attempts", (row) => row.attempts, "number"],
+    ["For", (row) => text.seconds(row.seconds), "number"],
+    error,
+  ];
+  const parkedColumns = [
+    ["Dead letters", (row) => span("warn", `${text.count(row.letters)} ${row.state.toLowerCase()}`)],
+    ...subKey,
+    error,
+  ];
+  return [
+    stuck.length > 0 ? table(stuck, stuckColumns, "") : "",
+    parked.length > 0 ? table(parked, parkedColumns, "") : "",
+    policy ? element("p", "dim", policy) : "",
+  ];
+}
+
+function busy(worker) {
+  if (worker.failing) return span("bad", "failing");
+  return worker.taking ? text.percent(worker.busy) : span("warn", "not taking");
+}
+
 export function groupsPage(groups) {
   const laneColumns = [
     ["Lane", (lane) => lane.lane],
@@ -93,12 +125,13 @@ export function groupsPage(groups) {
   const workerColumns = [
     ["Worker", (worker) => worker.name || worker.id],
     ["Slices", (worker) => worker.slices, "number"],
-    ["Busy", (worker) => (worker.taking ? text.percent(worker.busy) : span("warn", "not taking")), "number"],
+    ["Busy", busy, "number"],
     ["", (worker) => meter(worker.busy), "wide"],
   ];
   const panels = groups.map((lag) =>
     panel(
       span("", `${lag.group.name} · `, verdict(lag), span("dim", ` · ${lag.group.strict ? "strict" : "relaxed"} order`)),
+      ...failures(lag),
       element(
         "div",
         "columns",

@@ -26,12 +26,16 @@ export function deed({ kind, parents, children }) {
 }
 
 /** What a group is waiting for: the oldest sealed lanes that others cannot be read without. */
-export function waiting({ group, lanes: behind }) {
+export function waiting({ group, lanes: behind, stuck, parked }) {
   const held = behind.filter((lane) => lane.waiting_for.length > 0);
   const heldIds = new Set(held.map((lane) => lane.lane));
   const first = [...new Set(held.flatMap((lane) => lane.waiting_for))].filter((id) => !heldIds.has(id));
   if (group.workers === 0) return "has no workers";
   if (group.unanswered_lanes > 0) return `no word from ${plural(group.unanswered_lanes, "lane")}`;
-  if (held.length === 0) return group.lag_seconds < 1 ? "keeping up" : "behind";
-  return `${plural(held.length, "lane")} held for ${lanes(first)}`;
+  const troubles = [
+    stuck.length > 0 && `stuck on ${plural(stuck.length, "message")}`,
+    held.length > 0 && `${plural(held.length, "lane")} held for ${lanes(first)}`,
+    parked.length > 0 && `${plural(parked.length, "sub-key")} parked`,
+  ].filter(Boolean);
+  return troubles.join(", ") || (group.lag_seconds < 1 ? "keeping up" : "behind");
 }

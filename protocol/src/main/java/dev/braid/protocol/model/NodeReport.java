@@ -68,14 +68,35 @@ public record NodeReport(
    * @param waitingFor the parents that the group has yet to finish
    */
   public record OfCursor(
-      int group, long lagMessages, long lagMillis, List<Long> waitingFor, List<OfSlice> slices) {}
+      int group,
+      long lagMessages,
+      long lagMillis,
+      List<Long> waitingFor,
+      List<OfSlice> slices,
+      List<OfStuck> stuck,
+      List<ParkedSubKey> parked) {}
+
+  /**
+   * A message that its slice waits for, since the handler keeps throwing on it.
+   *
+   * @param failure with the counted attempts of all workers together
+   * @param replayed whether it is a dead letter, whose offset is its number
+   * @param millis how long this leader has known of it
+   */
+  public record OfStuck(Failure failure, boolean replayed, long worker, long millis) {}
 
   /** One slice. Its {@code worker} is 0 if it has none. */
   public record OfSlice(Range range, long offset, long worker) {}
 
   /** A worker that is connected to this node. */
   public record OfWorker(
-      int group, long worker, String name, boolean taking, double busy, long costNanos) {}
+      int group,
+      long worker,
+      String name,
+      boolean taking,
+      HandlerHealth health,
+      double busy,
+      long costNanos) {}
 
   /** How often something has happened since the node started. */
   public record Count(String name, long value) {

@@ -16,6 +16,10 @@ public record Range(long start, long end) {
     return Position.keyRange(Position.of(key, ""));
   }
 
+  public static Range only(long position) {
+    return new Range(position, position + 1);
+  }
+
   public long width() {
     return end - start;
   }

@@ -1,7 +1,9 @@
 package dev.braid.protocol.wire;
 
 import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.List;
@@ -20,6 +22,11 @@ public sealed interface Operation {
   /** Done by the leader of the lane's log. It needs no ticket: a lane is sealed only once. */
   sealed interface OnLane extends Operation {
     long lane();
+  }
+
+  /** Changes one group's place in the lane. Answered by {@link Result.Done} once committed. */
+  sealed interface OnCursor extends OnLane {
+    int group();
   }
 
   /** Answered by a {@link Result.TopicMap} that reflects every command answered before it. */
@@ -67,6 +74,15 @@ public sealed interface Operation {
   @Tag(16)
   record DrainNode(int node, boolean draining) implements OnController {}
 
+  /**
+   * Gives a group a dead-letter topic, which is created if need be, or changes its attempts.
+   *
+   * @param attempts as in {@link DeadLetterPolicy}
+   */
+  @Tag(19)
+  record SetDeadLetters(String topic, String group, String deadLetterTopic, int attempts)
+      implements OnController {}
+
   /** Answered by {@link Result.Done} once the lane is sealed. */
   @Tag(20)
   record SplitLane(long lane, int ways) implements OnLane {}
@@ -86,4 +102,20 @@ public sealed interface Operation {
    */
   @Tag(23)
   record ReadLane(long lane, Range range, long offset) implements OnLane {}
+
+  /** Passes over a message that the group is stuck on. */
+  @Tag(30)
+  record SkipMessage(long lane, int group, MessageId id) implements OnCursor {}
+
+  /** Sends a message that the group is stuck on to its dead-letter topic, and parks its sub-key. */
+  @Tag(31)
+  record DeadLetterMessage(long lane, int group, MessageId id) implements OnCursor {}
+
+  /**
+   * Replays a parked sub-key's dead letters to the group, and then resumes its live messages.
+   *
+   * @param from the dead letters with lower numbers are discarded
+   */
+  @Tag(32)
+  record ReleaseSubKey(long lane, int group, long parked, long from) implements OnCursor {}
 }

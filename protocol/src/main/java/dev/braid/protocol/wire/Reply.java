@@ -5,6 +5,7 @@ import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.model.SubKey;
 import java.util.List;
 
 /** What a node sends to a client. */
@@ -39,9 +40,15 @@ public sealed interface Reply {
   @Tag(6)
   record Answer(long id, Result result) implements Reply {}
 
-  /** Gives the worker a slice, from an offset. Sent again, with the same grant, by a new leader. */
+  /**
+   * Gives the worker a slice, from an offset. Sent again, with the same grant, by a new leader.
+   *
+   * @param attempts how often the message at that offset has failed under earlier grants
+   * @param parked the sub-keys whose messages count as handled without a call
+   */
   @Tag(7)
-  record Assign(long grant, long lane, Range range, long offset) implements Reply {}
+  record Assign(long grant, long lane, Range range, long offset, int attempts, List<SubKey> parked)
+      implements Reply {}
 
   /** The worker may handle these slices until a lease's length after its own {@code stampNanos}. */
   @Tag(8)

@@ -2,6 +2,8 @@ package dev.braid.protocol.wire;
 
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.Failure;
+import dev.braid.protocol.model.HandlerHealth;
 import java.util.Optional;
 
 /** What a client sends to a node. The first frame of a connection must be {@link Hello}. */
@@ -78,6 +80,7 @@ public sealed interface Request {
       String name,
       long stampNanos,
       boolean taking,
+      HandlerHealth health,
       long costNanos,
       double busy,
       int slices,
@@ -116,4 +119,8 @@ public sealed interface Request {
    */
   @Tag(15)
   record Tunnel(int node) implements Request {}
+
+  /** The handler has thrown on the slice's oldest unhandled message. */
+  @Tag(20)
+  record Failed(long grant, Failure failure) implements Request {}
 }

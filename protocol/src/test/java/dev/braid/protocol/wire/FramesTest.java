@@ -10,6 +10,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.model.SubKey;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -71,7 +72,10 @@ class FramesTest {
 
   @Test
   void aWorkersFramesArePinned() {
-    pinned(Reply.CODEC, new Reply.Assign(9, 2, new Range(0, 64), 3), "07 12 04 00 8001 06");
+    pinned(
+        Reply.CODEC,
+        new Reply.Assign(9, 2, new Range(0, 64), 3, 1, List.of(new SubKey("a", "b"))),
+        "07 12 04 00 8001 06 02 02 0261 0262");
     pinned(Reply.CODEC, new Reply.Lease(-1, List.of(9L)), "08 01 02 12");
     pinned(
         Reply.CODEC,

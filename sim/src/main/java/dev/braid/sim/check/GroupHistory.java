@@ -1,6 +1,7 @@
 package dev.braid.sim.check;
 
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.MessageId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ public final class GroupHistory {
   private final Map<Long, Run> runs = new HashMap<>();
   private final Map<Long, Span> spans = new TreeMap<>();
   private final Set<Sent> unchecked = new HashSet<>();
+  private final Set<MessageId> skippable = new HashSet<>();
   private long owedSince;
   private long ignoredBefore;
   private int redeliveries;
@@ -59,7 +61,9 @@ public final class GroupHistory {
     requireOrder(run, sent);
     placeInRun.put(sent, run.length++);
     Span span = new Span(firstDeliveries.size(), firstDeliveries.size());
-    spans.merge(delivery.lane(), span, (old, now) -> new Span(old.first, now.last));
+    if (delivery.lane() != Delivery.REPLAYED) { // A dead letter is an exception to promise 3.
+      spans.merge(delivery.lane(), span, (old, now) -> new Span(old.first, now.last));
+    }
     firstDeliveries.add(sent);
   }
 
@@ -94,6 +98,11 @@ public final class GroupHistory {
     ignoredBefore = nanos;
   }
 
+  /** An operator has asked to skip this message, so the group need never handle it. */
+  public void maySkip(MessageId id) {
+    skippable.add(id);
+  }
+
   /** The first message that is known to be stored and that the group has yet to handle. */
   public Optional<Sent> firstOwed(History history) {
     return history.sends().stream()
@@ -106,6 +115,7 @@ public final class GroupHistory {
     return !sent.topic.equals(topic)
         || sent.sentAt < ignoredBefore
         || placeInRun.containsKey(sent)
+        || skippable.contains(sent.id)
         || isExcused(sent);
   }
 

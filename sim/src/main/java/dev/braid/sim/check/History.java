@@ -1,5 +1,7 @@
 package dev.braid.sim.check;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
@@ -59,13 +61,20 @@ public final class History {
     requireWritable(sent);
   }
 
-  /** Takes a sighting of a stored message, by a worker or by any other reader. */
+  /**
+   * Takes a sighting of a stored message, by a worker or by any other reader. A dead letter, stored
+   * or replayed, is a copy, and says nothing of where the original is.
+   */
   public Sent onRead(Delivery delivery) {
-    Sent sent = byId.get(delivery.id());
+    byte[] original = delivery.message().headers().get("braid.dead-letter.id");
+    Sent sent =
+        byId.get(original == null ? delivery.id() : MessageId.parse(new String(original, UTF_8)));
     Promise.INTACT.require(
         sent != null && isSame(sent.message, delivery.message()),
         () -> delivery + " was never sent");
-    if (sent.stored == null) {
+    if (original != null || delivery.lane() == Delivery.REPLAYED) {
+      return sent;
+    } else if (sent.stored == null) {
       sent.stored = delivery;
       Sent other = byPlace.put(new Place(delivery.lane(), delivery.offset()), sent);
       Promise.ONCE.require(other == null, () -> sent + " has the place of " + other);

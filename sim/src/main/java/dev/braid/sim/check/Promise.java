@@ -35,6 +35,9 @@ public enum Promise {
   INTACT,
   /** No worker handles a message while another of its group holds a lease on it. */
   LEASED,
+  /** Neither a broken worker nor an outage of the database dead-letters a message. */
+  ONLY_POISON,
+
   /** Once faults stop, everything is answered and delivered, lanes merge back and logs heal. */
   RECOVERS;
 

@@ -10,6 +10,7 @@ import dev.braid.client.core.Contact;
 import dev.braid.client.core.HandlerLimits;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeInfo;
@@ -267,7 +268,12 @@ public final class SimCluster {
   public List<Sent> readAll() {
     List<Sent> stored = new ArrayList<>();
     for (LaneInfo lane : admin.view().lanes()) {
-      admin.read(lane.id()).forEach(delivery -> stored.add(history.onRead(delivery)));
+      for (Delivery delivery : admin.read(lane.id())) {
+        Sent sent = history.onRead(delivery);
+        if (sent.id().equals(delivery.id())) { // And not a dead letter.
+          stored.add(sent);
+        }
+      }
     }
     return stored;
   }

@@ -2,6 +2,7 @@ package dev.braid.sim.cluster;
 
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.MessageId;
 import dev.braid.sim.check.Calls;
 import dev.braid.sim.check.GroupHistory;
 import dev.braid.sim.check.History;
@@ -55,6 +56,11 @@ public final class SimGroup {
   /** Excuses it from what was sent before this time, as for a group that starts at the end. */
   public void owedSince(long nanos) {
     handled.owedSince(nanos);
+  }
+
+  /** Excuses it from a message that an operator skips or discards. */
+  public void maySkip(MessageId id) {
+    handled.maySkip(id);
   }
 
   /** Starts its history afresh, so that after a seek it is owed everything again, in order. */

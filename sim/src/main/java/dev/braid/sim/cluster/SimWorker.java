@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -42,6 +43,7 @@ public final class SimWorker {
   private final Handler handler = new Handler();
   private final List<Sent> handled = new ArrayList<>();
   private Predicate<Delivery> accepts = delivery -> true;
+  private Function<Delivery, Exception> errors = delivery -> new Exception("rejected");
   private Consumer<Delivery> onHandled = delivery -> {};
   private ToLongFunction<Delivery> delays = delivery -> 0;
   private long costNanos = 20_000;
@@ -122,6 +124,12 @@ public final class SimWorker {
     return this;
   }
 
+  /** What it throws, given the first delivery of the call that it does not accept. */
+  public SimWorker throwing(Function<Delivery, Exception> error) {
+    errors = error;
+    return this;
+  }
+
   /** Is told of each message of each call that does not throw, as the call begins. */
   public SimWorker observedBy(Consumer<Delivery> observer) {
     onHandled = observer;
@@ -188,15 +196,16 @@ public final class SimWorker {
         nanos += delays.applyAsLong(delivery);
       }
       Runnable ended = caller.begin(batch);
-      boolean succeeds = batch.stream().allMatch(accepts);
-      if (succeeds) {
+      Optional<Exception> error = batch.stream().filter(accepts.negate()).findFirst().map(errors);
+      if (error.isEmpty()) {
         batch.forEach(this::record);
       }
       loop.schedule(
           nanos,
           () -> {
             ended.run();
-            var _ = succeeds ? core.inbox().succeed(call) : core.inbox().fail(call);
+            var _ =
+                error.isEmpty() ? core.inbox().succeed(call) : core.inbox().fail(call, error.get());
             beginCalls();
           });
     }

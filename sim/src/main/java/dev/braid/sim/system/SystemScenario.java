@@ -95,6 +95,10 @@ public final class SystemScenario implements Target {
     LateGroup audit = new LateGroup(cluster, commands, orders, workers, dice.fork());
     Operator operator = new Operator(cluster, nemesis, commands, orders, audit);
     operator.prepare();
+    Optional<Billing> billing =
+        dice.chance(0.3)
+            ? Optional.of(new Billing(cluster, commands, workers, dice.fork()))
+            : Optional.empty();
     Optional<Clicks> clicks =
         smallDisks ? Optional.of(new Clicks(cluster, dice.fork())) : Optional.empty();
 
@@ -102,10 +106,12 @@ public final class SystemScenario implements Target {
     clicks.ifPresent(it -> it.sendUntil(end, plan.stretch()));
     workers.churnUntil(end, plan.stretch());
     operator.workUntil(end, plan.stretch());
+    billing.ifPresent(it -> it.failUntil(end, plan.stretch()));
     if (orders.isOneLane() || dice.chance(0.3)) {
       world.after(dice.between(0, plan.spanNanos() - 1), audit::begin);
     }
     nemesis.runFor(plan.spanNanos());
+    billing.ifPresent(Billing::heal);
 
     if (smallDisks) {
       // Topics share segments, so what one keeps may keep the others' too.
@@ -120,6 +126,7 @@ public final class SystemScenario implements Target {
     cluster.awaitWhole();
     audit.settle();
     requireWritable();
+    billing.ifPresent(Billing::releaseAll);
     cluster.finish();
     audit.awaitHistory();
     if (orders.retention().keepsAll() && dice.chance(0.2)) {

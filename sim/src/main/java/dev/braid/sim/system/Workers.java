@@ -15,10 +15,12 @@ import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Groups of different speeds, whose workers batch, join, leave, pause, hang, throw and crash. */
 final class Workers {
-  private record Team(SimGroup group, long costNanos, List<SimWorker> workers) {}
+  private record Team(
+      SimGroup group, long costNanos, Consumer<SimWorker> handler, List<SimWorker> workers) {}
 
   private final SimCluster cluster;
   private final World world;
@@ -39,7 +41,12 @@ final class Workers {
   }
 
   void form(SimGroup group) {
-    Team team = new Team(group, dice.scale(20_000, 5 * MILLISECOND), new ArrayList<>());
+    form(group, worker -> worker.accepting(_ -> !dice.chance(throwChance)));
+  }
+
+  /** With a handler that the caller sets up for each worker. */
+  void form(SimGroup group, Consumer<SimWorker> handler) {
+    Team team = new Team(group, dice.scale(20_000, 5 * MILLISECOND), handler, new ArrayList<>());
     teams.add(team);
     for (int i = dice.between(0, 4); i > 0; i--) {
       hire(team);
@@ -54,7 +61,8 @@ final class Workers {
             dice.pick(List.of(4 * SECOND, SimWorker.HANDLER_TIMEOUT_NANOS)),
             dice.pick(List.of(256 << 10, 32 << 20)));
     SimWorker worker = cluster.worker(team.group, limits).costing(team.costNanos);
-    team.workers.add(worker.accepting(delivery -> !dice.chance(throwChance)));
+    team.handler.accept(worker);
+    team.workers.add(worker);
   }
 
   void churnUntil(long end, long stretch) {

@@ -1,0 +1,211 @@
+package dev.braid.broker.group;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Parking;
+import dev.braid.broker.lane.Slice;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.DeadLetterPolicy;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.SubKey;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * A leader's work on one feed's {@link Parking}: it copies parked sub-keys' messages to the
+ * dead-letter topic, begins the replay of those that are released, and sees that the lane's
+ * children inherit the rest.
+ */
+final class DeadLetters {
+  private static final long ASK_CHILDREN_NANOS = 200 * Clock.MILLISECOND;
+
+  private final Term term;
+  private final Feed feed;
+  private final DeadLetterTopics topics;
+  private final Map<Long, DeadLetterWriter> writers = new HashMap<>();
+
+  /** The children that have said that they inherited. */
+  private final Set<Long> heirs = new HashSet<>();
+
+  private long askChildrenAt;
+
+  DeadLetters(Term term, Feed feed, DeadLetterTopics topics) {
+    this.term = term;
+    this.feed = feed;
+    this.topics = topics;
+    this.askChildrenAt = term.nanos();
+  }
+
+  private Parking parking() {
+    return feed.cursor().parking();
+  }
+
+  /** As this node's directory has it. Only its attempts ever change. */
+  Optional<DeadLetterPolicy> policy() {
+    return term.directory()
+        .group(feed.group.topic(), feed.group.name())
+        .filter(group -> group.id() == feed.group.id())
+        .flatMap(GroupInfo::deadLetters);
+  }
+
+  /** The dead-letter topic's lanes for a sub-key, oldest first. */
+  List<LaneInfo> topicLanesOf(ParkedSubKey parked) {
+    return policy()
+        .map(it -> topics.lanesOf(it.topic(), parked.subKey().position()))
+        .orElse(List.of());
+  }
+
+  /** A slice that covers a replaying sub-key delivers its dead letters. */
+  Optional<Flow> replayFlowOf(Slice slice, boolean inherited) {
+    Optional<ParkedSubKey> replaying = parking().replayingIn(slice.range());
+    check(replaying.isEmpty() || slice.range().width() == 1, "a replay has a slice of its own");
+    return replaying.map(parked -> new ReplayFlow(term, feed, slice, inherited, parked, topics));
+  }
+
+  List<SubKey> parkedIn(Range range) {
+    return parking().within(range).stream().map(ParkedSubKey::subKey).toList();
+  }
+
+  /** Why a sub-key cannot be parked now; empty if it can. */
+  Optional<String> obstacleTo(SubKey subKey) {
+    if (policy().isEmpty()) {
+      return Optional.of("group " + feed.group.name() + " has no dead-letter topic");
+    } else if ((subKey.key() + subKey.subKey()).contains("\uFFFD")) {
+      // Decoding has lost the bytes, and with them the position at which to find its messages.
+      return Optional.of("its key or sub-key is not valid UTF-8");
+    }
+    long parking = feed.flows().stream().filter(flow -> flow.amendment != null).count();
+    boolean full = parking().subKeys().size() + parking >= Parking.MAX_SUB_KEYS;
+    return full && !parkedIn(Range.ALL).contains(subKey)
+        ? Optional.of(
+            "lane "
+                + feed.lane.id()
+                + " is at its limit of "
+                + Parking.MAX_SUB_KEYS
+                + " parked sub-keys")
+        : Optional.empty();
+  }
+
+  /** Takes whatever step has become possible. */
+  void pump() {
+    Parking parking = parking();
+    if (feed.hasFinished(Range.ALL)) {
+      writers.clear();
+      askChildren(parking);
+      return;
+    }
+    if (writers.size() > parking.subKeys().size()) {
+      writers.keySet().removeIf(id -> parking.find(id).isEmpty());
+    }
+    for (ParkedSubKey parked : parking.subKeys()) {
+      writers
+          .computeIfAbsent(parked.id(), _ -> new DeadLetterWriter(term, feed, topics))
+          .pump(parked);
+      if (parked.state() == ParkedSubKey.State.RELEASED) {
+        beginReplay(parked);
+      }
+    }
+  }
+
+  private void beginReplay(ParkedSubKey parked) {
+    long position = parked.subKey().position();
+    Flow flow = feed.flowAt(position);
+    boolean hasRoom =
+        flow.range.width() == 1 || feed.isolatedSlices() < 2 * Failures.MAX_ISOLATED_SLICES;
+    if (flow.isActive() && !(flow instanceof ReplayFlow) && hasRoom) {
+      term.mark("group.replay_begun");
+      flow.amendment =
+          new Flow.Amendment(
+              reslice -> with(reslice, new Parking.BeginReplay(parked.id())), () -> {});
+      feed.isolate(flow, position, 0);
+    }
+  }
+
+  void release(Operation.ReleaseSubKey release, Consumer<Result> done) {
+    Optional<ParkedSubKey> parked = parking().find(release.parked());
+    if (parked.isEmpty()) {
+      done.accept(
+          Result.Failed.of(
+              Problem.Code.INVALID, "that sub-key is not parked in lane " + feed.lane.id()));
+      return;
+    }
+    propose(
+        new Parking.Release(release.parked(), release.from()),
+        () -> {
+          // The group may have been dropped, or have finished the lane, earlier in the same entry.
+          if (feed.cursor() == null || feed.hasFinished(Range.ALL)) {
+            done.accept(
+                Result.Failed.of(
+                    Problem.Code.INVALID, "the group has left lane " + feed.lane.id()));
+          } else {
+            feed.audit(
+                "an operator released "
+                    + parked.get().subKey()
+                    + " from dead letter "
+                    + Math.max(release.from(), parked.get().replayed()));
+            done.accept(new Result.Done());
+          }
+        });
+  }
+
+  /**
+   * A child takes a retired parent to have had nothing parked, so the parent stays until all have
+   * answered.
+   */
+  private void askChildren(Parking parking) {
+    if (!parking.awaitsChildren() || term.nanos() < askChildrenAt) {
+      return;
+    }
+    askChildrenAt = term.nanos() + ASK_CHILDREN_NANOS;
+    List<LaneInfo> awaited =
+        feed.lane.seal().orElseThrow().children().stream()
+            .filter(
+                child -> !heirs.contains(child.id()) && !parking.within(child.range()).isEmpty())
+            .toList();
+    for (LaneInfo child : awaited) {
+      term.node()
+          .peers()
+          .sendToLeader(
+              new PeerMessage.AwaitInherited(
+                  child.log(), child.id(), feed.group.id(), feed.lane.id()));
+    }
+    if (awaited.isEmpty()) {
+      term.mark("group.parked_inherited");
+      propose(new Parking.Inherited(), () -> {});
+    }
+  }
+
+  void onInherited(long child) {
+    heirs.add(child);
+  }
+
+  /** A change that is to be applied together with a reslice. */
+  Command with(Command.Reslice reslice, Parking.Change change) {
+    return new Command.ChangeParking(feed.lane.id(), feed.group.id(), Optional.of(reslice), change);
+  }
+
+  void propose(Parking.Change change, Runnable committed) {
+    term.proposals()
+        .hurry(
+            new Command.ChangeParking(feed.lane.id(), feed.group.id(), Optional.empty(), change),
+            _ -> committed.run());
+  }
+
+  List<ParkedSubKey> report() {
+    return parking().inherited() ? List.of() : parking().subKeys();
+  }
+}

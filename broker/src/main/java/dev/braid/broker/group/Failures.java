@@ -1,0 +1,260 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Parking;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.DeadLetterPolicy;
+import dev.braid.protocol.model.Failure;
+import dev.braid.protocol.model.HandlerHealth;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.SubKey;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The messages that one feed's slices are stuck on, and what is done about each.
+ *
+ * <p>A message that keeps failing goes to another worker, which tells a bad worker from a bad
+ * message. It goes in a slice of its own, so that other sub-keys move on; unless its worker fails
+ * everything, in which case the whole slice goes. It is dead-lettered only for attempts that failed
+ * between successes of the same worker, and an outage has none of those.
+ *
+ * <p>All this is in memory. A new leader counts again from 0, which can only delay a dead letter.
+ */
+final class Failures {
+  /** Beyond this many slices of one position, a stuck message holds up the slice that it is in. */
+  static final int MAX_ISOLATED_SLICES = 32;
+
+  /** After this many attempts a message is stuck, and after each as many it changes workers. */
+  private static final int ATTEMPTS_PER_WORKER = 3;
+
+  /** A slice's oldest unhandled message, which has failed. */
+  private static final class Failing {
+    final boolean replayed;
+    final long position;
+    final long sinceNanos;
+    final long firstWorker;
+    boolean failedOnAnother;
+
+    // The last report, and what had been counted before its grant.
+    Failure failure;
+    long grant;
+    int earlierAttempts;
+    int earlierCounted;
+
+    Failing(Flow flow, Failure failure, long now) {
+      long claimed = failure.subKey().position();
+      this.replayed = flow instanceof ReplayFlow;
+      this.position = flow.range.contains(claimed) ? claimed : flow.range.start();
+      this.sinceNanos = now;
+      this.firstWorker = flow.worker;
+      this.failure = failure;
+      this.grant = flow.grant;
+    }
+
+    void update(Flow flow, Failure latest) {
+      if (grant != flow.grant) {
+        earlierAttempts = failure.attempts();
+        earlierCounted = counted();
+        grant = flow.grant;
+      }
+      failedOnAnother |= flow.worker != firstWorker;
+      failure = latest;
+    }
+
+    int counted() {
+      return earlierCounted + failure.countedAttempts();
+    }
+
+    boolean holdsUp(Flow flow) {
+      return flow.range.contains(position)
+          && flow.nextOffset() == failure.offset()
+          && replayed == flow instanceof ReplayFlow;
+    }
+  }
+
+  private final Term term;
+  private final Feed feed;
+
+  /** At most one for each slice, and some that have since been handled. */
+  private final List<Failing> failing = new ArrayList<>();
+
+  Failures(Term term, Feed feed) {
+    this.term = term;
+    this.feed = feed;
+  }
+
+  private Optional<Failing> of(Flow flow) {
+    return failing.stream().filter(it -> it.holdsUp(flow)).findAny();
+  }
+
+  /** How often the flow's next message has failed. */
+  int attemptsOf(Flow flow) {
+    return of(flow).map(it -> it.failure.attempts()).orElse(0);
+  }
+
+  boolean isAnyStuck() {
+    prune();
+    return !failing.isEmpty()
+        && failing.stream().anyMatch(it -> it.failure.attempts() >= ATTEMPTS_PER_WORKER);
+  }
+
+  private void prune() {
+    if (!failing.isEmpty()) {
+      failing.removeIf(it -> !it.holdsUp(feed.flowAt(it.position)));
+    }
+  }
+
+  void onFailure(Flow flow, Failure failure) {
+    SubKey subKey = failure.subKey();
+    flow.onProgress(failure.offset(), failure.offset() + 1, failure.offset() + 1);
+    if (flow.nextOffset() != failure.offset()
+        || Math.max(subKey.key().length(), subKey.subKey().length()) > Limits.KEY_BYTES) {
+      return;
+    }
+    prune();
+    Failing message = of(flow).orElse(null);
+    if (message == null) {
+      message = new Failing(flow, failure, term.nanos());
+      failing.add(message);
+    }
+    message.update(flow, failure);
+    if (flow.isActive() && flow.member() != null) {
+      decide(flow, message);
+    }
+  }
+
+  private void decide(Flow flow, Failing message) {
+    boolean workerAtFault = flow.member().health() == HandlerHealth.FAILING;
+    long other = feed.team().another(flow.worker, term.node().host().random());
+    if (!workerAtFault
+        && (message.failedOnAnother || other == 0)
+        && hasUsedItsAttempts(message)
+        && feed.deadLetters.obstacleTo(message.failure.subKey()).isEmpty()) {
+      park(flow, message.failure, "the group's policy", _ -> {});
+    } else if (message.failure.attempts() - message.earlierAttempts < ATTEMPTS_PER_WORKER) {
+      return;
+    } else if (!workerAtFault
+        && flow.range.width() > 1
+        && feed.isolatedSlices() < MAX_ISOLATED_SLICES) {
+      term.mark("group.failure_isolated");
+      feed.isolate(flow, message.position, other);
+    } else if (other != 0) {
+      term.mark("group.failure_moved");
+      feed.move(flow, other);
+    }
+  }
+
+  /** The first failure always counts, but is never enough. */
+  private boolean hasUsedItsAttempts(Failing message) {
+    return message.counted() > 0
+        && feed.deadLetters
+            .policy()
+            .filter(
+                it ->
+                    it.attempts() != DeadLetterPolicy.MANUAL
+                        && 1 + message.counted() >= it.attempts())
+            .isPresent();
+  }
+
+  void skip(MessageId id, Consumer<Result> done) {
+    withStuck(
+        id,
+        done,
+        (flow, failure) ->
+            passOver(flow, failure, flow::skipping, "group.skipped", "an operator skipped", done));
+  }
+
+  void deadLetter(MessageId id, Consumer<Result> done) {
+    withStuck(
+        id,
+        done,
+        (flow, failure) ->
+            feed.deadLetters
+                .obstacleTo(failure.subKey())
+                .ifPresentOrElse(
+                    obstacle -> done.accept(Result.Failed.of(Problem.Code.INVALID, obstacle)),
+                    () -> park(flow, failure, "an operator", done)));
+  }
+
+  private void withStuck(MessageId id, Consumer<Result> done, BiConsumer<Flow, Failure> action) {
+    prune();
+    Failing message =
+        failing.stream().filter(it -> it.failure.id().equals(id)).findAny().orElse(null);
+    Flow flow = message == null ? null : feed.flowAt(message.position);
+    if (flow == null) {
+      done.accept(notStuck(id));
+    } else if (flow.isReplaced() || flow.amendment != null) {
+      done.accept(
+          Result.Failed.of(Problem.Code.UNAVAILABLE, "the slice of " + id + " is changing hands"));
+    } else {
+      action.accept(flow, message.failure);
+    }
+  }
+
+  private void park(Flow flow, Failure failure, String who, Consumer<Result> done) {
+    var park = new Parking.Park(failure.subKey(), failure.offset(), failure.error());
+    passOver(
+        flow,
+        failure,
+        reslice -> feed.deadLetters.with(reslice, park),
+        "group.parked",
+        who + " dead-lettered",
+        done);
+  }
+
+  /** Takes the slice back first, since a last attempt may be under way, and may succeed. */
+  private void passOver(
+      Flow flow,
+      Failure failure,
+      Function<Command.Reslice, Command> command,
+      String mark,
+      String deed,
+      Consumer<Result> done) {
+    feed.regrant(
+        flow,
+        reslice -> flow.nextOffset() == failure.offset() ? command.apply(reslice) : reslice,
+        () -> {
+          if (flow.nextOffset() == failure.offset()) {
+            failing.removeIf(it -> it.failure.id().equals(failure.id()));
+            term.mark(mark);
+            feed.audit(deed + " " + failure);
+            done.accept(new Result.Done());
+          } else {
+            done.accept(notStuck(failure.id()));
+          }
+        });
+  }
+
+  private Result notStuck(MessageId id) {
+    return Result.Failed.of(
+        Problem.Code.INVALID, "the group is not stuck on " + id + " in lane " + feed.lane.id());
+  }
+
+  List<NodeReport.OfStuck> report() {
+    prune();
+    return failing.stream()
+        .filter(it -> it.failure.attempts() >= ATTEMPTS_PER_WORKER)
+        .map(this::report)
+        .toList();
+  }
+
+  private NodeReport.OfStuck report(Failing it) {
+    Failure last = it.failure;
+    return new NodeReport.OfStuck(
+        new Failure(
+            last.offset(), last.id(), last.subKey(), last.attempts(), it.counted(), last.error()),
+        it.replayed,
+        feed.flowAt(it.position).worker,
+        (term.nanos() - it.sinceNanos) / Clock.MILLISECOND);
+  }
+}

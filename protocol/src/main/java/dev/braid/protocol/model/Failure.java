@@ -1,0 +1,19 @@
+package dev.braid.protocol.model;
+
+/**
+ * A message on which a worker's handler throws.
+ *
+ * @param attempts how often it has failed, on this worker and on earlier ones
+ * @param countedAttempts the retries under this grant that failed although the worker had succeeded
+ *     with another message since the attempt before. An outage does not explain those
+ * @param error the last exception's class and message
+ */
+public record Failure(
+    long offset, MessageId id, SubKey subKey, int attempts, int countedAttempts, String error) {
+  /** A longer error is cut to this. */
+  public static final int ERROR_CHARS = 300;
+
+  public Failure {
+    error = error.length() > ERROR_CHARS ? error.substring(0, ERROR_CHARS) : error;
+  }
+}

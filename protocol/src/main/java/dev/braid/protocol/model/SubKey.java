@@ -1,0 +1,12 @@
+package dev.braid.protocol.model;
+
+/** A key with one of its sub-keys: the unit of order. */
+public record SubKey(String key, String subKey) {
+  public static SubKey of(Message message) {
+    return new SubKey(message.key(), message.subKey());
+  }
+
+  public long position() {
+    return Position.of(key, subKey);
+  }
+}

@@ -1,0 +1,286 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.lane.Parking;
+import dev.braid.protocol.model.DeadLetterPolicy;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.SubKey;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** A group with a dead-letter topic. The checker sees to order, gaps and IDs in every test. */
+class DeadLetterTest {
+  private static final String DEAD_LETTERS = "orders.dead";
+
+  private final Shop shop = Shop.byHand(6, 1);
+  private final Crew ledger = shop.ledger(3, MILLISECOND);
+  private final Traffic others = shop.everyone().at(200);
+
+  @Test
+  void aSubKeyIsParkedThroughSealsAndFailoversAndThenReplayedInOrderToItsGroupAlone() {
+    Crew fraud = shop.crew("fraud", GroupSettings.DEFAULT).hire(1, MILLISECOND / 10);
+    deadLetterAfter(4);
+    Sent poison = shop.producers.getFirst().send("shop", "bad");
+    ledger.throwOn(delivery -> delivery.id().equals(poison.id()));
+    shop.run(0.1);
+    Traffic order = shop.merchant("shop").ofOneOrder("bad").at(50);
+    shop.run(5);
+    List<LaneInfo> children = shop.admin.split(shop.startingLanes.getFirst().id(), 3);
+    shop.run(2);
+    shop.admin.split(shop.admin.openLanes(DEAD_LETTERS).getFirst().id(), 2);
+    shop.run(2);
+    LaneInfo merged = shop.admin.merge(children);
+    shop.run(2);
+    SimNode leader = shop.cluster.leaderOf(merged.log());
+    leader.machine().losePower();
+    shop.run(3);
+    leader.start();
+    shop.run(5);
+
+    assertThat(order.sends()).noneMatch(ledger::hasHandled);
+    assertThat(others.sends().subList(0, others.count() - 50)).allMatch(ledger::hasHandled);
+    assertThat(parked().letters()).isGreaterThan(order.count() - 100);
+    int seenByFraud = fraud.group.redeliveries();
+    ledger.throwOn(_ -> false);
+    release(0);
+    shop.run(3);
+    shop.close();
+
+    assertThat(shop.cursorOf(merged).parked()).isEmpty();
+    assertThat(fraud.group.redeliveries()).isEqualTo(seenByFraud);
+  }
+
+  @Test
+  void aDeadLetterSaysWhereItCameFrom() {
+    deadLetterAfter(2);
+    Sent poison = parkOrder(1).getFirst();
+
+    List<Delivery> letters = shop.admin.read(shop.admin.openLanes(DEAD_LETTERS).getFirst().id());
+    assertThat(letters).hasSize(1);
+    Map<String, String> headers = new TreeMap<>();
+    letters
+        .getFirst()
+        .message()
+        .headers()
+        .forEach((name, value) -> headers.put(name, new String(value, UTF_8)));
+    assertThat(letters.getFirst().message().value()).isEqualTo(poison.message().value());
+    assertThat(headers)
+        .containsEntry("braid.dead-letter.id", poison.id().toString())
+        .containsEntry("braid.dead-letter.topic", Shop.TOPIC)
+        .containsEntry("braid.dead-letter.group", "ledger")
+        .containsEntry("braid.dead-letter.error", "java.lang.Exception: rejected");
+    assertThat(shop.admin.call(new Operation.DeleteTopic(DEAD_LETTERS)))
+        .isInstanceOf(Result.Failed.class);
+  }
+
+  @Test
+  void anOutageOfTheDatabaseDeadLettersNothing() {
+    deadLetterAfter(2);
+    shop.run(2);
+    ledger.throwOn(_ -> true);
+    shop.run(60);
+    ledger.throwOn(_ -> false);
+    shop.run(1);
+    shop.close();
+
+    assertThat(shop.marks("group.parked")).isZero();
+  }
+
+  /** It has an old version of the code, say, and so fails some messages and not others. */
+  @Test
+  void aMessageThatOnlyOneWorkerRejectsIsNotDeadLettered() {
+    deadLetterAfter(2);
+    shop.run(2);
+    ledger.readerOf(shop.startingLanes.getFirst()).accepting(it -> it.offset() % 50 != 0);
+    shop.run(20);
+    shop.close();
+
+    assertThat(shop.marks("group.failure_isolated")).isPositive();
+    assertThat(shop.marks("group.parked")).isZero();
+  }
+
+  @Test
+  void progressWaitsForTheDeadLetterToBeAcknowledged() {
+    deadLetterAfter(2);
+    LaneInfo parent = lane();
+    List<SimNode> stopped = stopTheLogOfTheDeadLetters();
+    ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
+    shop.producers.getFirst().send("shop", "bad");
+    shop.cluster.await("it is parked", () -> !shop.cursorOf(parent).parked().isEmpty());
+    shop.run(10);
+    assertThat(shop.cursorOf(parent).parked().getFirst().letters()).isZero();
+    assertThat(shop.cursorOf(parent).parked().getFirst().offset())
+        .isLessThan(shop.cursorOf(parent).slices().getFirst().offset() - 1_000);
+
+    stopped.forEach(SimNode::start);
+    shop.cluster.await(
+        "it is stored", () -> shop.cursorOf(parent).parked().getFirst().letters() == 1);
+    ledger.throwOn(_ -> false);
+    release(0);
+    shop.close();
+  }
+
+  @Test
+  void aDeadLetterThatFailsAgainIsParkedAgainAndCanBeDiscarded() {
+    deadLetterAfter(3);
+    List<Sent> order = parkOrder(3);
+    ledger.throwOn(delivery -> delivery.id().equals(order.get(1).id()));
+    release(0);
+    shop.run(20);
+
+    assertThat(order).map(ledger::hasHandled).containsExactly(true, false, false);
+    assertThat(parked().state()).isEqualTo(ParkedSubKey.State.PARKED);
+    assertThat(parked().replayed()).isEqualTo(1);
+    ledger.group.maySkip(order.get(1).id());
+    release(2);
+    shop.close();
+    assertThat(order).map(ledger::hasHandled).containsExactly(true, false, true);
+  }
+
+  @Test
+  void aDeadLetterThatRetentionHasDeletedStopsTheReplay() {
+    deadLetterAfter(2);
+    parkOrder(2);
+    shop.admin.call(
+        new Operation.AlterTopic(
+            DEAD_LETTERS, TopicSettings.DEFAULT.withRetention(Duration.ofSeconds(1))),
+        Result.Done.class);
+    shop.run(20);
+    Sent later = shop.producers.getFirst().send("shop", "bad");
+    ledger.throwOn(_ -> false);
+    release(0);
+    shop.run(40);
+
+    assertThat(ledger.hasHandled(later)).isFalse();
+    assertThat(parked().state()).isEqualTo(ParkedSubKey.State.PARKED);
+    assertThat(parked().error()).contains("dead letter 0 is no longer");
+  }
+
+  @Test
+  void atTheCapAMessageWaitsUntilASubKeyIsReleased() {
+    deadLetterAfter(2);
+    ledger.throwOn(delivery -> delivery.message().subKey().startsWith("bad"));
+    for (int i = 0; i <= Parking.MAX_SUB_KEYS; i++) {
+      shop.producers.getFirst().send("shop", "bad" + i);
+      shop.run(0.5);
+    }
+    shop.run(20);
+    assertThat(cursor().parked()).hasSize(Parking.MAX_SUB_KEYS);
+    assertThat(cursor().stuck()).hasSize(1);
+
+    SubKey first = parked().subKey();
+    ledger.throwOn(
+        delivery ->
+            delivery.message().subKey().startsWith("bad")
+                && !SubKey.of(delivery.message()).equals(first));
+    release(0);
+    shop.run(20);
+    assertThat(cursor().parked())
+        .hasSize(Parking.MAX_SUB_KEYS)
+        .noneMatch(it -> it.subKey().equals(first));
+    assertThat(cursor().stuck()).isEmpty();
+  }
+
+  @Test
+  void anOperatorDeadLettersByHandAndASeekReadsTheOriginalsAgain() {
+    deadLetterAfter(DeadLetterPolicy.MANUAL);
+    Sent poison = shop.producers.getFirst().send("shop", "bad");
+    ledger.throwOn(delivery -> delivery.id().equals(poison.id()));
+    shop.run(20);
+    assertThat(cursor().parked()).isEmpty();
+    shop.admin.call(
+        new Operation.DeadLetterMessage(lane().id(), cursor().group(), poison.id()),
+        Result.Done.class);
+    others.stop();
+    shop.run(2);
+    assertThat(parked().letters()).isEqualTo(1);
+
+    ledger.throwOn(_ -> false);
+    ledger.group.forget();
+    shop.admin.call(
+        new Operation.SeekGroup(Shop.TOPIC, "ledger", GroupSettings.BEGINNING), Result.Done.class);
+    shop.close();
+    assertThat(cursor().parked()).isEmpty();
+    assertThat(shop.admin.view().groups().getFirst().deadLetters()).isPresent();
+  }
+
+  private void deadLetterAfter(int attempts) {
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", DEAD_LETTERS, attempts),
+        Result.Done.class);
+  }
+
+  /** Sends so many messages of one order, and waits until all are dead letters. */
+  private List<Sent> parkOrder(int messages) {
+    ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
+    List<Sent> order = shop.merchant("shop").ofOneOrder("bad").burst(messages).sends();
+    shop.cluster.await(
+        "they are dead letters",
+        () -> cursor().parked().stream().anyMatch(it -> it.letters() == messages));
+    return order;
+  }
+
+  /**
+   * Moves the dead-letter topic to a log that can be stopped alone, and returns the nodes that
+   * were.
+   */
+  private List<SimNode> stopTheLogOfTheDeadLetters() {
+    List<LogInfo> logs = shop.admin.view().logs();
+    Set<Integer> needed =
+        logs.get(lane().log()).voters().stream().map(ReplicaId::node).collect(Collectors.toSet());
+    Function<LogInfo, List<SimNode>> spare =
+        log ->
+            log.voters().stream()
+                .map(ReplicaId::node)
+                .filter(node -> !needed.contains(node))
+                .map(node -> shop.cluster.nodes().get(node - 1))
+                .toList();
+    LogInfo apart =
+        logs.stream().skip(1).filter(log -> spare.apply(log).size() >= 2).findFirst().orElseThrow();
+    LaneInfo lane = shop.admin.openLanes(DEAD_LETTERS).getFirst();
+    if (lane.log() != apart.id()) {
+      shop.admin.move(lane.id(), apart.id());
+    }
+    shop.run(1);
+    spare.apply(apart).forEach(node -> node.machine().losePower());
+    return spare.apply(apart);
+  }
+
+  private void release(long from) {
+    shop.admin.call(
+        new Operation.ReleaseSubKey(lane().id(), cursor().group(), parked().id(), from),
+        Result.Done.class);
+  }
+
+  private LaneInfo lane() {
+    return shop.openLanes().getFirst();
+  }
+
+  private NodeReport.OfCursor cursor() {
+    return shop.cursorOf(lane());
+  }
+
+  private ParkedSubKey parked() {
+    return cursor().parked().getFirst();
+  }
+}
