@@ -22,8 +22,8 @@ import java.util.Set;
  * Books each payment event once. After a crash Braid delivers some again, with the same IDs, so the
  * ledger saves each ID in the same write as its entry, and drops those that it has.
  *
- * <p>The book here is one worker's file. Many workers would share a database, with the ID as a
- * unique column, since a redelivery may go to any of them.
+ * <p>The book here is one worker's file. Many workers must share a database, since a redelivery may
+ * go to any of them: see {@link PostgresLedger}.
  */
 public final class Ledger implements Handler {
   private final FileChannel book;

@@ -15,7 +15,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Payments {
   private static final int MERCHANTS = 20;
-  private static final List<String> STEPS = List.of("authorized", "captured", "settled");
+
+  /** Each event is the cents that it adds to the merchant's balance, and a word. */
+  private static final List<String> STEPS = List.of("0 authorized", "1250 captured", "-36 settled");
 
   private Payments() {}
 

@@ -64,6 +64,11 @@ class ExamplesIT {
   }
 
   private Process java(Class<?> main, String argument) throws IOException {
+    return java(main, cluster, argument);
+  }
+
+  /** Starts an example in a process of its own. */
+  static Process java(Class<?> main, TestCluster cluster, String argument) throws IOException {
     return new ProcessBuilder(
             System.getProperty("java.home") + "/bin/java",
             "--enable-native-access=ALL-UNNAMED",

@@ -77,6 +77,7 @@ public final class Commands {
     braid.addSubcommand("bench", ofTheScript("Runs a scenario, and checks every promise."));
     braid.addSubcommand("sim", ofTheScript("Runs the seeded simulation."));
     braid.addSubcommand("audit", ofTheScript("Loads a cluster, and checks what its clients saw."));
+    braid.addSubcommand("example", ofTheScript("Runs a class of examples/, with its libraries."));
     braid.addSubcommand("java", ofTheScript("Runs Java, with the client on its class path."));
     return braid
         .registerConverter(Duration.class, Commands::duration)
