@@ -2,6 +2,7 @@ package dev.braid.client;
 
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
