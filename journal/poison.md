@@ -35,6 +35,7 @@ Slices move only in answer to a failure report. A rule that evacuates failing wo
 
 A worker's scheduler lets other sub-keys overtake a failing one, but progress is one offset for each slice. It stays at the poison message, so a crash repeats everything since, and the stuck sub-key's own messages fill the buffer.
 A slice is already a range of positions with an offset, so the leader cuts out a range of width 1. That needs no new state, survives failovers, and the balancer rejoins it as it does any other.
+The first version started all three pieces at the old offset, and repeated up to 159 messages that had overtaken the poison (`HandlerCallsTest`). Now a worker's `Return` says how far the others have come.
 Each slice costs a scan of the index, so a lane has at most 32 of these.
 
 A split would turn that one stuck sub-key into a stuck lane. The children could instead start and hold that sub-key back, but if a second message waits behind the first, that breaks promise 3.

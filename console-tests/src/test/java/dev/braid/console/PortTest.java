@@ -65,6 +65,12 @@ class PortTest {
                       "braid_group_lag_messages" + group + "120.0",
                       "braid_group_parent_lag_messages" + group + "100.0",
                       "braid_group_waiting_lanes" + group + "3.0"));
+      braid.worker(
+          "pay",
+          "broken",
+          _ -> {
+            throw new IOException("no database");
+          });
       try (Shop shop = new Shop(braid, "pay", 10)) {
         shop.sale(true);
         until(() -> assertThat(get("/metrics")).contains(namesInMonitoring()));

@@ -182,6 +182,7 @@ public sealed interface PeerMessage {
   /** Through a third node, since {@code from} cannot reach {@code to}. */
   @Tag(36)
   record Forward(int from, int to, ToLeader message) implements PeerMessage {}
+
   /** For a leader's dead-letter duties. */
   sealed interface OfDeadLetters extends ToLeader {}
 

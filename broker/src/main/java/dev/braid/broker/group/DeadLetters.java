@@ -84,8 +84,7 @@ final class DeadLetters {
   Optional<String> obstacleTo(SubKey subKey) {
     if (policy().isEmpty()) {
       return Optional.of("group " + feed.group.name() + " has no dead-letter topic");
-    } else if ((subKey.key() + subKey.subKey()).contains("\uFFFD")) {
-      // Decoding has lost the bytes, and with them the position at which to find its messages.
+    } else if (!subKey.isExact()) {
       return Optional.of("its key or sub-key is not valid UTF-8");
     }
     long parking = feed.flows().stream().filter(flow -> flow.amendment != null).count();

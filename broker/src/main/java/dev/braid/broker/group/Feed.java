@@ -295,7 +295,7 @@ final class Feed {
   /** A slice that starts where the flow stopped. A worker of 0 is chosen now, if one is needed. */
   private Slice succeed(Flow flow, Range range, long worker) {
     long chosen = worker != 0 || isDone(flow) ? worker : team().give(0, flow.grant);
-    return new Slice(0, range, flow.handled(), chosen);
+    return new Slice(0, range, flow.handledIn(range), chosen);
   }
 
   /** Whether the flow will never have anything more to send. */

@@ -216,7 +216,7 @@ public final class Feeds {
     recalls.onReturn(worker, returned.grant());
     Flow flow = byGrant.get(returned.grant());
     if (flow != null && flow.worker == worker && !flow.isReplaced()) {
-      flow.onReturn(returned.handled());
+      flow.onReturn(returned);
       flow.feed.move(flow, 0);
       proceed(flow);
     }

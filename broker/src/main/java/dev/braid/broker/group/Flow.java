@@ -14,7 +14,9 @@ import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -76,6 +78,8 @@ sealed class Flow permits ReplayFlow {
 
   /** The highest offset that has been proposed as its progress. */
   private long committed;
+
+  private Optional<Request.Return.Overtaken> overtaken = Optional.empty();
 
   /** Null for a plain reslice. */
   Amendment amendment;
@@ -261,7 +265,7 @@ sealed class Flow permits ReplayFlow {
   Command skipping(Command.Reslice reslice) {
     List<Slice> slices =
         reslice.slices().stream()
-            .map(it -> new Slice(0, it.range(), handled + 1, it.worker()))
+            .map(it -> new Slice(0, it.range(), Math.max(it.offset(), handled + 1), it.worker()))
             .toList();
     return new Command.Reslice(reslice.lane(), reslice.group(), reslice.grants(), slices);
   }
@@ -308,8 +312,20 @@ sealed class Flow permits ReplayFlow {
     credit.repayUpTo(consumed);
   }
 
-  void onReturn(long nowHandled) {
-    onProgress(nowHandled, 0, 0);
+  /** Where a successor over this range starts. */
+  long handledIn(Range part) {
+    return overtaken
+        .filter(it -> !part.contains(it.position()))
+        .map(it -> Math.max(handled, it.offset()))
+        .orElse(handled);
+  }
+
+  void onReturn(Request.Return returned) {
+    onProgress(returned.handled(), 0, 0);
+    overtaken =
+        returned
+            .overtaken()
+            .filter(it -> range.contains(it.position()) && it.offset() <= feed.lane.end());
     state = State.RETURNED;
     heldUntil = 0;
   }

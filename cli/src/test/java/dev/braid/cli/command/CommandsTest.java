@@ -21,7 +21,7 @@ import picocli.CommandLine;
 
 class CommandsTest {
   private static final Set<String> WITHOUT_ANSWERS =
-      Set.of("server", "completion", "demo", "bench", "sim", "audit", "java");
+      Set.of("server", "completion", "demo", "bench", "sim", "audit", "java", "example");
 
   @Test
   void everyCommandHasHelpAndJson() {

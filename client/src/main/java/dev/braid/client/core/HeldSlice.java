@@ -1,10 +1,12 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
+import java.util.Optional;
 
 /** A slice that a worker holds. Guarded by its {@link Inbox}. */
 final class HeldSlice {
@@ -116,6 +118,23 @@ final class HeldSlice {
   long handled() {
     Pending first = unfinished.first();
     return first == null ? pages.consumed() : first.delivery.offset();
+  }
+
+  /**
+   * How far the other sub-keys have come, so that they are not repeated if the first is cut off.
+   */
+  Optional<Request.Return.Overtaken> overtaken() {
+    Pending first = unfinished.first();
+    SubKey behind = first == null ? null : SubKey.of(first.delivery.message());
+    if (behind == null || !behind.isExact()) {
+      return Optional.empty();
+    }
+    Pending other = first;
+    while (other != null && SubKey.of(other.delivery.message()).equals(behind)) {
+      other = other.later;
+    }
+    long offset = other == null ? pages.consumed() : other.delivery.offset();
+    return Optional.of(new Request.Return.Overtaken(behind.position(), offset));
   }
 
   long bytes() {

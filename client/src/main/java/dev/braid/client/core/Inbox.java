@@ -28,7 +28,7 @@ public final class Inbox {
   /** Longer than a connection can hold a frame without breaking. */
   private static final long REMEMBER_NANOS = 20 * 60 * Clock.SECOND;
 
-  private record Returned(long handled, long at) {}
+  private record Returned(Request.Return request, long at) {}
 
   /** Sends a request to a node, from any thread. */
   interface Reports {
@@ -135,7 +135,7 @@ public final class Inbox {
 
   synchronized void assign(int node, Reply.Assign assign) {
     if (returned.containsKey(assign.grant()) || (closed && !slices.containsKey(assign.grant()))) {
-      giveUp(node, assign.grant(), 0);
+      giveUp(node, new Request.Return(assign.grant(), 0));
       return;
     }
     HeldSlice slice =
@@ -149,7 +149,7 @@ public final class Inbox {
     for (long grant : lease.grants()) {
       HeldSlice slice = slices.get(grant);
       if (slice == null) {
-        giveUp(node, grant, 0);
+        giveUp(node, new Request.Return(grant, 0));
       } else {
         slice.leaseUntil = Math.max(slice.leaseUntil, lease.stampNanos() + Limits.LEASE_NANOS);
         slice.leasedAt = clock.nanos();
@@ -210,7 +210,7 @@ public final class Inbox {
   synchronized void revoke(int node, long grant) {
     HeldSlice slice = slices.get(grant);
     if (slice == null) {
-      giveUp(node, grant, 0);
+      giveUp(node, new Request.Return(grant, 0));
     } else {
       slice.node = node;
       advance(slice, HeldSlice.State.DRAINING);
@@ -245,12 +245,12 @@ public final class Inbox {
     slices.remove(slice.grant);
     scheduler.forget(slice);
     shareBuffer();
-    giveUp(slice.node, slice.grant, slice.handled());
+    giveUp(slice.node, new Request.Return(slice.grant, slice.handled(), slice.overtaken()));
   }
 
-  private void giveUp(int node, long grant, long handled) {
-    returned.putIfAbsent(grant, new Returned(handled, clock.nanos()));
-    reports.send(node, new Request.Return(grant, returned.get(grant).handled()));
+  private void giveUp(int node, Request.Return request) {
+    returned.putIfAbsent(request.grant(), new Returned(request, clock.nanos()));
+    reports.send(node, returned.get(request.grant()).request());
   }
 
   /**

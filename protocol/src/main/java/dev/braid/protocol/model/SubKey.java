@@ -9,4 +9,11 @@ public record SubKey(String key, String subKey) {
   public long position() {
     return Position.of(key, subKey);
   }
+
+  /**
+   * False if it may have been decoded from invalid UTF-8, and so not give its messages' position.
+   */
+  public boolean isExact() {
+    return key.indexOf('\uFFFD') < 0 && subKey.indexOf('\uFFFD') < 0;
+  }
 }

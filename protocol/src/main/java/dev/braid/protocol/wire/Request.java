@@ -98,7 +98,14 @@ public sealed interface Request {
    * The worker has stopped handling the slice, and is done with everything below {@code handled}.
    */
   @Tag(8)
-  record Return(long grant, long handled) implements Request {}
+  record Return(long grant, long handled, Optional<Overtaken> overtaken) implements Request {
+    /** Below {@code offset}, only messages at this position are unhandled. */
+    public record Overtaken(long position, long offset) {}
+
+    public Return(long grant, long handled) {
+      this(grant, handled, Optional.empty());
+    }
+  }
 
   /** Shows that the client owns the producer's or worker's ID that is derived from the secret. */
   @Tag(9)
