@@ -12,6 +12,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Fencing](fencing.md): reused node IDs, re-created topics and late commands
 - [A hole in the log](holes.md): power cut or damage, and why no command revives a log from one copy
 - [Lost and full disks](lost-and-full-disks.md): two empty replicas, and a reserve that followers keep
+- [Replacing a replica](membership.md): four voters and not two, and MicroRaft's ring
+- [Nodes that cannot reach each other](reachability.md)
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it

@@ -132,3 +132,11 @@
 | A password with no colon took quadratic time on the HTTP port's one thread. | Review. | `SlowPasswordIT` |
 | One worker whose handler threw on everything looked idle, so it kept its slices and was given more. Once one of its lanes split, nobody read the children ([poison.md](poison.md)). | A review, with a handler that had lost its database. | `BrokenWorkerTest` |
 | One poison message stopped its slice, unseen; and after an automatic split, its whole lane ([poison.md](poison.md)). | The same review. | `PoisonTest` |
+| A replacement passed through two voters, and losing either stopped the log for good ([membership.md](membership.md)). | Review. | `TwoVotersTest`, `MembershipTest`, `DrainStepsTest`, `membership.pml` |
+| A node that was chosen twice for a repair deleted the voter that it had gained the first time. | Review. | `ChosenAgainTest`, `MembershipTest.aReplicaThatTheDirectoryDrops…` |
+| In the new order of steps, a learner that was ahead of every voter could block all elections. | Spin. | `MembershipTest.aLearnerNeverRunsAhead…` |
+| Elections during a refill filled MicroRaft's ring, and it swallowed the exception. | Review. | `RingTest`, `EndlessElectionsTest` |
+| Lowering `tail-entries` crash-looped a node. It is no longer a setting. | Reading; then reproduced. | Nothing |
+| A node that could not be dialled counted as up, and blocked readiness, seeks and repairs ([reachability.md](reachability.md)). | Review. | `UnreachableNodeTest` |
+| A cut between two leaders left a sealed range with no open lane. | Review. | `UnopenedChildTest`, `BridgeTest` |
+| Logs with no leader could hold every repair slot. | Reading; then reproduced. | `PlacementTest` |

@@ -36,7 +36,7 @@ are reproduced in [T.java](trials/microraft/flaws/T.java).
 
 | Flaw | Seen | Remedy |
 | --- | --- | --- |
-| With four voters it commits on two copies | two sides each acknowledged a different entry at index 5 | never have four: remove the old voter before promoting the learner |
+| With four voters it commits on two copies | two sides each acknowledged a different entry at index 5 | at first, never have four; now, [hold back acknowledgements until three have it](membership.md) |
 | A new leader probes a lagging follower one entry a round trip | no commit for 20 s | the follower says where its log ends, and the leader goes straight there |
 | A leadership transfer waits on entries in flight | writes refused for a heartbeat period | hold proposals until the target matches, then transfer |
 | `flush()` is meant to block | p99 of 21 ms rather than 2.7 | return at once; replies, and the leader's own copy, wait for the sync |

@@ -8,7 +8,11 @@ add switches to the product. Do this again at any upgrade of MicroRaft.
 
 | Taken out | The test that failed (often among others) |
 | --- | --- |
-| remove the old voter before promoting | `aReplacementNeverHasFourVoters` |
+| four voters commit on three copies; the leader's is one only once synced (each alone) | `MembershipTest.fourVotersCommitOnlyOnThreeCopies`, `theLeadersCopyIsOne…` |
+| the learner gets its promotion first; the leader drops one that only it holds | `MembershipTest.writesGoOnAfterTheLossOfANodeOrAZone…` |
+| a learner gets nothing until the term has a commit | `MembershipTest.aLearnerNeverRunsAheadOfEveryVoter` |
+| a restarted voter hears from the learner too | `MembershipTest.aRestartedVoterWaitsForTheLearner` |
+| a full ring restarts MicroRaft; a refilling follower answers; a task's exception is thrown | the three cases of `RingTest` |
 | promote only at rest | `aLearnerIsPromotedOnlyWithNothingUncommitted` |
 | jump to a lagging follower's place | `aNewLeaderFindsALaggingFollowersPlaceAtOnce` |
 | lower a follower's match index | `aLeaderResendsWhatAFollowerHasForgotten` |

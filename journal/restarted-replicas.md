@@ -15,8 +15,8 @@ identities are used only when a log moves to another node. The Spin model of res
 - A witness must report its last entry *written*, and send the answer once that is *synced*. Reporting the synced entry loses
   a write that the old incarnation acknowledged before the leader's own sync (Spin finds this). Answering before the sync can
   leave the asker waiting for an entry that a power cut then takes.
-- An old disk has an old membership too. Answers carry memberships, and the asker follows the newest. With two voters, halfway
-  through a replacement, the learner may already be the third, so it must answer too.
+- An old disk has an old membership too. Answers carry memberships, and the asker follows the newest. A learner
+  may already have been promoted, so it must answer too ([membership.md](membership.md)).
 - A new learner must not wait for the dead node that it replaces. It need not, if a majority still has it as a learner.
 
 **The price** is the design's: a replica that restarts while a second is down waits for it, unless an operator vouches. Nobody

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>Every step survives the loss of one node or one zone ({@code models/membership.pml}). For a
- * zone, that needs the removal to be written in the same task that commits the promotion.
+ * zone, that needs the removal to be the next entry after the promotion.
  */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
