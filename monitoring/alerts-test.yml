@@ -19,6 +19,8 @@ tests:
       - {series: 'braid_save_duration_seconds_bucket{job="braid", le="0.1"}', values: 0+100x90}
       - {series: 'braid_save_duration_seconds_bucket{job="braid", le="+Inf"}', values: 0+100x90}
       - {series: 'braid_pushed_back_appends_total{job="braid"}', values: 0x60 0+500x30}
+      - {series: 'braid_topic_quota_ratio{job="braid", topic="t"}', values: 0.5x60 0.9x30}
+      - {series: 'braid_topic_deduplication_ratio{job="braid", topic="t"}', values: 0.5x60 1x30}
       - {series: 'braid_topic_heat_ratio{job="braid", topic="t"}', values: 0.4x60 1.5x30}
       - {series: 'braid_group_lag_seconds{job="braid", topic="t", group="g"}', values: 0x60 0+60x30}
       - {series: 'braid_group_waiting_lanes{job="braid", topic="t", group="g"}', values: 0x60 4x30}
@@ -42,6 +44,8 @@ tests:
           - {value: 1, labels: '{alertname="BraidClockSkewed"}'}
           - {value: 1, labels: '{alertname="BraidSavesSlow"}'}
           - {value: 1, labels: '{alertname="BraidPushingBack"}'}
+          - {value: 1, labels: '{alertname="BraidTopicNearQuota"}'}
+          - {value: 1, labels: '{alertname="BraidTopicHasTooManyProducers"}'}
           - {value: 1, labels: '{alertname="BraidLaneStaysHot"}'}
           - {value: 1, labels: '{alertname="BraidGroupLagging"}'}
           - {value: 1, labels: '{alertname="BraidGroupHeldByParent"}'}

@@ -68,6 +68,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} is refusing messages, for producers to retry."}
 
+      - alert: BraidTopicNearQuota
+        expr: max by (job, topic) (braid_topic_quota_ratio) > 0.8
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.topic }} is near its quota of bytes, where its writes are refused."}
+
+      - alert: BraidTopicHasTooManyProducers
+        expr: max by (job, topic) (braid_topic_deduplication_ratio) > 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.topic }} is near its limit on deduplication state, where new producers are refused."}
+
       - alert: BraidLaneStaysHot
         expr: braid_topic_heat_ratio > 1
         for: 2m

@@ -2,6 +2,7 @@ package dev.braid.client;
 
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
@@ -117,12 +118,13 @@ final class BlockingAdmin implements Admin {
 
   @Override
   public void mergeLanes(List<Long> lanes) {
-    if (lanes.size() < 2 || !areAdjacent(lanes)) {
+    if (lanes.size() < 2 || lanes.size() > Limits.MERGE_LANES || !areAdjacent(lanes)) {
       throw new BraidException(
           new Problem(
               Problem.Code.INVALID,
-              "a merge needs two or more adjacent open lanes of one starting lane, in range"
-                  + " order"));
+              "a merge needs 2 to "
+                  + Limits.MERGE_LANES
+                  + " adjacent open lanes of one starting lane, in range order"));
     }
     int log = Ids.logOf(lanes.get(0));
     List<Long> others =

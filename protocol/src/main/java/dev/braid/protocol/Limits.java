@@ -19,6 +19,9 @@ public final class Limits {
   /** The largest frame that a node may send. */
   public static final int FRAME_BYTES = 32 << 20;
 
+  /** The most lanes that one merge may join. More than this merge in stages. */
+  public static final int MERGE_LANES = 256;
+
   /** How long a worker may go on handling a slice after asking for its lease. */
   public static final long LEASE_NANOS = 2_000_000_000L;
 

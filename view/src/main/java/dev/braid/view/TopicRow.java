@@ -6,7 +6,9 @@ import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.List;
 
-/** One topic. Its {@code retentionBytes} is null if it has no such limit. */
+/**
+ * One topic. Its {@code retentionBytes} and {@code quotaBytes} are null if it has no such limit.
+ */
 public record TopicRow(
     String name,
     int startingLanes,
@@ -15,6 +17,7 @@ public record TopicRow(
     double messagesPerSecond,
     long retentionMillis,
     Long retentionBytes,
+    Long quotaBytes,
     boolean splitting,
     List<String> groups) {
 
@@ -29,9 +32,14 @@ public record TopicRow(
         lanes.stream().mapToLong(lane -> lane.endOffset() - lane.startOffset()).sum(),
         lanes.stream().filter(lane -> !lane.sealed()).mapToDouble(OfLane::messagesPerSecond).sum(),
         settings.retentionMillis(),
-        settings.retentionBytes() == Long.MAX_VALUE ? null : settings.retentionBytes(),
+        limit(settings.retentionBytes()),
+        limit(settings.quotaBytes()),
         settings.splitting(),
         now.groupsOf(topic).map(GroupInfo::name).toList());
+  }
+
+  private static Long limit(long bytes) {
+    return bytes == TopicSettings.UNLIMITED ? null : bytes;
   }
 
   public static List<TopicRow> all(Snapshot now) {
@@ -46,6 +54,7 @@ public record TopicRow(
         .right("MESSAGES", row -> Units.number(row.messages))
         .right("MSG/S", row -> Units.number(row.messagesPerSecond))
         .left("RETENTION", TopicRow::retention)
+        .left("QUOTA", row -> row.quotaBytes == null ? null : Units.bytes(row.quotaBytes))
         .left("SPLITTING", row -> row.splitting ? "on" : "off")
         .left("GROUPS", TopicRow::groups)
         .toString();

@@ -127,6 +127,7 @@ class ViewsTest {
         List.of(replica),
         role == Role.LEADER ? lanes : List.of(),
         List.of(),
+        List.of(),
         List.of());
   }
 

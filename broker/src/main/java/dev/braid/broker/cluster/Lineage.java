@@ -69,7 +69,7 @@ public final class Lineage {
   }
 
   List<Seal> seals() {
-    return seals.values().stream().distinct().toList();
+    return Seal.distinct(seals.values().stream());
   }
 
   public Collection<LaneInfo> lanes() {

@@ -9,6 +9,7 @@ import dev.braid.broker.seal.Meter;
 import dev.braid.broker.seal.Meters;
 import dev.braid.broker.seal.SealPlanner;
 import dev.braid.log.Marks;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -73,6 +75,7 @@ public final class Intake {
   private final SealPlanner planner;
   private final Supplier<Routes> leaderHint;
   private final Redirects redirects;
+  private final TopicQuotas quotas;
   private final Map<Long, Queue> queues = new LinkedHashMap<>();
   private final Marks.Durations saves;
   private final Marks.Tally savedBytes;
@@ -84,6 +87,7 @@ public final class Intake {
     this.planner = planner;
     this.leaderHint = leaderHint;
     this.redirects = new Redirects(term);
+    this.quotas = new TopicQuotas(term);
     this.saves = term.node().marks().durations("intake.save");
     this.savedBytes = term.node().marks().tally("intake.saved_bytes");
   }
@@ -109,13 +113,12 @@ public final class Intake {
       refuseEnded(arrival);
     } else if (lane == null) {
       hold(arrival);
-    } else if (append.resent() && append.sequence() < lane.sequences().next(arrival.producer)) {
+    } else if (append.resent() && append.sequence() < lane.nextSequence(arrival.producer)) {
       arrival.onVerdict(Verdict.ALREADY_SAVED);
-    } else if (isStampedAhead(append)
-        && append.sequence() >= lane.sequences().next(arrival.producer)) {
+    } else if (isStampedAhead(append) && append.sequence() >= lane.nextSequence(arrival.producer)) {
       arrival.refuseStamp();
     } else {
-      admit(arrival, lane);
+      admitWithinQuota(arrival, lane);
     }
   }
 
@@ -123,6 +126,16 @@ public final class Intake {
   private boolean isStampedAhead(Request.Append append) {
     long limit = append.stampMillis() - term.tuning().producerWindowMillis();
     return limit > term.lanes().clock().timeMillis() && limit > term.logMillis();
+  }
+
+  /** What a quota refuses is not metered: a split would only carry the topic into more logs. */
+  private void admitWithinQuota(Arrival arrival, Lane lane) {
+    String objection = quotas.objection(lane, arrival.producer);
+    if (objection == null) {
+      admit(arrival, lane);
+    } else {
+      arrival.refuse(new Refusal.Busy(objection));
+    }
   }
 
   private void admit(Arrival arrival, Lane lane) {
@@ -148,6 +161,7 @@ public final class Intake {
             > RUNAWAY_FACTOR * term.tuning().laneMessagesPerSecond() / Meter.LATELY_PER_SECOND) {
       arrival.pushBack("one sub-key is sending more than a lane can take");
     } else {
+      quotas.onAdmitted(lane, arrival.append.record().length);
       arrival.enqueue(queue, meter);
     }
   }
@@ -200,8 +214,13 @@ public final class Intake {
   }
 
   public void tick() {
+    quotas.tick();
     release();
     queues.values().removeIf(queue -> queue.messages == 0 && queue.held.isEmpty());
+  }
+
+  public Stream<NodeReport.OfQuota> report() {
+    return quotas.report();
   }
 
   public void close() {
@@ -301,9 +320,9 @@ public final class Intake {
     private void acknowledgeDuplicate() {
       term.mark("intake.duplicate");
       Lane lane = term.lanes().get(append.lane());
-      long next = lane == null ? 0 : lane.sequences().next(producer);
+      long next = lane == null ? 0 : lane.nextSequence(producer);
       if (append.sequence() < next) {
-        acknowledge(next - 1, lane.sequences().digest(producer));
+        acknowledge(next - 1, lane.lastDigest(producer));
       } else {
         onLost(true); // The same entry has since forgotten the producer, or removed the lane.
       }

@@ -132,8 +132,8 @@ final class Redirects {
     }
     Refusal refusal =
         new Refusal.Sealed(
-            lane.sequences().next(round.producer),
-            lane.sequences().digest(round.producer),
+            lane.nextSequence(round.producer),
+            lane.lastDigest(round.producer),
             term.lanes().forgottenBeforeMillis(),
             successors.of(lane));
     redirect.client.send(new Reply.Refused(lane.id(), redirect.sequence, round.round, refusal));
@@ -145,9 +145,7 @@ final class Redirects {
             .map(
                 lane ->
                     new Reply.Moved.Ended(
-                        lane.id(),
-                        lane.sequences().next(producer),
-                        lane.sequences().digest(producer)))
+                        lane.id(), lane.nextSequence(producer), lane.lastDigest(producer)))
             .toList();
     client.send(
         new Reply.Moved(ends, term.lanes().forgottenBeforeMillis(), companions.successors()));

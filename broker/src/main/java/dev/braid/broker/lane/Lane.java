@@ -27,48 +27,75 @@ public final class Lane {
     }
   }
 
+  /** Its seal and its sequences are shared with other lanes, so the log saves those. */
   record Image(
       LaneInfo info,
       Birth birth,
-      Optional<Seal> seal,
       long sealedUptimeMillis,
+      long lastStampMillis,
       long end,
       List<Run.Summary> runs,
-      List<Cursor> cursors,
-      byte[] sequences) {}
+      List<Cursor> cursors) {}
 
   private final LaneInfo info;
   private final Birth birth;
   private final LaneIndex index;
-  private final Sequences sequences = new Sequences();
+  private final Sequences sequences;
   final Map<Integer, Cursor> cursors = new TreeMap<>();
   private Seal seal;
   private long sealedUptimeMillis;
+  private long lastStampMillis;
 
-  Lane(LaneInfo info, Birth birth) {
-    this(new Image(info, birth, Optional.empty(), 0, 0, List.of(), List.of(), new byte[0]));
+  Lane(LaneInfo info, Birth birth, Sequences sequences) {
+    this(new Image(info, birth, 0, 0, 0, List.of(), List.of()), null, sequences);
   }
 
-  Lane(Image image) {
+  Lane(Image image, Seal seal, Sequences sequences) {
     info = image.info;
     birth = image.birth;
-    seal = image.seal.orElse(null);
+    this.seal = seal;
+    this.sequences = sequences;
+    lastStampMillis = image.lastStampMillis;
     sealedUptimeMillis = image.sealedUptimeMillis;
     index = new LaneIndex(image.end, image.runs);
     image.cursors.forEach(cursor -> cursors.put(cursor.group(), cursor));
-    sequences.restore(image.sequences);
   }
 
   Image image() {
     return new Image(
         info,
         birth,
-        seal(),
         sealedUptimeMillis,
+        lastStampMillis,
         index.end(),
         index.runs(),
-        List.copyOf(cursors.values()),
-        sequences.encode());
+        List.copyOf(cursors.values()));
+  }
+
+  /**
+   * Whether an append has the next number, but follows other records than those saved. Its sender
+   * will resend from its first, and learn from the digest in the answer that it has a clone.
+   */
+  boolean isFork(long producer, long sequence, long floor, int digest, byte[] bytes, int recordAt) {
+    return sequence > floor
+        && sequence == nextSequence(producer)
+        && digest != Records.digest(lastDigest(producer), bytes, recordAt);
+  }
+
+  Verdict admit(
+      long producer,
+      long sequence,
+      long floor,
+      int digest,
+      long stampMillis,
+      long nowMillis,
+      long forgottenBeforeMillis) {
+    Verdict verdict =
+        sequences.admit(
+            producer, id(), sequence, floor, digest, stampMillis, nowMillis, forgottenBeforeMillis);
+    lastStampMillis =
+        verdict == Verdict.SAVED ? Math.max(lastStampMillis, stampMillis) : lastStampMillis;
+    return verdict;
   }
 
   /** Gives the next offset to the record at this place in an entry's frame. */
@@ -104,8 +131,24 @@ public final class Lane {
     return index.end();
   }
 
+  /** Those of all its topic's lanes in this log. */
   public Sequences sequences() {
     return sequences;
+  }
+
+  /** The producer's next sequence number; 0 if it is not remembered here. */
+  public long nextSequence(long producer) {
+    return sequences.next(producer, id());
+  }
+
+  /** That of the producer's last saved append. */
+  public int lastDigest(long producer) {
+    return sequences.digest(producer, id());
+  }
+
+  /** The latest stamp of any message that it has saved. */
+  public long lastStampMillis() {
+    return lastStampMillis;
   }
 
   public boolean isSealed() {

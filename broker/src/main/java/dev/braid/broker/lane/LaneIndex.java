@@ -11,11 +11,13 @@ public final class LaneIndex {
   private final List<Run> runs = new ArrayList<>();
   private long start;
   private long end;
+  private long bytes;
 
   LaneIndex(long end, List<Run.Summary> summaries) {
     summaries.forEach(summary -> runs.add(new Run(summary)));
     this.start = summaries.isEmpty() ? end : summaries.getFirst().firstOffset();
     this.end = end;
+    this.bytes = summaries.stream().mapToLong(Run.Summary::bytes).sum();
   }
 
   /** The first offset that retention has left. */
@@ -28,6 +30,11 @@ public final class LaneIndex {
     return end;
   }
 
+  /** The size of the records that it holds. */
+  public long bytes() {
+    return bytes;
+  }
+
   public List<Run.Summary> runs() {
     return runs.stream().map(Run::summary).toList();
   }
@@ -38,6 +45,7 @@ public final class LaneIndex {
     }
     runs.getLast().add(position, at, length, clock, checksum);
     end++;
+    bytes += length;
   }
 
   long close(int segment, List<byte[]> file, long fileBytes) {
@@ -58,6 +66,7 @@ public final class LaneIndex {
   /** Drops the whole runs below an offset. */
   void trim(long offset) {
     runs.removeIf(run -> run.endOffset() <= offset);
+    bytes = runs.stream().mapToLong(run -> run.summary().bytes()).sum();
     start = runs.isEmpty() ? end : runs.getFirst().summary().firstOffset();
   }
 

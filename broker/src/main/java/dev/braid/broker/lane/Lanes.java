@@ -14,6 +14,7 @@ import dev.braid.protocol.model.Seal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,8 @@ public final class Lanes {
     default void onCommand(long result) {}
   }
 
+  private record TopicSequences(int topic, byte[] encoded) {}
+
   private record Image(
       LogClock clock,
       ProducerWindow.Image window,
@@ -46,6 +49,8 @@ public final class Lanes {
       long lastGrant,
       Command.Adopt catalog,
       List<Lane.Image> lanes,
+      List<Seal> seals,
+      List<TopicSequences> sequences,
       List<LaneIds.Reservation> reservations,
       List<Command.Open> openings) {
     static final Image EMPTY =
@@ -58,11 +63,14 @@ public final class Lanes {
             Command.Adopt.NOTHING,
             List.of(),
             List.of(),
+            List.of(),
+            List.of(),
             List.of());
   }
 
   private final int log;
   private final Map<Long, Lane> lanes = new TreeMap<>();
+  private final Map<Integer, Sequences> sequences = new TreeMap<>();
   private final LaneIds ids;
   private final Grants grants;
   private final ProducerWindow window;
@@ -82,8 +90,18 @@ public final class Lanes {
     clock = image.clock;
     window = new ProducerWindow(image.window);
     catalog = image.catalog;
-    image.lanes.forEach(lane -> lanes.put(lane.info().id(), new Lane(lane)));
+    image.sequences.forEach(it -> sequencesOf(it.topic).restore(it.encoded));
+    Map<Long, Seal> seals = new HashMap<>();
+    image.seals.forEach(seal -> seal.parents().forEach(parent -> seals.put(parent, seal)));
+    for (Lane.Image lane : image.lanes) {
+      long id = lane.info().id();
+      lanes.put(id, new Lane(lane, seals.get(id), sequencesOf(lane.info().topic())));
+    }
     image.openings.forEach(open -> openings.put(open.reservation(), open));
+  }
+
+  private Sequences sequencesOf(int topic) {
+    return sequences.computeIfAbsent(topic, _ -> new Sequences());
   }
 
   public Archive.Snapshot snapshot(int segment) {
@@ -107,6 +125,10 @@ public final class Lanes {
             grants.last(),
             catalog,
             images,
+            Seal.distinct(lanes.values().stream().flatMap(lane -> lane.seal().stream())),
+            sequences.entrySet().stream()
+                .map(it -> new TopicSequences(it.getKey(), it.getValue().encode()))
+                .toList(),
             List.copyOf(ids.reservations()),
             List.copyOf(openings.values()));
     return new Archive.Snapshot(IMAGE.encode(image), index, needed::contains);
@@ -141,20 +163,19 @@ public final class Lanes {
               return;
             }
             long producer = Records.producer(frame, at);
-            if (lane.sequences().isFork(producer, sequence, floor, digest, frame, at)) {
+            if (lane.isFork(producer, sequence, floor, digest, frame, at)) {
               outcomes.onAppend(Verdict.OUT_OF_ORDER);
               return;
             }
             Verdict verdict =
-                lane.sequences()
-                    .admit(
-                        producer,
-                        sequence,
-                        floor,
-                        digest,
-                        stampMillis,
-                        clock.timeMillis(),
-                        window.startMillis());
+                lane.admit(
+                    producer,
+                    sequence,
+                    floor,
+                    digest,
+                    stampMillis,
+                    clock.timeMillis(),
+                    window.startMillis());
             if (verdict == Verdict.SAVED) {
               lane.add(entry, frame, at, length, clock);
             }
@@ -195,7 +216,7 @@ public final class Lanes {
           find(retire.lane()).filter(Lane::isSpent).ifPresent(lane -> lanes.remove(lane.id()));
       case Command.Forget forget -> {
         window.slide(clock, forget.windowMillis());
-        lanes.values().forEach(lane -> lane.sequences().forgetBefore(window.startMillis()));
+        sequences.values().forEach(it -> it.forgetBefore(window.startMillis()));
       }
     }
     return 0;
@@ -239,6 +260,7 @@ public final class Lanes {
         new Command.Adopt(
             adopt.version(), adopt.lastId(), adopt.topics(), adopt.groups(), List.of());
     lanes.values().removeIf(lane -> isDeleted(lane.info().topic()));
+    sequences.keySet().removeIf(this::isDeleted);
     for (Lane lane : lanes.values()) {
       lane.cursors.keySet().retainAll(adopt.groups().stream().map(GroupInfo::id).toList());
       grants.addCursors(lane, catalog.groups(), List.of(), clock.timeMillis());
@@ -315,7 +337,7 @@ public final class Lanes {
 
   private void openLane(Command.Child child, Lane.Birth birth) {
     if (!isDeleted(child.lane().topic())) {
-      Lane lane = new Lane(child.lane(), birth);
+      Lane lane = new Lane(child.lane(), birth, sequencesOf(child.lane().topic()));
       check(lanes.put(lane.id(), lane) == null, "a lane is born once");
       grants.addCursors(lane, catalog.groups(), child.readers(), clock.timeMillis());
     }

@@ -2,68 +2,56 @@ package dev.braid.broker.lane;
 
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
-import dev.braid.protocol.model.Records;
-import org.agrona.BitUtil;
-import org.agrona.collections.Hashing;
+import dev.braid.protocol.model.Ids;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * The next sequence number of each producer that has written to a lane lately.
+ * The deduplication state of one topic in one log: a row with the next sequence number for each
+ * producer and each lane that it has written to lately.
  *
- * <p>A producer is forgotten only once all the stamps it used are below {@code forgottenBefore},
- * and no append with such a stamp is saved. So forgetting never lets in a second copy, whatever the
- * clocks say.
+ * <p>A row is forgotten only once all the stamps it saw are below {@code forgottenBefore}, and no
+ * append with such a stamp is saved. So forgetting never lets in a second copy, whatever the clocks
+ * say.
  */
 public final class Sequences {
-  private static final int PRODUCER = 0;
-  private static final int NEXT = 1;
-  private static final int LAST_MILLIS = 2;
-  private static final int DIGEST = 3;
-  private static final int ROW = 4;
-  private static final int LEAST_ROWS = 8;
+  /** A producer's place in the map, and the header of its rows. */
+  private static final int PRODUCER_BYTES = 64;
 
-  /**
-   * A hash table with a row's fields side by side. Every replica looks here for every message, and
-   * nearly always misses the CPU's cache, so two library maps would cost twice as much. A free
-   * row's next is 0.
-   */
-  private long[] table = new long[LEAST_ROWS * ROW];
+  private final Long2ObjectHashMap<ProducerRows> producers = new Long2ObjectHashMap<>();
+  private long rowCount;
 
-  private int size;
-
-  /** 0 if the producer is unknown. */
-  public long next(long producer) {
-    return table[find(producer) + NEXT];
+  /** 0 if the lane does not remember the producer. */
+  long next(long producer, long lane) {
+    ProducerRows rows = producers.get(producer);
+    return rows == null ? 0 : rows.next(rows.find(Ids.numberOf(lane)));
   }
 
-  /** That of the producer's last saved append. */
-  public int digest(long producer) {
-    return (int) table[find(producer) + DIGEST];
+  int digest(long producer, long lane) {
+    ProducerRows rows = producers.get(producer);
+    return rows == null ? 0 : rows.digest(rows.find(Ids.numberOf(lane)));
   }
 
-  /**
-   * Whether an append has the next number, but follows other records than those saved. Its sender
-   * will resend from its first, and learn from the digest in the answer that it has a clone.
-   */
-  boolean isFork(long producer, long sequence, long floor, int digest, byte[] bytes, int recordAt) {
-    return sequence > floor
-        && sequence == next(producer)
-        && digest != Records.digest(digest(producer), bytes, recordAt);
+  public boolean knows(long producer) {
+    return producers.containsKey(producer);
   }
 
-  public boolean isEmpty() {
-    return size == 0;
+  /** About how much heap it takes. */
+  public long bytes() {
+    return rowCount * ProducerRows.ROW_BYTES + (long) producers.size() * PRODUCER_BYTES;
   }
 
   Verdict admit(
       long producer,
+      long lane,
       long sequence,
       long floor,
       int digest,
       long stampMillis,
       long nowMillis,
       long forgottenBeforeMillis) {
-    int row = find(producer);
-    long expected = table[row + NEXT];
+    ProducerRows rows = producers.get(producer);
+    int row = rows == null ? -1 : rows.find(Ids.numberOf(lane));
+    long expected = rows == null ? 0 : rows.next(row);
     if (sequence < expected) {
       return Verdict.ALREADY_SAVED;
     } else if (stampMillis < forgottenBeforeMillis) {
@@ -71,74 +59,42 @@ public final class Sequences {
     } else if (sequence != Math.max(expected, floor)) {
       return Verdict.OUT_OF_ORDER;
     }
-    put(
-        producer,
-        sequence + 1,
-        digest,
-        Math.max(table[row + LAST_MILLIS], Math.max(stampMillis, nowMillis)));
+    if (rows == null) {
+      rows = new ProducerRows();
+      producers.put(producer, rows);
+    }
+    rowCount += row < 0 ? 1 : 0;
+    rows.put(row, Ids.numberOf(lane), sequence + 1, digest, Math.max(stampMillis, nowMillis));
     return Verdict.SAVED;
   }
 
   void forgetBefore(long millis) {
-    int kept = 0;
-    for (int row = 0; row < table.length; row += ROW) {
-      kept += isUsedSince(table, row, millis) ? 1 : 0;
+    rowCount = 0;
+    for (var each = producers.values().iterator(); each.hasNext(); ) {
+      ProducerRows rows = each.next();
+      rows.forgetBefore(millis);
+      rowCount += rows.size();
+      if (rows.size() == 0) {
+        each.remove();
+      }
     }
-    if (kept < size) {
-      rebuild(kept, millis);
+    if (producers.size() < producers.capacity() / 8) {
+      producers.compact();
     }
   }
 
   byte[] encode() {
-    ByteWriter out = new ByteWriter(22 * size);
-    for (int row = 0; row < table.length; row += ROW) {
-      if (table[row + NEXT] != 0) {
-        out.int64(table[row + PRODUCER]).varint(table[row + NEXT]);
-        out.int32((int) table[row + DIGEST]).varint(table[row + LAST_MILLIS]);
-      }
-    }
+    ByteWriter out = new ByteWriter((int) (bytes() / 2));
+    producers.forEachLong((producer, rows) -> rows.write(out.int64(producer)));
     return out.finish();
   }
 
   void restore(byte[] bytes) {
     for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
-      put(in.int64(), in.varint(), in.int32(), in.varint());
-    }
-  }
-
-  /** The producer's row, or the free one where it belongs. */
-  private int find(long producer) {
-    int row = Hashing.hash(producer, table.length / ROW - 1) * ROW;
-    while (table[row + NEXT] != 0 && table[row + PRODUCER] != producer) {
-      row = row + ROW == table.length ? 0 : row + ROW;
-    }
-    return row;
-  }
-
-  private void put(long producer, long next, int digest, long lastMillis) {
-    int row = find(producer);
-    size += table[row + NEXT] == 0 ? 1 : 0;
-    table[row + PRODUCER] = producer;
-    table[row + NEXT] = next;
-    table[row + DIGEST] = digest;
-    table[row + LAST_MILLIS] = lastMillis;
-    if (3 * size > 2 * (table.length / ROW)) {
-      rebuild(size, Long.MIN_VALUE);
-    }
-  }
-
-  private static boolean isUsedSince(long[] table, int row, long millis) {
-    return table[row + NEXT] != 0 && table[row + LAST_MILLIS] >= millis;
-  }
-
-  private void rebuild(int producers, long sinceMillis) {
-    long[] old = table;
-    table = new long[ROW * Math.max(LEAST_ROWS, BitUtil.findNextPositivePowerOfTwo(2 * producers))];
-    size = 0;
-    for (int row = 0; row < old.length; row += ROW) {
-      if (isUsedSince(old, row, sinceMillis)) {
-        put(old[row + PRODUCER], old[row + NEXT], (int) old[row + DIGEST], old[row + LAST_MILLIS]);
-      }
+      long producer = in.int64();
+      ProducerRows rows = ProducerRows.read(in);
+      producers.put(producer, rows);
+      rowCount += rows.size();
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.lane.Command;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.List;
 import java.util.stream.Stream;
@@ -85,10 +86,11 @@ public final class Housekeeper {
   /** What this log knows that the directory does not. */
   public Stream<Change> news() {
     Lineage lineage = term.directory().lineage();
-    Stream<Change> sealed =
+    Stream<Seal> unknown =
         term.lanes().all().stream()
             .filter(lane -> lane.isSealed() && lineage.isOpen(lane.id()))
-            .map(lane -> new Change.LanesSealed(lane.seal().orElseThrow()));
+            .map(lane -> lane.seal().orElseThrow());
+    Stream<Change> sealed = Seal.distinct(unknown).stream().map(Change.LanesSealed::new);
     Stream<Change> retired =
         lineage.sealedLanes().stream()
             .filter(lane -> Ids.logOf(lane) == term.log() && term.lanes().isGone(lane))

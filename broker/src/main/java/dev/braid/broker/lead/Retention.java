@@ -130,7 +130,7 @@ final class Retention {
   private boolean mayRetire(Lane lane, TopicSettings settings, long now) {
     Lineage lineage = term.directory().lineage();
     return lane.isSpent()
-        && lane.sequences().isEmpty()
+        && lane.lastStampMillis() < term.lanes().forgottenBeforeMillis()
         && lineage.sealOf(lane.id()).isPresent()
         && lane.info().parents().stream().noneMatch(lineage::hasLane)
         && lane.seal().orElseThrow().timeMillis() < term.lanes().forgottenBeforeMillis()

@@ -193,6 +193,10 @@ final class Leader {
         feeds.hasRecalledAll());
   }
 
+  Stream<NodeReport.OfQuota> quotas() {
+    return intake.report();
+  }
+
   Stream<NodeReport.OfLane> report() {
     return term.lanes().all().stream().map(planner::report);
   }

@@ -250,6 +250,7 @@ public final class Replicas {
         node.clock().skewMillis(),
         all().map(Replica::report).toList(),
         leaders().flatMap(Leader::report).toList(),
+        leaders().flatMap(Leader::quotas).toList(),
         roster.report(),
         node.marks().counts());
   }

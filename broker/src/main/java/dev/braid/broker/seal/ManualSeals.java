@@ -2,6 +2,7 @@ package dev.braid.broker.seal;
 
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
@@ -18,7 +19,9 @@ public final class ManualSeals {
       "a split is 2 to "
           + Splits.MAX_WAYS
           + " ways, of more than one position; a move is to another log; a"
-          + " merge is of adjacent lanes from one starting lane";
+          + " merge is of 2 to "
+          + Limits.MERGE_LANES
+          + " adjacent lanes from one starting lane";
 
   private final Term term;
   private final Splits splits;
@@ -63,6 +66,7 @@ public final class ManualSeals {
           Optional.of(merges.move(lanes.getFirst(), move.log(), reason));
       case Operation.MergeLanes _
           when lanes.size() > 1
+              && lanes.size() <= Limits.MERGE_LANES
               && IntStream.range(1, lanes.size())
                   .allMatch(i -> Merges.adjoins(lanes.get(i - 1), lanes.get(i))) ->
           Optional.of(merges.merge(lanes, reason));

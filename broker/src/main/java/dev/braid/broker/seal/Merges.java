@@ -4,6 +4,7 @@ import dev.braid.broker.group.Feeds;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lead.Term;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
@@ -160,6 +161,7 @@ final class Merges {
         parked += mostParked(lane);
         if (rows.isEmpty()
             || heat > MERGED
+            || rows.getLast().size() == Limits.MERGE_LANES
             || parked > Parking.MAX_SUB_KEYS
             || !adjoins(rows.getLast().getLast(), lane)) {
           rows.add(new ArrayList<>());

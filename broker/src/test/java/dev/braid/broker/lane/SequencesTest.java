@@ -6,6 +6,7 @@ import static dev.braid.broker.lane.Verdict.SAVED;
 import static dev.braid.broker.lane.Verdict.TOO_OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.protocol.model.Ids;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class SequencesTest {
   private static final long PRODUCER = 7;
+  private static final long LANE = Ids.of(1, 1);
 
   private record Append(long producer, long sequence, long floor, long stampMillis) {}
 
@@ -31,8 +33,8 @@ class SequencesTest {
     assertThat(admit(sequences, 40, 40)).isEqualTo(ALREADY_SAVED);
     assertThat(admit(sequences, 42, 40)).isEqualTo(OUT_OF_ORDER);
     assertThat(admit(sequences, 41, 40)).isEqualTo(SAVED);
-    assertThat(sequences.next(PRODUCER)).isEqualTo(42);
-    assertThat(sequences.next(PRODUCER + 1)).isZero();
+    assertThat(sequences.next(PRODUCER, LANE)).isEqualTo(42);
+    assertThat(sequences.next(PRODUCER + 1, LANE)).isZero();
   }
 
   @Test
@@ -47,30 +49,31 @@ class SequencesTest {
   @Test
   void aForgottenProducerIsRefusedOldStampsButMayStartAfresh() {
     Sequences sequences = new Sequences();
-    sequences.admit(PRODUCER, 0, 0, 0, 100, 100, 0);
+    sequences.admit(PRODUCER, LANE, 0, 0, 0, 100, 100, 0);
     sequences.forgetBefore(101);
 
-    assertThat(sequences.admit(PRODUCER, 0, 0, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
-    assertThat(sequences.admit(PRODUCER, 9, 9, 0, 101, 200, 101)).isEqualTo(SAVED);
+    assertThat(sequences.admit(PRODUCER, LANE, 0, 0, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
+    assertThat(sequences.admit(PRODUCER, LANE, 9, 9, 0, 101, 200, 101)).isEqualTo(SAVED);
   }
 
   @Test
   void aStragglerWithALaterStampDoesNotOpenTheWayForASecondCopy() {
     Sequences sequences = new Sequences();
-    sequences.admit(PRODUCER, 1, 1, 0, 100, 100, 0);
+    sequences.admit(PRODUCER, LANE, 1, 1, 0, 100, 100, 0);
     sequences.forgetBefore(101);
-    sequences.admit(PRODUCER, 0, 0, 0, 150, 200, 101);
+    sequences.admit(PRODUCER, LANE, 0, 0, 0, 150, 200, 101);
 
-    assertThat(sequences.admit(PRODUCER, 1, 1, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
+    assertThat(sequences.admit(PRODUCER, LANE, 1, 1, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
   }
 
   @Test
   void aProducerWhoseClockIsAheadIsRememberedUntilItsStampHasPassed() {
     Sequences sequences = new Sequences();
-    sequences.admit(PRODUCER, 0, 0, 0, 5_000, 100, 0);
+    sequences.admit(PRODUCER, LANE, 0, 0, 0, 5_000, 100, 0);
     sequences.forgetBefore(5_000);
 
-    assertThat(sequences.admit(PRODUCER, 0, 0, 0, 5_000, 6_000, 5_000)).isEqualTo(ALREADY_SAVED);
+    assertThat(sequences.admit(PRODUCER, LANE, 0, 0, 0, 5_000, 6_000, 5_000))
+        .isEqualTo(ALREADY_SAVED);
   }
 
   /**
@@ -93,7 +96,8 @@ class SequencesTest {
       for (int attempts = random.nextInt(4); attempts > 0; attempts--) {
         int reach = random.nextInt(4) == 0 ? sent.size() : Math.min(4, sent.size());
         Append it = sent.get(sent.size() - 1 - random.nextInt(reach));
-        if (sequences.admit(it.producer, it.sequence, it.floor, 0, it.stampMillis, now, forgotten)
+        if (sequences.admit(
+                it.producer, LANE, it.sequence, it.floor, 0, it.stampMillis, now, forgotten)
             == SAVED) {
           assertThat(saved.add(List.of(it.producer, it.sequence))).as("the first copy").isTrue();
           assertThat(
@@ -113,20 +117,38 @@ class SequencesTest {
     assertThat(saved).hasSizeGreaterThan(50);
   }
 
-  /** With enough producers that rows collide, and the table grows and shrinks. */
+  @Test
+  void aJumpInTimeForgetsNoRowEarly() {
+    for (long jump = (1 << 24) - 2; jump <= (1 << 24) + 2; jump++) {
+      Sequences sequences = new Sequences();
+      sequences.admit(PRODUCER, LANE, 0, 0, 0, 100, 100, 0);
+      sequences.admit(PRODUCER, Ids.of(2, 1), 1, 1, 0, 100 + jump, 100 + jump, 0);
+      sequences.forgetBefore(100);
+      assertThat(sequences.next(PRODUCER, LANE)).isOne();
+      sequences.forgetBefore(101 + jump);
+      assertThat(sequences.bytes()).isZero();
+    }
+  }
+
+  /** With enough producers and lanes that rows move, and the tables grow and shrink. */
   @Property(tries = 100)
   void itRemembersWhatAMapWould(@ForAll long seed) {
+    record Key(long producer, long lane) {}
     record Row(long next, long lastMillis) {}
     Random random = new Random(seed);
     long[] producers = random.longs(1 + random.nextInt(300)).toArray();
-    producers[0] = 0; // What a free row holds.
+    long[] lanes =
+        random.longs(1 + random.nextInt(20), 1, 1L << 36).map(it -> Ids.of(it, 1)).toArray();
     Sequences sequences = new Sequences();
-    Map<Long, Row> rows = new HashMap<>();
+    Map<Key, Row> rows = new HashMap<>();
     Row unknown = new Row(0, 0);
     for (long now = 1_000; now < 3_000; now++) {
-      long sender = producers[random.nextInt(producers.length)];
+      Key sender =
+          new Key(producers[random.nextInt(producers.length)], lanes[random.nextInt(lanes.length)]);
       long next = rows.getOrDefault(sender, unknown).next;
-      assertThat(sequences.admit(sender, next, 0, 0, now, now, 0)).isEqualTo(SAVED);
+      assertThat(
+              sequences.admit(sender.producer, sender.lane, next, 0, (int) next + 1, now, now, 0))
+          .isEqualTo(SAVED);
       rows.put(sender, new Row(next + 1, now));
       if (random.nextInt(100) == 0) {
         byte[] checkpoint = sequences.encode();
@@ -136,15 +158,22 @@ class SequencesTest {
         long before = now + 1 - random.nextInt(1 << random.nextInt(10));
         sequences.forgetBefore(before);
         rows.values().removeIf(row -> row.lastMillis < before);
-        assertThat(sequences.isEmpty()).isEqualTo(rows.isEmpty());
+        assertThat(sequences.bytes())
+            .isEqualTo(
+                20L * rows.size()
+                    + 64 * rows.keySet().stream().map(Key::producer).distinct().count());
       }
     }
     for (long producer : producers) {
-      assertThat(sequences.next(producer)).isEqualTo(rows.getOrDefault(producer, unknown).next);
+      for (long lane : lanes) {
+        assertThat(sequences.next(producer, lane))
+            .isEqualTo(rows.getOrDefault(new Key(producer, lane), unknown).next);
+        assertThat(sequences.digest(producer, lane)).isEqualTo(sequences.next(producer, lane));
+      }
     }
   }
 
   private static Verdict admit(Sequences sequences, long sequence, long floor) {
-    return sequences.admit(PRODUCER, sequence, floor, 0, 1, 1, 0);
+    return sequences.admit(PRODUCER, LANE, sequence, floor, 0, 1, 1, 0);
   }
 }

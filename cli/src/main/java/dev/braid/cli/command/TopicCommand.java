@@ -8,6 +8,8 @@ import dev.braid.view.Snapshot;
 import dev.braid.view.TopicRow;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,15 +43,41 @@ final class TopicCommand {
         description = "Whether lanes split and merge by themselves. At first: on")
     Switch splitting;
 
+    @Option(
+        names = "--quota",
+        paramLabel = "SIZE",
+        description = "A log that holds this much of it refuses its writes. At first: unlimited")
+    String quota;
+
+    @Option(
+        names = "--deduplication-memory",
+        paramLabel = "SIZE",
+        description = "The heap for its producers in each log; then new ones wait. At first: 64MiB")
+    String deduplicationMemory;
+
+    boolean isEmpty() {
+      return Stream.of(retention, retentionBytes, splitting, quota, deduplicationMemory)
+          .allMatch(Objects::isNull);
+    }
+
+    private static long bytes(String size) {
+      return size.equals("unlimited")
+          ? TopicSettings.UNLIMITED
+          : Quantity.parse(size, 1, TopicSettings.UNLIMITED);
+    }
+
     TopicSettings applyTo(TopicSettings settings) {
       if (retention != null) {
         settings = settings.withRetention(retention);
       }
       if (retentionBytes != null) {
-        long most = Long.MAX_VALUE;
-        boolean unlimited = retentionBytes.equals("unlimited");
-        settings =
-            settings.withRetentionBytes(unlimited ? most : Quantity.parse(retentionBytes, 1, most));
+        settings = settings.withRetentionBytes(bytes(retentionBytes));
+      }
+      if (quota != null) {
+        settings = settings.withQuotaBytes(bytes(quota));
+      }
+      if (deduplicationMemory != null) {
+        settings = settings.withDeduplicationBytes(bytes(deduplicationMemory));
       }
       return splitting == null ? settings : settings.withSplitting(splitting == Switch.ON);
     }
@@ -86,13 +114,14 @@ final class TopicCommand {
         new Described(row, lanes), TopicRow.table(List.of(row)) + "\n" + LaneRow.table(lanes));
   }
 
-  @Command(description = "Changes a topic's retention, or turns its splitting off or on.")
+  @Command(description = "Changes a topic's retention, quotas or splitting.")
   void alter(
       @Parameters(paramLabel = "TOPIC") String name,
       @Mixin Changes changes,
       @Mixin ClusterOptions cluster) {
-    if (changes.retention == null && changes.retentionBytes == null && changes.splitting == null) {
-      throw new IllegalArgumentException("give --retention, --retention-bytes or --splitting");
+    if (changes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "give --retention, --retention-bytes, --quota, --deduplication-memory or --splitting");
     }
     cluster.change(
         admin -> {

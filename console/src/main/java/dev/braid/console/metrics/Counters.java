@@ -32,6 +32,11 @@ final class Counters {
     name("intake.duplicate", "duplicate.appends", "Retries of messages that were saved already.");
     name("intake.redirected", "redirected.appends", "Appends sent on from a sealed lane.");
     name("intake.pushed_back", "pushed.back.appends", "Appends refused for now, to be retried.");
+    name("intake.over_quota", "over.quota.appends", "Appends refused for their topic's quota.");
+    name(
+        "intake.too_many_producers",
+        "refused.producer.appends",
+        "Appends refused for their topic's limit on deduplication state.");
     name("intake.bad_stamp", "expired.appends", "Appends stamped too far from their log's clock.");
 
     name("group.skipped", "skipped.messages", "Stuck messages that an operator skipped.");

@@ -11,6 +11,7 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.NodeReport.HotKey;
 import dev.braid.protocol.model.NodeReport.OfCursor;
 import dev.braid.protocol.model.NodeReport.OfLane;
+import dev.braid.protocol.model.NodeReport.OfQuota;
 import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.OfStuck;
 import dev.braid.protocol.model.NodeReport.Role;
@@ -59,6 +60,7 @@ final class Gauges {
       List<OfLane> led = lanes.getOrDefault(topic.id(), List.of());
       if (!led.isEmpty()) {
         topic(topic, led);
+        quotas(topic);
         view.groups().stream()
             .filter(group -> group.topic() == topic.id())
             .forEach(
@@ -129,6 +131,24 @@ final class Gauges {
         .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
         .limit(HOT_KEYS)
         .forEach(key -> hotKey(tags.and("key", key.getKey()), key.getValue()));
+  }
+
+  private void quotas(TopicInfo topic) {
+    Tags tags = Tags.of("topic", topic.name());
+    List<OfQuota> logs = report.quotas().stream().filter(it -> it.topic() == topic.id()).toList();
+    long stored = logs.stream().mapToLong(OfQuota::storedBytes).sum();
+    double disk =
+        logs.stream()
+            .mapToDouble(it -> (double) it.storedBytes() / Math.max(1, it.quotaBytes()))
+            .max()
+            .orElse(0);
+    double heap =
+        logs.stream().mapToDouble(OfQuota::deduplicationBytes).max().orElse(0)
+            / topic.settings().deduplicationBytes();
+    gauge("topic.stored.bytes", tags, stored, "Its messages, in the logs that this node leads.");
+    gauge("topic.quota.ratio", tags, disk, "The share of its quota used, in the fullest of them.");
+    gauge(
+        "topic.deduplication.ratio", tags, heap, "The same, of its limit on deduplication state.");
   }
 
   private void hotKey(Tags tags, double rate) {

@@ -10,6 +10,7 @@ public record NodeReport(
     long clockSkewMillis,
     List<OfReplica> replicas,
     List<OfLane> lanes,
+    List<OfQuota> quotas,
     List<OfWorker> workers,
     List<Count> counts) {
   /** A wall clock that is further than this from the median of the nodes' is reported. */
@@ -59,6 +60,14 @@ public record NodeReport(
       double heat,
       List<HotKey> hotKeys,
       List<OfCursor> cursors) {}
+
+  /**
+   * What a topic takes of one log.
+   *
+   * @param quotaBytes the {@code storedBytes} at which the log refuses its writes
+   */
+  public record OfQuota(
+      int topic, int log, long storedBytes, long quotaBytes, long deduplicationBytes) {}
 
   public record HotKey(String key, double messagesPerSecond) {}
 

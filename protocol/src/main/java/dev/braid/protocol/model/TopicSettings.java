@@ -5,16 +5,28 @@ import java.time.Duration;
 /**
  * What can be changed about a topic. Retention never deletes what an existing group has not read.
  *
- * @param retentionBytes the most that the topic keeps in each log
+ * @param retentionBytes the most that the topic keeps in each log, of what every group has read
  * @param splitting whether lanes split and merge by themselves
+ * @param quotaBytes a log that holds this much of the topic, read or not, refuses its writes
+ * @param deduplicationBytes a log whose deduplication state for the topic takes this much heap
+ *     refuses producers that are new to it
  */
-public record TopicSettings(long retentionMillis, long retentionBytes, boolean splitting) {
+public record TopicSettings(
+    long retentionMillis,
+    long retentionBytes,
+    boolean splitting,
+    long quotaBytes,
+    long deduplicationBytes) {
+  public static final long UNLIMITED = Long.MAX_VALUE;
+
   public static final TopicSettings DEFAULT =
-      new TopicSettings(24 * 3_600_000L, Long.MAX_VALUE, true);
+      new TopicSettings(24 * 3_600_000L, UNLIMITED, true, UNLIMITED, 64 << 20);
 
   public TopicSettings {
     if (retentionMillis <= 0 || retentionBytes <= 0) {
       throw new IllegalArgumentException("retention must be more than 0");
+    } else if (quotaBytes <= 0 || deduplicationBytes <= 0) {
+      throw new IllegalArgumentException("a quota must be more than 0");
     }
   }
 
@@ -24,14 +36,23 @@ public record TopicSettings(long retentionMillis, long retentionBytes, boolean s
   }
 
   public TopicSettings withRetention(Duration age) {
-    return new TopicSettings(age.toMillis(), retentionBytes, splitting);
+    return new TopicSettings(
+        age.toMillis(), retentionBytes, splitting, quotaBytes, deduplicationBytes);
   }
 
   public TopicSettings withRetentionBytes(long bytes) {
-    return new TopicSettings(retentionMillis, bytes, splitting);
+    return new TopicSettings(retentionMillis, bytes, splitting, quotaBytes, deduplicationBytes);
   }
 
   public TopicSettings withSplitting(boolean on) {
-    return new TopicSettings(retentionMillis, retentionBytes, on);
+    return new TopicSettings(retentionMillis, retentionBytes, on, quotaBytes, deduplicationBytes);
+  }
+
+  public TopicSettings withQuotaBytes(long bytes) {
+    return new TopicSettings(retentionMillis, retentionBytes, splitting, bytes, deduplicationBytes);
+  }
+
+  public TopicSettings withDeduplicationBytes(long bytes) {
+    return new TopicSettings(retentionMillis, retentionBytes, splitting, quotaBytes, bytes);
   }
 }

@@ -9,6 +9,7 @@ import dev.braid.sim.check.RetentionHistory;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.Dice;
+import java.time.Duration;
 import java.util.List;
 
 /** The main topic, which lasts the whole run, and its retention, which may change. */
@@ -40,7 +41,7 @@ final class Orders {
   private TopicSettings drawSettings() {
     TopicSettings settings =
         switch (dice.nextInt(4)) {
-          case 0 -> new TopicSettings(dice.scale(100, 10_000), Long.MAX_VALUE, true);
+          case 0 -> TopicSettings.DEFAULT.withRetention(Duration.ofMillis(dice.scale(100, 10_000)));
           case 1 -> TopicSettings.DEFAULT.withRetentionBytes(dice.scale(1 << 10, 64 << 10));
           default -> TopicSettings.DEFAULT;
         };

@@ -1,0 +1,114 @@
+package dev.braid.broker.intake;
+
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.port.Clock;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Limits what each topic takes of one log's disk and heap, so that it can stop only itself. */
+final class TopicQuotas {
+  private static final long RECOUNT_NANOS = Clock.SECOND;
+
+  /**
+   * Known producers, and a seal's children, go on past the limit on deduplication state. At this
+   * multiple of it no row is added for anyone, or the node would run out of heap.
+   */
+  private static final double DEDUPLICATION_CEILING = 1.25;
+
+  private static final class Usage {
+    final TopicInfo topic;
+    final Lane anyLane;
+    long storedBytes;
+
+    Usage(TopicInfo topic, Lane anyLane) {
+      this.topic = topic;
+      this.anyLane = anyLane;
+    }
+  }
+
+  private final Term term;
+  private final Int2ObjectHashMap<Usage> byTopic = new Int2ObjectHashMap<>();
+  private long recountAt;
+  private long catalogVersion;
+
+  TopicQuotas(Term term) {
+    this.term = term;
+  }
+
+  /** Why an append to this lane must wait; or null if it need not. */
+  String objection(Lane lane, long producer) {
+    Usage usage = byTopic.get(lane.info().topic());
+    if (usage == null) {
+      return null;
+    } else if (usage.storedBytes >= quotaBytes(usage)) {
+      term.mark("intake.over_quota");
+      return "topic " + usage.topic.name() + " is at its quota of bytes in log " + term.log();
+    } else if (!mayRemember(lane, producer, usage.topic.settings().deduplicationBytes())) {
+      term.mark("intake.too_many_producers");
+      return "topic " + usage.topic.name() + " has too many producers in log " + term.log();
+    }
+    return null;
+  }
+
+  private long quotaBytes(Usage usage) {
+    return usage.topic.settings().quotaBytes();
+  }
+
+  private boolean mayRemember(Lane lane, long producer, long limitBytes) {
+    long bytes = lane.sequences().bytes();
+    return bytes < limitBytes
+        || lane.nextSequence(producer) != 0
+        || (bytes < DEDUPLICATION_CEILING * limitBytes
+            && (lane.sequences().knows(producer) || isRecentChild(lane)));
+  }
+
+  /** Its producers may be known only to its parent's log. */
+  private boolean isRecentChild(Lane lane) {
+    return !lane.info().parents().isEmpty()
+        && lane.birth().timeMillis() >= term.lanes().forgottenBeforeMillis();
+  }
+
+  /** Counted before it is committed, so that a burst cannot overshoot by a second's worth. */
+  void onAdmitted(Lane lane, int bytes) {
+    Usage usage = byTopic.get(lane.info().topic());
+    if (usage != null) {
+      usage.storedBytes += bytes;
+    }
+  }
+
+  void tick() {
+    if (term.nanos() >= recountAt || catalogVersion != term.lanes().catalog().version()) {
+      recountAt = term.nanos() + RECOUNT_NANOS;
+      catalogVersion = term.lanes().catalog().version();
+      byTopic.clear();
+      term.lanes().all().forEach(this::count);
+    }
+  }
+
+  private void count(Lane lane) {
+    int id = lane.info().topic();
+    if (!byTopic.containsKey(id)) {
+      term.lanes().catalog().topic(id).ifPresent(topic -> byTopic.put(id, new Usage(topic, lane)));
+    }
+    if (byTopic.containsKey(id)) {
+      byTopic.get(id).storedBytes += lane.index().bytes();
+    }
+  }
+
+  Stream<NodeReport.OfQuota> report() {
+    return byTopic.values().stream()
+        .map(
+            usage ->
+                new NodeReport.OfQuota(
+                    usage.topic.id(),
+                    term.log(),
+                    usage.storedBytes,
+                    quotaBytes(usage),
+                    usage.anyLane.sequences().bytes()))
+        .sorted(Comparator.comparingInt(NodeReport.OfQuota::topic));
+  }
+}
