@@ -23,6 +23,8 @@ tests:
       - {series: 'braid_topic_deduplication_ratio{job="braid", topic="t"}', values: 0.5x60 1x30}
       - {series: 'braid_topic_heat_ratio{job="braid", topic="t"}', values: 0.4x60 1.5x30}
       - {series: 'braid_group_lag_seconds{job="braid", topic="t", group="g"}', values: 0x60 0+60x30}
+      - {series: 'braid_group_lag_limit_ratio{job="braid", topic="t", group="g"}', values: 0x60 0.6x30}
+      - {series: 'braid_group_overtaken{job="braid", topic="t", group="g"}', values: 0x60 1x30}
       - {series: 'braid_group_waiting_lanes{job="braid", topic="t", group="g"}', values: 0x60 4x30}
       - {series: 'braid_group_stuck_seconds{job="braid", topic="t", group="g", key="k"}', values: _x60 0+60x30}
       - {series: 'braid_group_parent_stuck_messages{job="braid", topic="t", group="g"}', values: 0x60 1x30}
@@ -48,6 +50,8 @@ tests:
           - {value: 1, labels: '{alertname="BraidTopicHasTooManyProducers"}'}
           - {value: 1, labels: '{alertname="BraidLaneStaysHot"}'}
           - {value: 1, labels: '{alertname="BraidGroupLagging"}'}
+          - {value: 1, labels: '{alertname="BraidGroupNearLimit"}'}
+          - {value: 1, labels: '{alertname="BraidGroupOvertaken"}'}
           - {value: 1, labels: '{alertname="BraidGroupHeldByParent"}'}
           - {value: 1, labels: '{alertname="BraidMessageStuck"}'}
           - {value: 1, labels: '{alertname="BraidStuckMessageHoldsChildren"}'}

@@ -92,6 +92,17 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} is over a minute behind on {{ $labels.topic }}."}
 
+      - alert: BraidGroupNearLimit
+        expr: max by (job, topic, group) (braid_group_lag_limit_ratio) > 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.group }} is half way to the lag at which retention overtakes it."}
+
+      - alert: BraidGroupOvertaken
+        expr: max by (job, topic, group) (braid_group_overtaken) == 1
+        labels: {severity: critical}
+        annotations: {summary: "Retention has overtaken {{ $labels.group }}, which is stopped until it is sought."}
+
       - alert: BraidGroupHeldByParent
         expr: sum by (job, topic, group) (braid_group_waiting_lanes) > 0
         for: 5m

@@ -10,7 +10,9 @@ import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Looks at and changes a cluster. Each method blocks, and throws {@link BraidException} if it
@@ -71,6 +73,12 @@ public interface Admin extends AutoCloseable {
    * @param from the number of the first dead letter to replay; earlier ones are discarded
    */
   void releaseSubKey(long lane, int group, long parked, long from);
+
+  /**
+   * Lets retention drop what a group has left unread for longer than {@code maxLag}. If it does,
+   * the group's workers stop with an error until it is sought. Empty lifts the limit.
+   */
+  void limitGroup(String topic, String group, Optional<Duration> maxLag);
 
   void splitLane(long lane, int ways);
 

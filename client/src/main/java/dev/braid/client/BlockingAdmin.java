@@ -12,6 +12,7 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Operation;
@@ -20,6 +21,7 @@ import dev.braid.protocol.wire.Result;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes each operation a {@link Call}, and waits for it. */
@@ -109,6 +111,12 @@ final class BlockingAdmin implements Admin {
   @Override
   public void releaseSubKey(long lane, int group, long parked, long from) {
     call(new Operation.ReleaseSubKey(lane, group, parked, from), Result.Done.class);
+  }
+
+  @Override
+  public void limitGroup(String topic, String group, Optional<Duration> maxLag) {
+    long millis = maxLag.map(Duration::toMillis).orElse(RetentionHold.UNLIMITED.maxLagMillis());
+    call(new Operation.LimitGroup(topic, group, millis), Result.Done.class);
   }
 
   @Override

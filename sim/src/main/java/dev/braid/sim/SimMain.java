@@ -6,6 +6,7 @@ import dev.braid.sim.run.Outcome;
 import dev.braid.sim.run.Scenario;
 import dev.braid.sim.scale.ScaleCommand;
 import dev.braid.sim.scorecard.ScorecardCommand;
+import dev.braid.sim.soak.SoakCommand;
 import dev.braid.sim.system.SystemScenario;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Option;
     name = "braid sim",
     description = "Runs Braid in simulated time under random faults, and checks its promises.",
     showDefaultValues = true,
-    subcommands = {ScaleCommand.class, ScorecardCommand.class},
+    subcommands = {ScaleCommand.class, ScorecardCommand.class, SoakCommand.class},
     sortOptions = false)
 public final class SimMain implements Callable<Integer> {
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run.")

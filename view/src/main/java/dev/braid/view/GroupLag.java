@@ -32,6 +32,8 @@ public record GroupLag(
       String topic,
       String name,
       boolean strict,
+      Long maxLagMillis,
+      boolean overtaken,
       int workers,
       long lagMessages,
       double lagSeconds,
@@ -47,7 +49,10 @@ public record GroupLag(
               "LAG",
               group ->
                   Units.number(group.lagMessages) + (group.unansweredLanes > 0 ? " or more" : ""))
-          .right("BEHIND", group -> Units.seconds(group.lagSeconds))
+          .right("BEHIND", group -> group.overtaken ? "overtaken" : Units.seconds(group.lagSeconds))
+          .left(
+              "LIMIT",
+              group -> group.maxLagMillis == null ? null : Units.duration(group.maxLagMillis))
           .toString();
     }
   }
@@ -95,6 +100,8 @@ public record GroupLag(
             topic.name(),
             group.name(),
             group.settings().strict(),
+            group.hold().isLimited() ? group.hold().maxLagMillis() : null,
+            group.isOvertaken(),
             workers.size(),
             lanes.stream().mapToLong(InLane::lagMessages).sum(),
             lanes.stream().mapToDouble(InLane::lagSeconds).max().orElse(0),

@@ -1,5 +1,6 @@
 package dev.braid.view;
 
+import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
@@ -155,6 +156,14 @@ public record Health(
           "A restarted replica waits for both of the others, in case its disk is an old copy.");
       notes.add("Bring them back. If one is gone for good, see 'braid node vouch --help'.");
     }
+    now.view.groups().stream()
+        .filter(GroupInfo::isOvertaken)
+        .forEach(
+            group ->
+                notes.add(
+                    "Retention has overtaken group "
+                        + group.name()
+                        + ", which is stopped until it is sought."));
     return notes;
   }
 }

@@ -218,6 +218,7 @@ final class CheckedPass implements Pass {
       case Operation.DeleteTopic it -> need(Action.ADMINISTER, it.topic());
       case Operation.SeekGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.DeleteGroup it -> need(Action.ADMINISTER, it.topic());
+      case Operation.LimitGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.EnsureGroup it ->
           need(Action.ADMINISTER, it.topic())
               .flatMap(_ -> needToJoin(it.topic(), it.topic(), it.group()));

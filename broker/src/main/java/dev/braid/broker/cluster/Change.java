@@ -63,6 +63,10 @@ public sealed interface Change {
   @Tag(12)
   record LeasesEnded(Directory.Departure departure) implements Change {}
 
+  /** A leader's report that a group holds expired messages which are older than this limit. */
+  @Tag(24)
+  record GroupOvertaken(int group, long maxLagMillis) implements Change {}
+
   /** Every log that has a lane of the topic has adopted the change. */
   @Tag(20)
   record Confirmed(Directory.Unconfirmed change) implements Change {}

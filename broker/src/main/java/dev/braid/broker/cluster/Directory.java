@@ -8,6 +8,7 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -137,6 +138,8 @@ public final class Directory {
       case Change.LogLed led -> log(led.log()).filter(log -> isNews(led, log)).isPresent();
       case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(lineage::isOpen);
       case Change.LaneRetired retired -> lineage.sealOf(retired.lane()).isPresent();
+      case Change.GroupOvertaken(int id, long limit) ->
+          groups.containsKey(id) && groups.get(id).hold().equals(new RetentionHold(limit, false));
       default -> false;
     };
   }
@@ -182,7 +185,11 @@ public final class Directory {
       case Change.LaneRetired retired when isNews(retired) -> lineage.retire(retired.lane());
       case Change.LeasesEnded ended -> departures.remove(ended.departure());
       case Change.Confirmed confirmed -> unconfirmed.remove(confirmed.change());
-      case Change.LogLed _, Change.LanesSealed _, Change.LaneRetired _ -> {}
+      case Change.GroupOvertaken overtaken when isNews(overtaken) -> changeCatalog(change);
+      case Change.LogLed _,
+          Change.LanesSealed _,
+          Change.LaneRetired _,
+          Change.GroupOvertaken _ -> {}
       default -> changeCatalog(change);
     }
   }
@@ -231,6 +238,8 @@ public final class Directory {
         awaitLogs(group.topic(), group.id());
       }
       case Change.GroupAltered(GroupInfo group) -> groups.put(group.id(), group);
+      case Change.GroupOvertaken(int id, long limit) ->
+          groups.put(id, groups.get(id).withHold(limit, true));
       case Change.GroupDeleted(int id) -> {
         GroupInfo group = groups.remove(id);
         unconfirmed.removeIf(it -> it.group == id);

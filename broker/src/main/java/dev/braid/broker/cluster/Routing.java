@@ -62,7 +62,7 @@ public final class Routing {
   public Result.TopicMap mapOf(TopicInfo topic) {
     List<String> groups =
         directory.groups().stream()
-            .filter(group -> group.topic() == topic.id())
+            .filter(group -> group.topic() == topic.id() && !group.isOvertaken())
             .filter(group -> directory.unconfirmed(topic.id(), group.id()).isEmpty())
             .map(GroupInfo::name)
             .toList();

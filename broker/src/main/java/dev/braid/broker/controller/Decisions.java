@@ -15,6 +15,7 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,7 +34,7 @@ final class Decisions {
 
   /** For a dead-letter topic: a dead letter may be a payment's only copy. */
   private static final TopicSettings KEEP_FOREVER =
-      new TopicSettings(Long.MAX_VALUE, Long.MAX_VALUE, false);
+      TopicSettings.DEFAULT.withRetention(Duration.ofMillis(Long.MAX_VALUE)).withSplitting(false);
 
   /** The changes to commit, and the answer to give once they are. */
   record Decision(List<Change> changes, Result result) {
@@ -75,6 +76,8 @@ final class Decisions {
               group -> Decision.of(new Change.GroupDeleted(group.id())));
       case Operation.SetDeadLetters set ->
           withGroup(set.topic(), set.group(), group -> setDeadLetters(group, set));
+      case Operation.LimitGroup limit ->
+          withGroup(limit.topic(), limit.group(), group -> limit(group, limit.maxLagMillis()));
       case Operation.DrainNode drain -> drain(drain);
       default -> throw new AssertionError("not the controller's: " + operation);
     };
@@ -157,22 +160,32 @@ final class Decisions {
   /** A group that starts again is a new one of the same name, so that all its old grants lapse. */
   private Decision seek(GroupInfo group, Operation.SeekGroup seek) {
     GroupSettings settings = new GroupSettings(seek.startMillis(), group.settings().strict());
-    return Decision.of(
-        new Change.GroupDeleted(group.id()),
-        new Change.GroupCreated(
-            new GroupInfo(
+    GroupInfo next =
+        new GroupInfo(
                 directory.lastId() + 1,
                 group.topic(),
                 group.name(),
                 settings,
-                group.deadLetters())));
+                group.deadLetters(),
+                group.hold())
+            .withHold(group.hold().maxLagMillis(), false);
+    return Decision.of(new Change.GroupDeleted(group.id()), new Change.GroupCreated(next));
+  }
+
+  private static Decision limit(GroupInfo group, long maxLagMillis) {
+    return maxLagMillis <= 0
+        ? Decision.refuse(Problem.Code.INVALID, "a group's limit must be more than 0")
+        : Decision.of(new Change.GroupAltered(group.withHold(maxLagMillis, group.isOvertaken())));
   }
 
   private Decision ensureGroup(TopicInfo topic, Operation.EnsureGroup ensure) {
+    Optional<GroupInfo> existing = directory.group(topic.id(), ensure.group());
     if (!ensure.group().matches(NAME)) {
       return badName(ensure.group());
-    } else if (directory.group(topic.id(), ensure.group()).isPresent()) {
-      return Decision.of();
+    } else if (existing.isPresent()) {
+      return existing.get().isOvertaken()
+          ? Decision.refuse(Problem.Code.OVERTAKEN, existing.get().overtakenMessage())
+          : Decision.of();
     } else if (directory.groups().size() + directory.departures().size() >= MAX_GROUPS) {
       return Decision.refuse(
           Problem.Code.INVALID, "a cluster has at most " + MAX_GROUPS + " groups");

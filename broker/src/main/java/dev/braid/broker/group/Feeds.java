@@ -21,10 +21,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** All the reading of one log's lanes, for one term. */
 public final class Feeds {
@@ -331,16 +333,38 @@ public final class Feeds {
 
   /** Whether every live group is at the lane's end, or nearly. */
   public boolean areCaughtUp(Lane lane) {
-    return feedsOf(lane.id()).stream()
-        .filter(feed -> feed.team().isLive())
-        .allMatch(
-            feed ->
-                feed.isReleased()
-                    && !feed.isStuck()
-                    && feed.flows().stream()
-                        .allMatch(
-                            flow ->
-                                flow.workNanos() < KEEPING_UP_NANOS / 4 && !flow.hasStraggler()));
+    return liveFeedsOf(lane).allMatch(Feeds::isCaughtUp);
+  }
+
+  /**
+   * What a message costs the slowest group that a merge of this lane must respect; or empty, if the
+   * merge must wait for a group to catch up.
+   *
+   * <p>A merge puts a lagging group's other keys behind its backlog, so it waits for that group;
+   * but only until the topic is short of lanes to split into, for its brokers or for a group that
+   * keeps up.
+   */
+  public OptionalLong mergeCostNanos(Lane lane, int mostExtraLanes) {
+    int extra = extraLanes(lane);
+    List<Team> keepingUp = liveFeedsOf(lane).filter(Feeds::isCaughtUp).map(Feed::team).toList();
+    boolean mayMerge =
+        areCaughtUp(lane)
+            || 2 * extra >= mostExtraLanes
+            || keepingUp.stream().anyMatch(team -> team.isShortOfLanes(extra));
+    return mayMerge
+        ? OptionalLong.of(keepingUp.stream().mapToLong(Team::lastingCostNanos).max().orElse(0))
+        : OptionalLong.empty();
+  }
+
+  private Stream<Feed> liveFeedsOf(Lane lane) {
+    return feedsOf(lane.id()).stream().filter(feed -> feed.team().isLive());
+  }
+
+  private static boolean isCaughtUp(Feed feed) {
+    return feed.isReleased()
+        && !feed.isStuck()
+        && feed.flows().stream()
+            .allMatch(flow -> flow.workNanos() < KEEPING_UP_NANOS / 4 && !flow.hasStraggler());
   }
 
   /**

@@ -31,9 +31,10 @@ public final class Roster {
         new Name(group.topic(), group.name()), name -> new Team(node.loop()));
   }
 
-  /** False if the node knows of no such group. */
+  /** False if the node knows of no such group, or retention has overtaken it. */
   public boolean hear(Client client, Request.Status status) {
-    Optional<GroupInfo> group = node.directory().group(status.topic(), status.group());
+    Optional<GroupInfo> group =
+        node.directory().group(status.topic(), status.group()).filter(it -> !it.isOvertaken());
     group.ifPresent(it -> team(it).hear(client, status));
     return group.isPresent();
   }

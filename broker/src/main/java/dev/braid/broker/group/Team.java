@@ -88,6 +88,11 @@ public final class Team {
         && extraLanes < EXTRA_LANES_PER_WORKER * live.size();
   }
 
+  /** Whether so many extra lanes leave it less than half of those that it may split into. */
+  boolean isShortOfLanes(int extraLanes) {
+    return live().size() > 1 && 2 * extraLanes >= EXTRA_LANES_PER_WORKER * live.size();
+  }
+
   /** The live worker with the least to do. The salt breaks ties differently for each chooser. */
   private Optional<Member> lightest(long salt) {
     return live().stream()

@@ -93,6 +93,11 @@ public final class LaneIndex {
         .orElse(end);
   }
 
+  /** An uptime by which the message at an offset had been stored. */
+  public long storedByUptimeMillis(long offset) {
+    return runOf(offset).summary().lastUptimeMillis();
+  }
+
   /** About when the message at an offset was stored. */
   public long millisAt(long offset) {
     Run run = runOf(offset);

@@ -4,6 +4,7 @@ import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.lane.Command;
+import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
@@ -18,6 +19,7 @@ public final class Housekeeper {
   private final Retention retention;
   private final Runnable onAdopted;
   private long adopting;
+  private List<Change> overdue = List.of();
 
   public Housekeeper(Term term, Runnable onAdopted) {
     this.term = term;
@@ -45,6 +47,9 @@ public final class Housekeeper {
                           && lane.topic() > adopted.lastId())
               .toList();
       List<TopicInfo> topics = List.copyOf(directory.topics());
+      // To a log, a group that has been overtaken is as good as deleted.
+      List<GroupInfo> groups =
+          directory.groups().stream().filter(group -> !group.isOvertaken()).toList();
       boolean deletes =
           term.lanes().all().stream()
               .anyMatch(
@@ -53,8 +58,7 @@ public final class Housekeeper {
                           && directory.topic(lane.info().topic()).isEmpty());
       term.proposals()
           .hurry(
-              new Command.Adopt(
-                  adopting, directory.lastId(), topics, List.copyOf(directory.groups()), starting),
+              new Command.Adopt(adopting, directory.lastId(), topics, groups, starting),
               _ -> onAdopted.run());
       if (deletes) {
         retention.freeSoon();
@@ -64,7 +68,9 @@ public final class Housekeeper {
 
   public void tick() {
     forgetSilentProducers();
-    retention.tick(term.clock().now().uptimeMillis());
+    long now = term.clock().now().uptimeMillis();
+    retention.tick(now);
+    overdue = LaggingGroups.overLimit(term.lanes(), now);
   }
 
   /** On an idle log this also commits the uptime, so that a restart loses little of it. */
@@ -95,6 +101,6 @@ public final class Housekeeper {
         lineage.sealedLanes().stream()
             .filter(lane -> Ids.logOf(lane) == term.log() && term.lanes().isGone(lane))
             .map(Change.LaneRetired::new);
-    return Stream.concat(sealed, retired);
+    return Stream.of(sealed, retired, overdue.stream()).flatMap(changes -> changes);
   }
 }

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -39,6 +40,7 @@ final class Merges {
     long calmSince;
     double heat;
     boolean stirred;
+    boolean waitsForGroup;
     long moveAt = Long.MIN_VALUE;
   }
 
@@ -92,8 +94,14 @@ final class Merges {
     long now = term.nanos();
     boolean fresh = !calms.containsKey(lane.id());
     Calm calm = calms.computeIfAbsent(lane.id(), id -> new Calm());
+    OptionalLong costNanos = feeds.mergeCostNanos(lane, Splits.MAX_EXTRA_LANES);
+    calm.waitsForGroup = costNanos.isEmpty();
     calm.heat =
-        Heat.of(meters.of(lane), feeds.readersOf(lane, false).costNanos(), term.tuning()).lately();
+        Heat.of(
+                meters.of(lane),
+                costNanos.orElseGet(() -> feeds.readersOf(lane, false).costNanos()),
+                term.tuning())
+            .lately();
     calm.idleSince = fresh || calm.heat > IDLE ? now : calm.idleSince;
     calm.calmSince = fresh || calm.heat > MERGED ? now : calm.calmSince;
     calm.stirred |= calm.heat > MERGED;
@@ -105,7 +113,7 @@ final class Merges {
             && !calms.get(lane.id()).stirred
             && lane.birth().cause().filter(cause -> cause != Seal.Kind.SPLIT).isPresent();
     return term.nanos() - quietSince >= quietNanos(lane) / (proven ? SHORT_WAIT_SHARE : 1)
-        && feeds.areCaughtUp(lane)
+        && !calms.get(lane.id()).waitsForGroup
         && isAutomatic(lane);
   }
 

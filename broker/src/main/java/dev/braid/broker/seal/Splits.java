@@ -30,7 +30,7 @@ final class Splits {
   private static final int LARGE_WAYS = 8;
 
   private static final int MAX_DEPTH = 16;
-  private static final int MAX_EXTRA_LANES = 2_048;
+  static final int MAX_EXTRA_LANES = 2_048;
 
   private static final int MAX_QUIET_FACTOR = 16;
 

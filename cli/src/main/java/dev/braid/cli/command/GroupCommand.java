@@ -8,8 +8,10 @@ import dev.braid.view.ParkedRow;
 import dev.braid.view.Snapshot;
 import dev.braid.view.StuckMessage;
 import dev.braid.view.Units;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -152,6 +154,28 @@ final class GroupCommand {
     cluster.change(
         admin -> admin.setDeadLetters(topic, group, deadLetterTopic, attempts),
         "The dead letters of " + group + " go to " + deadLetterTopic + ".");
+  }
+
+  @Command(
+      description =
+          "Limits how long a group may hold back retention. Past that, it is stopped until it is"
+              + " sought.")
+  void limit(
+      @Parameters(paramLabel = "TOPIC") String topic,
+      @Parameters(paramLabel = "GROUP") String group,
+      @Option(
+              names = "--max-lag",
+              required = true,
+              paramLabel = "AGE",
+              description =
+                  "The age of its oldest unread message, such as 3d; or unlimited, as at first.")
+          String maxLag,
+      @Mixin ClusterOptions cluster) {
+    Optional<Duration> limit =
+        maxLag.equals("unlimited") ? Optional.empty() : Optional.of(Units.parseDuration(maxLag));
+    cluster.change(
+        admin -> admin.limitGroup(topic, group, limit),
+        "The lag of " + group + " may now be " + maxLag + ".");
   }
 
   @Command(description = "Deletes a group, so that retention no longer waits for it.")

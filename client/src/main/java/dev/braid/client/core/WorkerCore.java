@@ -1,6 +1,8 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
@@ -204,17 +206,26 @@ public final class WorkerCore implements Link.Listener {
         new Operation.DescribeCluster(true),
         Limits.LEASE_NANOS,
         result -> {
-          if (result instanceof Result.Cluster cluster
-              && cluster.view().groups().stream()
-                  .noneMatch(
-                      group -> group.topic() == topicId && group.name().equals(spec.group()))) {
-            stop(
-                Optional.of(
-                    new Problem(
-                        Problem.Code.UNKNOWN_GROUP,
-                        "group " + spec.group() + " or its topic was deleted")));
+          if (result instanceof Result.Cluster cluster) {
+            stopUnlessGroupIsIn(cluster.view());
           }
         });
+  }
+
+  private void stopUnlessGroupIsIn(ClusterView view) {
+    Optional<GroupInfo> group =
+        view.groups().stream()
+            .filter(it -> it.topic() == topicId && it.name().equals(spec.group()))
+            .findAny();
+    if (group.isEmpty()) {
+      stop(
+          Optional.of(
+              new Problem(
+                  Problem.Code.UNKNOWN_GROUP,
+                  "group " + spec.group() + " or its topic was deleted")));
+    } else if (group.get().isOvertaken()) {
+      stop(Optional.of(new Problem(Problem.Code.OVERTAKEN, group.get().overtakenMessage())));
+    }
   }
 
   @Override

@@ -166,6 +166,16 @@ final class Gauges {
     gauge("group.parent.lag.messages", tags, lag(inParents), "Those that are in sealed lanes.");
     gauge("group.waiting.lanes", tags, waiting, "Lanes that wait for a parent to be finished.");
     gauge("group.workers", tags, workers, "Workers that are connected to this node.");
+    gauge(
+        "group.lag.limit.ratio",
+        tags,
+        (double) oldest / group.hold().maxLagMillis(),
+        "Its lag as a share of its limit; about 0 if it has none.");
+    gauge(
+        "group.overtaken",
+        tags,
+        group.isOvertaken() ? 1 : 0,
+        "1 if retention has overtaken it, and it is stopped.");
     failures(tags, group, all, inParents);
   }
 

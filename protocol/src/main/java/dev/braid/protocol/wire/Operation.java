@@ -74,6 +74,10 @@ public sealed interface Operation {
   @Tag(16)
   record DrainNode(int node, boolean draining) implements OnController {}
 
+  /** Limits a group's hold on retention; {@code Long.MAX_VALUE} lifts the limit. */
+  @Tag(17)
+  record LimitGroup(String topic, String group, long maxLagMillis) implements OnController {}
+
   /**
    * Gives a group a dead-letter topic, which is created if need be, or changes its attempts.
    *

@@ -13,6 +13,8 @@ public record Problem(Code code, String message) {
     UNAVAILABLE,
     DENIED,
     /** The command's ticket is too old, or was issued by another cluster or process. */
-    EXPIRED
+    EXPIRED,
+    /** Retention has dropped messages that the group had not read. It must be sought. */
+    OVERTAKEN
   }
 }

@@ -1,6 +1,7 @@
 package dev.braid.sim.check;
 
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -132,20 +133,21 @@ public final class GroupHistory {
     if (!strict) {
       return;
     }
-    spans.forEach(
-        (lane, span) -> {
-          for (long ancestor : lineage.ancestorsOf(lane)) {
-            Span earlier = spans.get(ancestor);
-            Promise.PARENTS_FIRST.require(
-                earlier == null || earlier.last < span.first,
-                () ->
-                    "%s got %s before its ancestor's %s"
-                        .formatted(
-                            name,
-                            firstDeliveries.get(span.first),
-                            firstDeliveries.get(earlier.last)));
-          }
-        });
+    Map<Long, Integer> lastWithAncestors = new HashMap<>();
+    for (LaneInfo lane : lineage.parentsFirst()) {
+      int earlier =
+          lane.parents().stream()
+              .mapToInt(parent -> lastWithAncestors.getOrDefault(parent, -1))
+              .max()
+              .orElse(-1);
+      Span span = spans.get(lane.id());
+      Promise.PARENTS_FIRST.require(
+          span == null || earlier < span.first,
+          () ->
+              "%s got %s before its ancestor's %s"
+                  .formatted(name, firstDeliveries.get(span.first), firstDeliveries.get(earlier)));
+      lastWithAncestors.put(lane.id(), span == null ? earlier : span.last);
+    }
   }
 
   /** Each message once, in the order in which it was first handled. */

@@ -6,15 +6,12 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Every lane and seal that any node has ever shown, which retention cannot erase. Promise 7. */
@@ -88,18 +85,9 @@ public final class Lineage {
         || (lane == null ? sent.forfeited : lane.range().contains(sent.position));
   }
 
-  public Set<Long> ancestorsOf(long lane) {
-    Set<Long> ancestors = new LinkedHashSet<>();
-    // A topic may be deleted before any directory has heard of its last seal.
-    Queue<Long> unvisited =
-        new ArrayDeque<>(lanes.containsKey(lane) ? lanes.get(lane).parents() : List.of());
-    while (!unvisited.isEmpty()) {
-      long next = unvisited.remove();
-      if (ancestors.add(next) && lanes.containsKey(next)) {
-        unvisited.addAll(lanes.get(next).parents());
-      }
-    }
-    return ancestors;
+  /** Every lane, after all its ancestors. */
+  List<LaneInfo> parentsFirst() {
+    return lanes.values().stream().sorted(Comparator.comparingLong(LaneInfo::epoch)).toList();
   }
 
   /** In the order in which they were first seen. */

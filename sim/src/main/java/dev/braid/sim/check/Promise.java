@@ -27,6 +27,8 @@ public enum Promise {
   BRIEF,
   /** Promise 7. */
   OWNED,
+  /** Promise 8: under steady traffic, nothing grows with age. */
+  BOUNDED,
   /** No node joins a cluster that is not its own. */
   FENCED,
   /** Messages leave a disk's reserve alone, but for those in flight. */

@@ -62,7 +62,7 @@ final class Orders {
   }
 
   void cutRetention() {
-    change(new TopicSettings(1_000, Long.MAX_VALUE, !oneLane));
+    change(TopicSettings.DEFAULT.withRetention(Duration.ofSeconds(1)).withSplitting(!oneLane));
   }
 
   /** One change at a time, so that it is known which is the last. */

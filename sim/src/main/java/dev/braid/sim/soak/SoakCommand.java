@@ -1,0 +1,42 @@
+package dev.braid.sim.soak;
+
+import dev.braid.sim.run.Outcome;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs a {@link Soak}, and prints a row for each retention period. */
+@Command(
+    name = "soak",
+    description =
+        "Ages a small cluster under sales and faults, and fails if anything keeps growing.",
+    showDefaultValues = true,
+    mixinStandardHelpOptions = true)
+public final class SoakCommand implements Callable<Integer> {
+  @Option(names = "--days", paramLabel = "N", description = "How many shortened days to run.")
+  private int days = 90;
+
+  @Option(names = "--sales", paramLabel = "N", description = "How many sales each day has.")
+  private int sales = 2;
+
+  @Option(names = "--seed", paramLabel = "S", description = "Chooses the traffic and the faults.")
+  private long seed = 1;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() {
+    if (days < Soak.LEAST_DAYS || sales < 1) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "a soak needs " + Soak.LEAST_DAYS + " days, and a sale in each");
+    }
+    Outcome outcome =
+        Outcome.of(world -> new Soak(world, sales, System.out::println).run(days), seed);
+    outcome.failure().ifPresent(failure -> failure.printStackTrace(System.out));
+    System.out.println(outcome);
+    return outcome.failure().isEmpty() ? 0 : 1;
+  }
+}
