@@ -83,7 +83,7 @@ final class DeadLetterTopics {
     Runnable done = () -> answer(from, request.fromLog(), request.call(), new Result.Done());
     long producer = Records.producer(request.records().getFirst(), 0);
     long next =
-        term.lanes().find(request.lane()).map(lane -> lane.sequences().next(producer)).orElse(0L);
+        term.lanes().find(request.lane()).map(lane -> lane.nextSequence(producer)).orElse(0L);
     List<byte[]> records =
         request.records().stream().filter(record -> numberOf(record) >= next).toList();
     if (records.isEmpty()) {

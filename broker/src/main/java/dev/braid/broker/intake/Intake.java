@@ -150,7 +150,7 @@ public final class Intake {
         || (planner.isHoldingBack(lane, meter, queue.messages)
             && meter.isHeaviest(arrival.position))) {
       hold(arrival);
-    } else if (!term.replica().hasRoom()) {
+    } else if (term.replica().availableBytes() == 0) {
       arrival.pushBack("the disks of log " + term.log() + " are full");
     } else if ((term.proposals().queuedBytes() > (queue.deferred > 0 ? LOG_HEAVY_BYTES : LOG_BYTES))
         || queue.bytes > LANE_BYTES

@@ -4,6 +4,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
 import java.util.stream.Stream;
@@ -19,10 +20,19 @@ final class TopicQuotas {
    */
   private static final double DEDUPLICATION_CEILING = 1.25;
 
+  /**
+   * A topic that a group holds past its retention grows without end. It stops at this multiple of
+   * the free space, which leaves some for the other topics: a dynamic threshold, as in Choudhury
+   * and Hahne's shared buffers.
+   */
+  private static final int HELD_BYTES_PER_FREE_BYTE = 4;
+
   private static final class Usage {
     final TopicInfo topic;
     final Lane anyLane;
     long storedBytes;
+    long lagMillis;
+    long quotaBytes;
 
     Usage(TopicInfo topic, Lane anyLane) {
       this.topic = topic;
@@ -44,7 +54,7 @@ final class TopicQuotas {
     Usage usage = byTopic.get(lane.info().topic());
     if (usage == null) {
       return null;
-    } else if (usage.storedBytes >= quotaBytes(usage)) {
+    } else if (usage.storedBytes >= usage.quotaBytes) {
       term.mark("intake.over_quota");
       return "topic " + usage.topic.name() + " is at its quota of bytes in log " + term.log();
     } else if (!mayRemember(lane, producer, usage.topic.settings().deduplicationBytes())) {
@@ -52,10 +62,6 @@ final class TopicQuotas {
       return "topic " + usage.topic.name() + " has too many producers in log " + term.log();
     }
     return null;
-  }
-
-  private long quotaBytes(Usage usage) {
-    return usage.topic.settings().quotaBytes();
   }
 
   private boolean mayRemember(Lane lane, long producer, long limitBytes) {
@@ -85,17 +91,28 @@ final class TopicQuotas {
       recountAt = term.nanos() + RECOUNT_NANOS;
       catalogVersion = term.lanes().catalog().version();
       byTopic.clear();
-      term.lanes().all().forEach(this::count);
+      long now = term.clock().now().uptimeMillis();
+      term.lanes().all().forEach(lane -> count(lane, now));
+      byTopic.values().forEach(usage -> usage.quotaBytes = quotaOf(usage));
     }
   }
 
-  private void count(Lane lane) {
+  private long quotaOf(Usage usage) {
+    TopicSettings settings = usage.topic.settings();
+    boolean held = usage.lagMillis > 0 && settings.isExceededBy(usage.lagMillis, usage.storedBytes);
+    long share = (long) ((double) HELD_BYTES_PER_FREE_BYTE * term.replica().availableBytes());
+    return held ? Math.min(settings.quotaBytes(), share) : settings.quotaBytes();
+  }
+
+  private void count(Lane lane, long now) {
     int id = lane.info().topic();
     if (!byTopic.containsKey(id)) {
       term.lanes().catalog().topic(id).ifPresent(topic -> byTopic.put(id, new Usage(topic, lane)));
     }
-    if (byTopic.containsKey(id)) {
-      byTopic.get(id).storedBytes += lane.index().bytes();
+    Usage usage = byTopic.get(id);
+    if (usage != null) {
+      usage.storedBytes += lane.index().bytes();
+      usage.lagMillis = Math.max(usage.lagMillis, lane.lagMillis(lane.readByAll(), now));
     }
   }
 
@@ -107,7 +124,7 @@ final class TopicQuotas {
                     usage.topic.id(),
                     term.log(),
                     usage.storedBytes,
-                    quotaBytes(usage),
+                    usage.quotaBytes,
                     usage.anyLane.sequences().bytes()))
         .sorted(Comparator.comparingInt(NodeReport.OfQuota::topic));
   }

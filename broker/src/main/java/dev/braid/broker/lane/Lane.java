@@ -179,6 +179,13 @@ public final class Lane {
     return cursors.values();
   }
 
+  /** How long its oldest unread message has waited, at this uptime of its log; or less. */
+  public long lagMillis(long readTo, long uptimeMillis) {
+    return Math.max(readTo, index.start()) < end()
+        ? uptimeMillis - index.storedByUptimeMillis(Math.max(readTo, index.start()))
+        : 0;
+  }
+
   /** Every group has handled everything below this. */
   public long readByAll() {
     return cursors.values().stream().mapToLong(Cursor::offset).min().orElse(end());

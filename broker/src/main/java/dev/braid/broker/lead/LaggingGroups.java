@@ -30,12 +30,11 @@ final class LaggingGroups {
     long bytes = 0;
     for (Lane lane : lanes.all()) {
       Cursor cursor = lane.cursor(group.id());
-      if (cursor != null && cursor.offset() < lane.end()) {
-        lagMillis = Math.max(lagMillis, now - lane.index().storedByUptimeMillis(cursor.offset()));
+      if (cursor != null) {
+        lagMillis = Math.max(lagMillis, lane.lagMillis(cursor.offset(), now));
+        bytes += lane.index().bytes();
       }
-      bytes += cursor == null ? 0 : lane.index().bytes();
     }
-    return lagMillis > group.hold().maxLagMillis()
-        && (lagMillis > settings.retentionMillis() || bytes > settings.retentionBytes());
+    return lagMillis > group.hold().maxLagMillis() && settings.isExceededBy(lagMillis, bytes);
   }
 }

@@ -52,7 +52,8 @@ final class Retention {
     if (term.replica().oldestSegment() < oldestNeeded()) {
       freeSoon(); // Perhaps an earlier leader trimmed it.
     }
-    if (term.nanos() >= freeAt || (freeAt != Long.MAX_VALUE && !term.replica().hasRoom())) {
+    if (term.nanos() >= freeAt
+        || (freeAt != Long.MAX_VALUE && term.replica().availableBytes() == 0)) {
       freeAt = Long.MAX_VALUE;
       closeSegment();
     }

@@ -22,6 +22,7 @@ final class Leadership {
   private final Membership membership;
   private long lastIndexAtTick;
   private boolean quorumHasRoom = true;
+  private long availableBytes = Long.MAX_VALUE;
 
   Leadership(ReplicaContext context, Raft raft, Tail tail) {
     this.raft = raft;
@@ -45,6 +46,10 @@ final class Leadership {
     return quorumHasRoom;
   }
 
+  long availableBytes() {
+    return availableBytes;
+  }
+
   /**
    * While a quorum of voters has room, the log takes messages and leaves full followers behind.
    * Otherwise it refuses messages, and full followers use their reserves to commit the rest.
@@ -57,6 +62,14 @@ final class Leadership {
     boolean enough = !own.isFull() && 2 * withRoom > voters.size();
     quorumHasRoom = enough || voters.stream().noneMatch(isFull);
     raft.leaveFullFollowersBehind(enough);
+    long roomiestFollower =
+        followers.inSync().stream()
+            .map(peer -> raft.follower(peer).space())
+            .filter(space -> !space.equals(DiskSpace.UNKNOWN))
+            .mapToLong(DiskSpace::availableBytes)
+            .max()
+            .orElse(Long.MAX_VALUE);
+    availableBytes = Math.min(own.availableBytes(), roomiestFollower);
   }
 
   /** The commit index or a follower's progress may have changed. */

@@ -180,6 +180,10 @@ final class OpenLog implements Raft.Owner {
     return leadership != null;
   }
 
+  long availableBytes() {
+    return leadership.availableBytes();
+  }
+
   boolean quorumHasRoom() {
     return leadership.quorumHasRoom();
   }

@@ -353,9 +353,9 @@ public final class Replica {
     return open != null && open.isIdle();
   }
 
-  /** While it leads: whether its own disk, and a quorum's, have room for more messages. */
-  public boolean hasRoom() {
-    return !folder.space().isFull() && open.quorumHasRoom();
+  /** While it leads: for how many more bytes of messages its own disk and a quorum's have room. */
+  public long availableBytes() {
+    return !folder.space().isFull() && open.quorumHasRoom() ? open.availableBytes() : 0;
   }
 
   /** One entry is in flight at a time, so each is decided against committed state. */

@@ -35,6 +35,13 @@ public record TopicSettings(
     return retentionMillis > other.retentionMillis || retentionBytes > other.retentionBytes;
   }
 
+  /**
+   * Whether retention would drop something from a log that holds so much, of which some is so old.
+   */
+  public boolean isExceededBy(long ageMillis, long bytes) {
+    return ageMillis > retentionMillis || bytes > retentionBytes;
+  }
+
   public TopicSettings withRetention(Duration age) {
     return new TopicSettings(
         age.toMillis(), retentionBytes, splitting, quotaBytes, deduplicationBytes);

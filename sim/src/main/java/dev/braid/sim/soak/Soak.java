@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  */
 public final class Soak {
   private static final int RETENTION_DAYS = 3;
-  public static final int LEAST_DAYS = 9 * RETENTION_DAYS;
+  public static final int LEAST_DAYS = 20 * RETENTION_DAYS;
 
   private static final String ORDERS = "orders";
   private static final String CLICKS = "clicks";
@@ -51,7 +51,7 @@ public final class Soak {
 
   /** Small limits, so that a few messages fill segments and split lanes. */
   private static final LogSettings LOG =
-      new LogSettings(256 << 10, 2_048, 64 << 10, 100 << 20, 1 << 20, false);
+      new LogSettings(256 << 10, 512, 64 << 10, 100 << 20, 1 << 20, false);
 
   private static final Tuning TUNING =
       new Tuning(1, 4 * MILLISECOND, 200, 1 << 20, 500, 5_000, 30_000, 1 << 20);

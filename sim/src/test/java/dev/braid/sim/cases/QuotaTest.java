@@ -2,6 +2,7 @@ package dev.braid.sim.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.Tuning;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
@@ -29,6 +30,25 @@ class QuotaTest {
     traffic.stop();
 
     assertThat(traffic.sends().stream().filter(Sent::isSaved).count()).isBetween(90L, 100L);
+    assertAnotherTopicIsWritable(shop);
+    forgotten.hire(1, 20_000);
+    shop.close();
+  }
+
+  @Test
+  void withNoQuotaAForgottenGroupStillLeavesRoomForOtherTopics() {
+    Shop shop = new Shop(3, 1, BY_HAND.withRetention(Duration.ofSeconds(1)));
+    Crew forgotten = shop.crew("forgotten", GroupSettings.DEFAULT);
+    shop.cluster
+        .nodes()
+        .forEach(
+            node ->
+                node.machine().disk().leaveFree(Tuning.DEFAULT.diskReserveBytes() + 10_000_000));
+    Traffic traffic = shop.everyone().ofBytes(10_000).at(50);
+    shop.run(30);
+    traffic.stop();
+
+    assertThat(traffic.sends().stream().filter(Sent::isSaved).count()).isBetween(700L, 900L);
     assertAnotherTopicIsWritable(shop);
     forgotten.hire(1, 20_000);
     shop.close();
