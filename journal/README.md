@@ -36,6 +36,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [What grows with the cluster](scale.md)
 - [An idle node, and its start](idleness.md)
 - [Cold nodes](cold-nodes.md): after an outage, and at a hand-back
+- [Narrow links](narrow-links.md): a retry adds no load to a full one
 - [Overload must not feed itself](overload.md)
 - [A broker that is full, though no lane is](relief.md)
 

@@ -140,3 +140,4 @@
 | A node that could not be dialled counted as up, and blocked readiness, seeks and repairs ([reachability.md](reachability.md)). | Review. | `UnreachableNodeTest` |
 | A cut between two leaders left a sealed range with no open lane. | Review. | `UnopenedChildTest`, `BridgeTest` |
 | Logs with no leader could hold every repair slot. | Reading; then reproduced. | `PlacementTest` |
+| After a pause, a worker on a narrow link never caught up: leases expired behind queued pages, which were then sent again ([narrow-links.md](narrow-links.md)). | A scripted test. | `SlowWorkerLinkTest` |

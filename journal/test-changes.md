@@ -253,3 +253,4 @@ The test now also drops every `Tunnel`, so the worker again reaches the child's 
 | Half of the simulator's failed syncs leave their writes in the page cache | Stricter, and what Linux does |
 | `RestartTest.aVoteCountsOnlyFor…` forges a vote with another nonce, and not another log; so does the model's broken variant | A vote now names the request, which implies the log |
 | `RefoundingTest` knows that the lone founder has the log from its report's detail, and not its role | It now waits for the other founders before it is a follower. The steps that follow are the same |
+Appends gained a digest ([cloned-producers.md](cloned-producers.md)): `FramesTest` pins the new bytes. The fuzzer's corpora were not converted, so fewer of their inputs decode to an append.

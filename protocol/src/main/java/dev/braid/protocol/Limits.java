@@ -22,6 +22,9 @@ public final class Limits {
   /** The most lanes that one merge may join. More than this merge in stages. */
   public static final int MERGE_LANES = 256;
 
+  /** A worker reports at once when this much of a slice's pages has arrived since it last did. */
+  public static final int UNREPORTED_PAGE_BYTES = 16 << 10;
+
   /** How long a worker may go on handling a slice after asking for its lease. */
   public static final long LEASE_NANOS = 2_000_000_000L;
 

@@ -23,6 +23,7 @@ import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
@@ -254,6 +255,21 @@ class AccessIT {
         }
       }
       assertThat(producer.send(MESSAGE).join()).isEqualTo(deliveries.take().id());
+    }
+  }
+
+  /** The node at a tunnel's far end trusts the one at its near end. */
+  @Test
+  void aTunnelGivesNoMoreRights() throws Exception {
+    NodeInfo far = cluster.admin.cluster().nodes().getFirst().info();
+    NodeInfo near = cluster.admin.cluster().nodes().getLast().info();
+    Request join = status(lane("pay"), "fraud", OWN_ID);
+    try (Wire wire = greeted(near.address())) {
+      wire.send(new Request.Prove(SECRET));
+      wire.send(new Request.Tunnel(far.id()));
+      assertThat(((Reply.Welcome) wire.next()).node()).isEqualTo(far.id());
+      wire.send(join);
+      assertDenied(wire.next(), "mallory");
     }
   }
 

@@ -1,20 +1,40 @@
 package dev.braid.broker.group;
 
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
 
-/** The pages of one slice that its worker has yet to handle, against how much it will hold. */
+/**
+ * Flow control for one slice. Its worker's credit bounds the pages that it has yet to consume, and
+ * a congestion window bounds those that are still on their way.
+ *
+ * <p>The window is what has arrived in about the last {@link #QUEUE_NANOS}. So it doubles in each
+ * prompt round trip, as in TCP's slow start; and on a full link, all slices together queue about
+ * that long, which leaves time for the leases behind their pages.
+ */
 final class Credit {
   /** What even an empty page counts for, so that their number is bounded too. */
   private static final int PAGE_OVERHEAD_BYTES = 256;
 
+  private static final long QUEUE_NANOS = 250 * Clock.MILLISECOND;
+  private static final int MIN_WINDOW_BYTES = 2 * Limits.UNREPORTED_PAGE_BYTES;
+
   private static final class Debt {
     long to;
     int bytes;
+    long sentAt;
   }
 
-  private final ArrayDeque<Debt> debts = new ArrayDeque<>();
-  private long owedBytes;
+  private final ArrayDeque<Debt> arrived = new ArrayDeque<>();
+  private final ArrayDeque<Debt> inFlight = new ArrayDeque<>();
+  private long arrivedBytes;
+  private long inFlightBytes;
   private int limitBytes = 1;
+
+  /** A moving sum of the bytes that have arrived, as of {@link #decayedAt}. */
+  private double recentBytes;
+
+  private long decayedAt;
 
   void setLimit(int bytes) {
     limitBytes = bytes;
@@ -26,34 +46,65 @@ final class Credit {
 
   /** 1 or more when there is none left. */
   double used() {
-    return (double) owedBytes / limitBytes;
+    long overhead = (long) PAGE_OVERHEAD_BYTES * (arrived.size() + inFlight.size());
+    return (double) (arrivedBytes + inFlightBytes + overhead) / limitBytes;
   }
 
-  void spend(long to, int bytes) {
-    debts.add(new Debt());
-    set(debts.getLast(), to, bytes);
+  boolean hasRoom(long now) {
+    return used() < 1 && inFlightBytes < windowBytes(now);
+  }
+
+  long windowBytes(long now) {
+    return Math.max(MIN_WINDOW_BYTES, (long) recentBytesAt(now));
+  }
+
+  private double recentBytesAt(long now) {
+    return recentBytes * Math.max(0, 1 - (double) (now - decayedAt) / QUEUE_NANOS);
+  }
+
+  /** Whether it lacks room only for a round trip, after which its window will be wider. */
+  boolean isInSlowStart(long now) {
+    return used() < 1 && !hasRoom(now) && now - inFlight.getFirst().sentAt < QUEUE_NANOS / 4;
+  }
+
+  void spend(long to, int bytes, long now) {
+    inFlight.add(new Debt());
+    inFlight.getLast().sentAt = now;
+    set(inFlight.getLast(), to, bytes);
   }
 
   /** Replaces what was guessed of a page before it was read. */
   void correct(long guessedTo, long to, int bytes) {
-    debts.stream().filter(it -> it.to == guessedTo).forEach(it -> set(it, to, bytes));
+    inFlight.stream().filter(it -> it.to == guessedTo).forEach(it -> set(it, to, bytes));
   }
 
   private void set(Debt debt, long to, int bytes) {
-    owedBytes += bytes + PAGE_OVERHEAD_BYTES - debt.bytes;
+    inFlightBytes += bytes - debt.bytes;
     debt.to = to;
-    debt.bytes = bytes + PAGE_OVERHEAD_BYTES;
+    debt.bytes = bytes;
   }
 
-  void repayUpTo(long offset) {
-    while (!debts.isEmpty() && debts.getFirst().to <= offset) {
-      owedBytes -= debts.removeFirst().bytes;
+  void onProgress(long consumed, long received, long now) {
+    recentBytes = recentBytesAt(now);
+    decayedAt = now;
+    while (!inFlight.isEmpty() && inFlight.getFirst().to <= Math.max(consumed, received)) {
+      Debt debt = inFlight.removeFirst();
+      arrived.add(debt);
+      inFlightBytes -= debt.bytes;
+      arrivedBytes += debt.bytes;
+      recentBytes += debt.bytes;
+    }
+    while (!arrived.isEmpty() && arrived.getFirst().to <= consumed) {
+      arrivedBytes -= arrived.removeFirst().bytes;
     }
   }
 
   void repayBeyond(long offset) {
-    while (!debts.isEmpty() && debts.getLast().to > offset) {
-      owedBytes -= debts.removeLast().bytes;
+    while (!inFlight.isEmpty() && inFlight.getLast().to > offset) {
+      inFlightBytes -= inFlight.removeLast().bytes;
+    }
+    while (!arrived.isEmpty() && arrived.getLast().to > offset) {
+      arrivedBytes -= arrived.removeLast().bytes;
     }
   }
 }

@@ -46,6 +46,7 @@ sealed class Flow permits ReplayFlow {
   }
 
   private static final long RESEND_NANOS = Clock.SECOND;
+  private static final int MAX_RESEND_DOUBLINGS = 2;
   private static final long ANNOUNCE_NANOS = 20 * Clock.MILLISECOND;
 
   /** A message that others have overtaken is stuck once it has held up progress for this long. */
@@ -101,6 +102,7 @@ sealed class Flow permits ReplayFlow {
   private long sent;
 
   private long receivedAt;
+  private int resends;
   private long urgedAt = -1;
   private long leasedStamp;
 
@@ -306,10 +308,11 @@ sealed class Flow permits ReplayFlow {
     consumed = Math.max(consumed, Math.max(handled, nowConsumed));
     if (nowReceived > received) {
       received = nowReceived;
+      resends = 0;
       receivedAt = term.nanos();
     }
     sent = Math.max(sent, Math.max(consumed, received));
-    credit.repayUpTo(consumed);
+    credit.onProgress(consumed, received, term.nanos());
   }
 
   /** Where a successor over this range starts. */
@@ -330,9 +333,10 @@ sealed class Flow permits ReplayFlow {
     heldUntil = 0;
   }
 
-  /** Sends again whatever the worker has long been without. */
+  /** Sends again whatever the worker has long been without. It backs off, since that may be queued. */
   void chase() {
-    if (received < sent && reads == 0 && term.nanos() - receivedAt > RESEND_NANOS) {
+    if (received < sent && reads == 0 && term.nanos() - receivedAt > RESEND_NANOS << resends) {
+      resends = Math.min(resends + 1, MAX_RESEND_DOUBLINGS);
       term.mark("group.resent");
       feed.backlog.onPagesLost();
       rewindTo(received);
@@ -382,7 +386,7 @@ sealed class Flow permits ReplayFlow {
       receivedAt = received == sent ? term.nanos() : receivedAt;
       consumedAt = consumed == sent ? term.nanos() : consumedAt;
       sent = to;
-      credit.spend(to, bytes);
+      credit.spend(to, bytes, term.nanos());
     }
   }
 
@@ -397,11 +401,11 @@ sealed class Flow permits ReplayFlow {
 
   /** A page is sent while any credit is left, so its size bounds the overrun. */
   int pageBytes() {
-    return Math.clamp(credit.limitBytes() / 2, 1, PageRequest.PAGE_BYTES);
+    return Math.clamp(Math.min(credit.limitBytes() / 2, credit.windowBytes(term.nanos())), 1, PageRequest.PAGE_BYTES);
   }
 
   boolean hasRoom() {
-    return credit.used() < 1 && client.isWritable();
+    return credit.hasRoom(term.nanos()) && client.isWritable();
   }
 
   boolean isPausing() {

@@ -89,6 +89,7 @@ record Pack(List<Flow> flows, double messageBytes) {
     }
     if (packs >= MOST_PACKS
         || flows.stream().anyMatch(flow -> flow.isPausing() || now - flow.waitedAt < SETTLE_NANOS)
+        || hindmost().stream().allMatch(flow -> flow.hasRoom() || flow.credit.isInSlowStart(now))
         || those(flows, Pack::isStarved).size() < MANY * flows.size()) {
       return false;
     }

@@ -2,6 +2,8 @@ package dev.braid.client.core;
 
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.SubKey;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.Page;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -69,6 +71,7 @@ final class HeldSlice {
 
   private long unreportedNanos;
   private long unreportedBytes;
+  private long unreportedPageBytes;
   private long reportedMark = -1;
 
   HeldSlice(Reply.Assign assign, long now) {
@@ -145,6 +148,13 @@ final class HeldSlice {
     urgentOffset = offset;
   }
 
+  /** A page counts as it was sent, and one that fills a gap counts for those behind it. */
+  void add(Page page) {
+    long before = pages.queuedBytes();
+    pages.add(parked.apply(page));
+    unreportedPageBytes += Math.max(page.items().length, pages.queuedBytes() - before);
+  }
+
   void onHandled(int bytes, long workNanos) {
     unreportedBytes += bytes;
     unreportedNanos += workNanos;
@@ -152,7 +162,7 @@ final class HeldSlice {
 
   boolean isWorthReporting(int creditBytes) {
     long queuedBytes = pages.queuedBytes();
-    if (handled() >= urgentOffset || unreportedBytes >= creditBytes / 2) {
+    if (handled() >= urgentOffset || unreportedPageBytes >= Limits.UNREPORTED_PAGE_BYTES || unreportedBytes >= creditBytes / 2) {
       return true;
     }
     return queuedBytes > BACKLOG_BYTES
@@ -171,6 +181,7 @@ final class HeldSlice {
   Request.Progress report() {
     unreportedNanos = 0;
     unreportedBytes = 0;
+    unreportedPageBytes = 0;
     reportedMark = mark();
     urgentOffset = handled() >= urgentOffset ? Long.MAX_VALUE : urgentOffset;
     return new Request.Progress(grant, handled(), pages.consumed(), pages.received());

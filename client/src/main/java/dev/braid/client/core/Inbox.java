@@ -169,7 +169,7 @@ public final class Inbox {
     }
     long before = slice.bytes();
     try {
-      slice.pages.add(slice.parked.apply(deliver.page()));
+      slice.add(deliver.page());
     } catch (MalformedException damaged) {
       return; // Its leader sends it again.
     }
