@@ -7,6 +7,7 @@ import dev.braid.client.core.ProducerCore;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;

@@ -3,6 +3,7 @@ package dev.braid.client;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.SubKey;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;

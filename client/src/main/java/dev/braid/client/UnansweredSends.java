@@ -1,6 +1,7 @@
 package dev.braid.client;
 
 import dev.braid.client.core.Send;
+import dev.braid.protocol.model.SubKey;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;

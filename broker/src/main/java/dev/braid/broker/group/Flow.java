@@ -333,7 +333,9 @@ sealed class Flow permits ReplayFlow {
     heldUntil = 0;
   }
 
-  /** Sends again whatever the worker has long been without. It backs off, since that may be queued. */
+  /**
+   * Sends again whatever the worker has long been without. It backs off, since that may be queued.
+   */
   void chase() {
     if (received < sent && reads == 0 && term.nanos() - receivedAt > RESEND_NANOS << resends) {
       resends = Math.min(resends + 1, MAX_RESEND_DOUBLINGS);
@@ -401,7 +403,10 @@ sealed class Flow permits ReplayFlow {
 
   /** A page is sent while any credit is left, so its size bounds the overrun. */
   int pageBytes() {
-    return Math.clamp(Math.min(credit.limitBytes() / 2, credit.windowBytes(term.nanos())), 1, PageRequest.PAGE_BYTES);
+    return Math.clamp(
+        Math.min(credit.limitBytes() / 2, credit.windowBytes(term.nanos())),
+        1,
+        PageRequest.PAGE_BYTES);
   }
 
   boolean hasRoom() {

@@ -1,9 +1,9 @@
 package dev.braid.client.core;
 
-import dev.braid.protocol.model.Delivery;
-import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -162,7 +162,9 @@ final class HeldSlice {
 
   boolean isWorthReporting(int creditBytes) {
     long queuedBytes = pages.queuedBytes();
-    if (handled() >= urgentOffset || unreportedPageBytes >= Limits.UNREPORTED_PAGE_BYTES || unreportedBytes >= creditBytes / 2) {
+    if (handled() >= urgentOffset
+        || unreportedPageBytes >= Limits.UNREPORTED_PAGE_BYTES
+        || unreportedBytes >= creditBytes / 2) {
       return true;
     }
     return queuedBytes > BACKLOG_BYTES
