@@ -141,3 +141,4 @@
 | A cut between two leaders left a sealed range with no open lane. | Review. | `UnopenedChildTest`, `BridgeTest` |
 | Logs with no leader could hold every repair slot. | Reading; then reproduced. | `PlacementTest` |
 | After a pause, a worker on a narrow link never caught up: leases expired behind queued pages, which were then sent again ([narrow-links.md](narrow-links.md)). | A scripted test. | `SlowWorkerLinkTest` |
+| The controller stopped for good when its log needed a disk that it had yet to admit ([fencing.md](fencing.md#disks)). | 4 of 6,000 swarm seeds. | `SameIdTest.theControllerReopens…` |

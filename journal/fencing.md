@@ -32,7 +32,14 @@ the witness that it was waiting for. Only a replacement fences anything, so only
 A second: the founders dropped each other's messages for the moment in which only one knew the cluster's ID, and MicroRaft's backoff made that a second. Forming 64 nodes
 took 1,375 ms, against `ScaleTest`'s bound of 1,300. A seed that has no cluster yet is now heard.
 
-**Not covered.** Two copies of one disk have one incarnation. The copy waits while the original answers at its address, but a partition between them defeats that.
+A third: that testimony alone would let the controller restart. In 0.1% of swarm seeds it needed the vote of a disk that only it could admit, as when two volumes came back after
+their nodes had started without them. Safety needs only an order and a durable fence at both witnesses, and the controller merely chooses. So a witness of the controller's log
+now promises a higher incarnation by itself, and the controller commits that promise afterwards.
+
+That change made a latent bug likely, and 2 of `TwinsTest`'s 20 seeds had two leaders. A fenced disk began its new inquiry before its new number was saved, so it asked under the old one,
+and counted a witness that had promised it nothing. The inquiry now begins when the number changes.
+
+**Not covered.** A witness that is rolled back forgets a promise that the controller has yet to commit. Two copies of one disk have one incarnation. The copy waits while the original answers at its address, but a partition between them defeats that.
 
 ## Maps
 

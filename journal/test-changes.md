@@ -215,6 +215,8 @@ The benchmark's and the audit's producers call `resume` after they record a fail
 `SameIdTest.aNodeThatReturnsAfterItsReplacementLosesNothing` required its 20 sends to be acknowledged while their client could reach only node 1 and the replaced disk. That acknowledgement is the bug.
 It now requires that none is acknowledged then, and that all 20 are acknowledged and stored after the partition heals. Its faults and times are the same.
 
+`AccessIT.whatNoRuleAllowsIsDenied` expected a refusal to name a hidden topic, which `AccessGapsIT` forbids. It now expects the same refusal with the topic's number.
+
 `LateCommandTest` delayed the first frame that carried the operation. That frame now only asks for a ticket, so delaying it would test nothing.
 It delays the first frame that has a ticket instead, by the same times and with the same assertions, and has five more cases.
 ## With [a log's time](log-time.md)

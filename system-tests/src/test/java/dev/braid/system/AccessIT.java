@@ -192,7 +192,7 @@ class AccessIT {
         Admin admin = braid.admin()) {
       admin.createTopic("scratch-1", 1, TopicSettings.DEFAULT);
       for (Address node : cluster.processes.seeds()) {
-        assertDenied(merge(node, lane("scratch-1").id(), vault), "may not administer topic vault");
+        assertDenied(merge(node, lane("scratch-1").id(), vault), "may not administer topic #");
       }
       ClusterView view = admin.cluster();
       assertThat(view.topics()).extracting(TopicInfo::name).contains("pay").doesNotContain("vault");

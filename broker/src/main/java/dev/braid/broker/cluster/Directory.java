@@ -136,6 +136,8 @@ public final class Directory {
   public boolean isNews(Change change) {
     return switch (change) {
       case Change.LogLed led -> log(led.log()).filter(log -> isNews(led, log)).isPresent();
+      case Change.NodeAdmitted it ->
+          admissions.containsKey(it.node()) && it.incarnation() > incarnationOf(it.node());
       case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(lineage::isOpen);
       case Change.LaneRetired retired -> lineage.sealOf(retired.lane()).isPresent();
       case Change.GroupOvertaken(int id, long limit) ->
@@ -166,8 +168,10 @@ public final class Directory {
         nodesVersion = version;
       }
       case Change.NodeAdmitted(int node, long incarnation) -> {
-        Admission replaced = admissions.put(node, new Admission(node, incarnation, version));
-        fenceVersion = replaced == null ? fenceVersion : version;
+        if (incarnation > incarnationOf(node)) {
+          Admission replaced = admissions.put(node, new Admission(node, incarnation, version));
+          fenceVersion = replaced == null ? fenceVersion : version;
+        }
       }
       case Change.NodeRemoved removed -> {
         admissions.remove(removed.node());

@@ -2,7 +2,10 @@ package dev.braid.broker.cluster;
 
 import dev.braid.log.LogMessage;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Ids;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,6 +19,10 @@ import java.util.random.RandomGenerator;
  * for each node ID, each higher than the last. A replica on a newly admitted disk takes no part
  * until the log's other replicas have testified, and they testify only once they have durably
  * fenced the earlier incarnation. So two disks never act as one replica at the same time.
+ *
+ * <p>The controller's own log may need a disk before it can admit one. So a witness of that log
+ * promises the incarnation by itself, as a Paxos acceptor would a ballot, and the controller later
+ * commits the promise.
  */
 public final class Fence {
   private final Directory directory;
@@ -23,6 +30,11 @@ public final class Fence {
   private long seedsClusterId;
   private long incarnation;
   private long savedFenceVersion;
+
+  /** Incarnations that this node has admitted ahead of the controller, by node. */
+  private final Map<Integer, Change.NodeAdmitted> promises = new TreeMap<>();
+
+  private List<Change.NodeAdmitted> savedPromises = List.of();
 
   Fence(Directory directory, List<Address> seeds) {
     this.seeds = seeds;
@@ -60,13 +72,41 @@ public final class Fence {
   }
 
   /** This node's incarnation is durable, and so is the fencing of others up to this version. */
-  public void onSaved(long incarnation, long fenceVersion) {
+  public void onSaved(long incarnation, long fenceVersion, List<Change.NodeAdmitted> promised) {
+    savedPromises = promised;
+    promised.forEach(it -> promises.putIfAbsent(it.node(), it));
     this.incarnation = incarnation;
     this.savedFenceVersion = fenceVersion;
   }
 
   public boolean hasUnsavedFence() {
-    return savedFenceVersion < directory.fenceVersion();
+    return savedFenceVersion < directory.fenceVersion() || !savedPromises.containsAll(promises());
+  }
+
+  /** Those that the directory has yet to catch up with. */
+  public List<Change.NodeAdmitted> promises() {
+    promises.values().removeIf(promise -> !directory.isNews(promise));
+    return List.copyOf(promises.values());
+  }
+
+  /** The only incarnation that may act as that node; or 0 if none has been admitted. */
+  public long incarnationOf(int node) {
+    long admitted = directory.incarnationOf(node);
+    Change.NodeAdmitted promise = promises.get(node);
+    return promise == null || admitted == 0 ? admitted : Math.max(admitted, promise.incarnation());
+  }
+
+  /** Whether the message is from a new disk that wants to rejoin the controller's log. */
+  boolean asksForPromise(PeerMessage.Introduce sender, PeerMessage message) {
+    return message instanceof PeerMessage.OfLog it
+        && it.log() == Ids.CONTROLLER_LOG
+        && it.message() instanceof LogMessage.Inquire
+        && sender.clusterId() == clusterId()
+        && sender.incarnation() > incarnationOf(sender.node().id());
+  }
+
+  void promise(int node, long incarnation) {
+    promises.put(node, new Change.NodeAdmitted(node, incarnation));
   }
 
   /** Whether this node may act on a message from a peer that has introduced itself so. */
@@ -78,12 +118,15 @@ public final class Fence {
     if (ofLog instanceof LogMessage.Testimony) {
       // A disk that waits for admission may testify, since the controller's own log may need that.
       // And this node may have been rolled back, and have forgotten whom the witness has fenced.
-      return sender.incarnation() >= directory.incarnationOf(sender.node().id())
+      return sender.incarnation() >= incarnationOf(sender.node().id())
           && sender.fenceVersion() <= directory.fenceVersion();
     } else if (ofLog instanceof LogMessage.Inquire) {
       return isAdmitted(sender) && !hasUnsavedFence();
     }
-    return isAdmitted(sender) || isJoining(message) || message instanceof PeerMessage.Update;
+    return isAdmitted(sender)
+        || isJoining(message)
+        || message instanceof PeerMessage.Update
+        || message instanceof PeerMessage.Fenced;
   }
 
   /** The founders are seeds, and do not all learn the new cluster's ID at the same moment. */
@@ -98,7 +141,7 @@ public final class Fence {
 
   /** The controller's founders work together before there is anyone to admit them. */
   public boolean isAdmitted(PeerMessage.Introduce sender) {
-    long admitted = directory.incarnationOf(sender.node().id());
+    long admitted = incarnationOf(sender.node().id());
     return admitted == 0 || admitted == sender.incarnation();
   }
 

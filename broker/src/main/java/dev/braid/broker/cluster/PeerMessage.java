@@ -108,6 +108,10 @@ public sealed interface PeerMessage {
     }
   }
 
+  /** Answers the heartbeat of a disk that this later incarnation has replaced. */
+  @Tag(77)
+  record Fenced(long incarnation) implements PeerMessage {}
+
   /**
    * Asks a replica of the controller how new a copy of the directory must be to reflect every
    * command answered so far. The sender's copy is at {@code version}.

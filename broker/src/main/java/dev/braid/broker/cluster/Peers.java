@@ -225,6 +225,17 @@ public final class Peers {
     }
   }
 
+  /** Only for the disk that this node sends to, so that a twin cannot displace a live node. */
+  public void promiseIfAsked(PeerMessage.Introduce peer, PeerMessage message) {
+    if (fence.asksForPromise(peer, message)) {
+      Line line = lineTo(peer.node().id());
+      if (line != null && line.address.equals(peer.node().address())) {
+        line.provisional = false;
+        fence.promise(peer.node().id(), peer.incarnation());
+      }
+    }
+  }
+
   /** Sends to the node at the directory's address from now on. */
   public void followDirectory(int node) {
     Line line = byNode.get(node);

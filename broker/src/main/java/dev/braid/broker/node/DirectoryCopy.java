@@ -1,6 +1,7 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.WrongFolderException;
+import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.NodeContext;
@@ -17,6 +18,7 @@ import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +76,7 @@ public final class DirectoryCopy {
                 }
                 directory.restore(it.image);
                 incarnation = it.incarnation;
-                fence.onSaved(incarnation, directory.fenceVersion());
+                fence.onSaved(incarnation, directory.fenceVersion(), it.promises);
               });
           savedVersion = directory.version();
           SmallFile.discardDraft(folder, FILE);
@@ -93,7 +95,8 @@ public final class DirectoryCopy {
         });
   }
 
-  private record Saved(int node, long incarnation, Directory.Image image) {
+  private record Saved(
+      int node, long incarnation, List<Change.NodeAdmitted> promises, Directory.Image image) {
     static final Codec<Saved> CODEC = Codec.of(Saved.class);
   }
 
@@ -147,7 +150,7 @@ public final class DirectoryCopy {
   }
 
   private void save(Runnable then) {
-    Saved saved = new Saved(node.id(), incarnation, directory.image());
+    Saved saved = new Saved(node.id(), incarnation, fence.promises(), directory.image());
     saving = true;
     savedVersion = directory.version();
     SmallFile.replace(folder, FILE, SmallFile.encode(Saved.CODEC, saved));
@@ -155,7 +158,11 @@ public final class DirectoryCopy {
         () -> {
           saving = false;
           saveAt = node.nanos() + SAVE_NANOS;
-          fence.onSaved(saved.incarnation, saved.image.fenceVersion());
+          if (saved.incarnation != fence.incarnation()) {
+            // No sooner: a testimony given to the last incarnation promises nothing to this one.
+            replicas.all().toList().forEach(Replica::distrust);
+          }
+          fence.onSaved(saved.incarnation, saved.image.fenceVersion(), saved.promises);
           then.run();
         });
   }
@@ -189,7 +196,7 @@ public final class DirectoryCopy {
             fence.incarnation(),
             directory.version(),
             isAnswered(),
-            replicas.news(),
+            Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
             replicas.leaders().map(Leader::load).toList(),
             replicas.leaders().map(Leader::adopted).toList());
     Set<Integer> targets = new TreeSet<>(List.of(controller()));
@@ -218,12 +225,11 @@ public final class DirectoryCopy {
   }
 
   void onHeartbeat(int from, PeerMessage.Heartbeat heartbeat) {
-    if (heartbeat.version() > 0 && heartbeat.incarnation() < directory.incarnationOf(from)) {
+    if (heartbeat.incarnation() < fence.incarnationOf(from)) {
       // What is sent to its ID goes to its replacement, so it would never learn that it is fenced.
       node.peers()
           .sendToAddress(
-              heartbeat.node().address(),
-              PeerMessage.Update.from(directory, heartbeat.version(), Ids.NO_NODE, List.of()));
+              heartbeat.node().address(), new PeerMessage.Fenced(fence.incarnationOf(from)));
     }
     replicas
         .controller()
@@ -277,12 +283,16 @@ public final class DirectoryCopy {
         replicas.all().forEach(replica -> replica.onDiskReplaced(admitted));
       }
     }
-    long admitted = directory.incarnationOf(node.id());
+    onReplacedBy(directory.incarnationOf(node.id()));
+  }
+
+  /** Does nothing unless that incarnation is later than this disk's. */
+  void onReplacedBy(long admitted) {
     if (admitted > incarnation) {
       LOG.warn(
           "another disk has acted as node {}: this one must be admitted, and catch up", node.id());
       node.marks().hit("node.fenced");
-      replicas.all().toList().forEach(Replica::distrust);
+
       incarnation = Fence.incarnationAbove(admitted, node.host().random());
     }
     if (mustSave()) {

@@ -165,6 +165,7 @@ public final class Dispatcher {
       case PeerMessage.WallClock reading -> node.clock().onReading(from, reading.millis());
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);
+      case PeerMessage.Fenced fenced -> directoryCopy.onReplacedBy(fenced.incarnation());
       case PeerMessage.QuorumRead question ->
           replicas.controller().ifPresent(it -> it.onQuorumRead(from, question));
       case PeerMessage.QuorumReply reply -> reads.onReply(from, reply);

@@ -130,6 +130,7 @@ public final class Session implements Client {
     if (ownClusterId != fence.clusterId()) {
       welcome(); // Again, since the peer may be waiting to learn the cluster's ID from this seed.
     }
+    node.peers().promiseIfAsked(introduced, message);
     if (!fence.accepts(introduced, message)) {
       node.marks().hit("node.message_fenced");
       return;
