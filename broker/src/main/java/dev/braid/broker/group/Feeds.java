@@ -7,7 +7,6 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
-import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
@@ -16,12 +15,15 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -55,13 +57,11 @@ public final class Feeds {
   private final Map<Long, List<Feed>> byLane = new TreeMap<>();
   private final Map<Long, Flow> byGrant = new LinkedHashMap<>();
 
-  /** The feeds that may yet have something to send. */
-  private List<Feed> active = List.of();
+  private final Frontier frontier = new Frontier();
 
   /** The feeds that have parked sub-keys, which are not yet their children's. */
-  private List<Feed> parking = List.of();
+  private final Set<Feed> parking = new LinkedHashSet<>();
 
-  private long shape = -1;
   private long commitAt;
   private long rebalanceAt;
   private boolean leasesDue;
@@ -89,18 +89,33 @@ public final class Feeds {
     throttle.onCommit(term.nanos() - term.proposals().confirmedAt());
   }
 
-  /** An entry has been applied, or the term has begun. */
+  /** The term has begun. */
+  public void start() {
+    sync(term.lanes().all().stream().map(Lane::id).toList(), true);
+    advance();
+    send();
+  }
+
   public void onApplied() {
-    if (shape != term.lanes().shape()) {
-      sync(shape < 0);
-      shape = term.lanes().shape();
-      leasesDue = true;
+    Set<Long> changed = term.lanes().changedLanes();
+    sync(changed, false);
+    // Before the frontier drops them: this entry may be the one that finished them.
+    for (Feed feed : frontier.active()) {
+      if (feed.lane.isSealed()) {
+        gate.answer(feed.lane.id());
+      }
     }
-    gate.answer();
+    if (!changed.isEmpty()) {
+      advance();
+    }
+    send();
+  }
+
+  private void send() {
     if (leasesDue) {
       renewLeases();
     }
-    for (Feed feed : active) {
+    for (Feed feed : frontier.active()) {
       feed.pump();
     }
     for (Feed feed : parking) {
@@ -110,50 +125,59 @@ public final class Feeds {
     }
   }
 
-  private void sync(boolean inherited) {
-    for (List<Feed> feeds : byLane.values()) {
-      List<Feed> ended =
-          feeds.stream()
-              .filter(feed -> term.lanes().get(feed.lane.id()) == null || feed.cursor() == null)
-              .toList();
-      ended.forEach(feed -> recalls.add(feed.flows()));
-      ended.forEach(feed -> Feed.end(feed.flows(), byGrant));
-      feeds.removeAll(ended);
+  private void sync(Collection<Long> lanes, boolean inherited) {
+    for (long lane : lanes) {
+      endFeedsOf(lane);
+      term.lanes().find(lane).ifPresent(it -> syncFeedsOf(it, inherited));
+      gate.answer(lane);
     }
-    byLane.values().removeIf(List::isEmpty);
-    for (Lane lane : term.lanes().all()) {
-      for (GroupInfo group : term.lanes().catalog().groups()) {
-        if (lane.cursor(group.id()) != null && feedOf(lane.id(), group.id()) == null) {
-          byLane
-              .computeIfAbsent(lane.id(), id -> new ArrayList<>())
-              .add(new Feed(term, roster, throttle, deadLetterTopics, lane, group));
-        }
+  }
+
+  private void endFeedsOf(long lane) {
+    for (Feed feed : List.copyOf(feedsOf(lane))) {
+      if (term.lanes().get(lane) == null || feed.cursor() == null) {
+        recalls.add(feed.flows());
+        Feed.end(feed.flows(), byGrant);
+        frontier.remove(feed);
+        parking.remove(feed);
+        byLane.get(lane).remove(feed);
       }
     }
-    byLane.values().forEach(feeds -> feeds.forEach(feed -> feed.sync(byGrant, inherited)));
-    active =
-        byLane.values().stream()
-            .flatMap(List::stream)
-            .filter(
-                feed ->
-                    !feed.hasFinished(Range.ALL)
-                        || feed.flows().stream().anyMatch(flow -> flow.worker != 0))
-            .toList();
-    parking =
-        byLane.values().stream()
-            .flatMap(List::stream)
-            .filter(feed -> feed.cursor().parking().awaitsChildren())
-            .toList();
-    for (Feed feed : active) {
+    byLane.remove(lane, List.of());
+  }
+
+  private void syncFeedsOf(Lane lane, boolean inherited) {
+    for (GroupInfo group : term.lanes().catalog().groups()) {
+      if (lane.cursor(group.id()) != null && feedOf(lane.id(), group.id()) == null) {
+        Feed feed = new Feed(term, roster, throttle, deadLetterTopics, lane, group);
+        byLane.computeIfAbsent(lane.id(), _ -> new ArrayList<>()).add(feed);
+        frontier.add(feed);
+      }
+    }
+    for (Feed feed : feedsOf(lane.id())) {
+      feed.sync(byGrant, inherited);
+      frontier.update(feed);
+      if (feed.cursor().parking().awaitsChildren()) {
+        parking.add(feed);
+      } else {
+        parking.remove(feed);
+      }
+    }
+  }
+
+  private void advance() {
+    frontier.advance();
+    leasesDue = true;
+    for (Feed feed : frontier.active()) {
       gate.ask(feed);
-      feed.flows().stream().filter(feed::isDone).forEach(flow -> feed.commit(flow));
+      feed.flows().stream().filter(feed::isDone).forEach(feed::commit);
     }
   }
 
   private void renewLeases() {
     Map<Member, Reply.Lease> leases = new LinkedHashMap<>();
     leasesDue = false;
-    for (Feed feed : active) {
+    for (Feed feed : frontier.active()) {
       for (Flow flow : feed.flows()) {
         long stamp = flow.renew();
         if (stamp != 0) {
@@ -176,11 +200,12 @@ public final class Feeds {
     boolean commit = now >= commitAt;
     commitAt = commit ? now + COMMIT_NANOS : commitAt;
     // The furthest behind chooses its helpers first.
-    List<Feed> byWork = new ArrayList<>(active);
+    List<Feed> byWork = new ArrayList<>(frontier.active());
     byWork.sort(
         Comparator.comparingLong(
             feed -> -feed.flows().stream().mapToLong(Flow::workNanos).max().orElseThrow()));
     recalls.tick();
+    frontier.takeTurns(gate::ask);
     for (Feed feed : byWork) {
       feed.flows().forEach(Flow::watchWorker);
       gate.ask(feed);
@@ -199,10 +224,10 @@ public final class Feeds {
     if (leasesDue) {
       term.proposals().want(); // A commit shows that this node still leads.
     }
-    if (now >= rebalanceAt && !active.isEmpty()) {
+    if (now >= rebalanceAt && !frontier.active().isEmpty()) {
       // At random moments, so that leaders see each other's moves before making their own.
       rebalanceAt = now + REBALANCE_NANOS + term.node().host().random().nextLong(REBALANCE_NANOS);
-      balancer.moveOne(active);
+      balancer.moveOne(frontier.active());
     }
   }
 
@@ -265,7 +290,10 @@ public final class Feeds {
   }
 
   public void onFinished(PeerMessage.Finished finished) {
-    gate.onFinished(finished);
+    Feed child = feedOf(finished.child(), finished.group());
+    if (child != null) {
+      gate.onFinished(child, finished);
+    }
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,8 @@ final class ParentGate {
   private final Term term;
   private final Lookup feeds;
 
-  /** Unanswered questions, and the node that asked each. */
-  private final Map<PeerMessage.Await, Integer> questions = new LinkedHashMap<>();
+  /** By parent: unanswered questions, and the node that asked each. */
+  private final Map<Long, Map<PeerMessage.Await, Integer>> questions = new HashMap<>();
 
   ParentGate(Term term, Lookup feeds) {
     this.term = term;
@@ -56,13 +57,18 @@ final class ParentGate {
   }
 
   void onAwait(int from, PeerMessage.Await question) {
-    questions.put(question, from);
-    answer();
+    if (!settle(question, from)) {
+      questions.computeIfAbsent(question.parent(), _ -> new LinkedHashMap<>()).put(question, from);
+    }
   }
 
-  /** Answers each question that now can be. */
-  void answer() {
-    questions.entrySet().removeIf(asked -> settle(asked.getKey(), asked.getValue()));
+  /** Answers each question about this parent that now can be. */
+  void answer(long parent) {
+    Map<PeerMessage.Await, Integer> about = questions.get(parent);
+    if (about != null) {
+      about.entrySet().removeIf(asked -> settle(asked.getKey(), asked.getValue()));
+      questions.remove(parent, Map.of());
+    }
   }
 
   /** Answers if it can, and says whether the question may be forgotten. */
@@ -97,9 +103,8 @@ final class ParentGate {
    * What the parent's log has committed stays true, so delivery need not wait for this log to
    * record it; unless sub-keys are parked, which workers must be told with their grants.
    */
-  void onFinished(PeerMessage.Finished finished) {
-    Feed child = feeds.of(finished.child(), finished.group());
-    if (child == null || !child.waitingFor.remove(finished.parent())) {
+  void onFinished(Feed child, PeerMessage.Finished finished) {
+    if (!child.waitingFor.remove(finished.parent())) {
       return;
     }
     child.parkedInParents.addAll(
@@ -111,7 +116,7 @@ final class ParentGate {
               new Command.Release(
                   finished.child(), finished.group(), List.copyOf(child.parkedInParents)));
       child.pump();
-      answer();
+      answer(finished.child());
     }
   }
 

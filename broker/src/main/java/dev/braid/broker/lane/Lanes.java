@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -77,6 +78,8 @@ public final class Lanes {
 
   /** What other logs have yet to be told to open, by reservation. */
   private final Map<Long, Command.Open> openings = new TreeMap<>();
+
+  private final Set<Long> changedLanes = new TreeSet<>();
 
   private Command.Adopt catalog;
   private LogClock clock;
@@ -139,6 +142,7 @@ public final class Lanes {
   }
 
   public void apply(Entry entry, byte[] frame, Outcomes outcomes) {
+    changedLanes.clear();
 
     Batch.read(
         frame,
@@ -202,18 +206,18 @@ public final class Lanes {
       case Command.Open open -> open(open);
       case Command.Opened opened -> openings.remove(opened.reservation());
       case Command.Release it ->
-          update(it.lane(), it.group(), cursor -> cursor.release(it.parked(), grants::next));
+          change(it.lane(), it.group(), cursor -> cursor.release(it.parked(), grants::next));
       case Command.ChangeParking it -> changeParking(it);
       case Command.Advance it ->
           update(it.lane(), it.group(), cursor -> cursor.advance(it.grant(), it.offset()));
       case Command.Reslice it ->
-          update(
+          change(
               it.lane(),
               it.group(),
               cursor -> cursor.reslice(it.grants(), it.slices(), grants::next));
       case Command.Trim trim -> trim(trim);
       case Command.Retire retire ->
-          find(retire.lane()).filter(Lane::isSpent).ifPresent(lane -> lanes.remove(lane.id()));
+          find(retire.lane()).filter(Lane::isSpent).ifPresent(this::retire);
       case Command.Forget forget -> {
         window.slide(clock, forget.windowMillis());
         sequences.values().forEach(it -> it.forgetBefore(window.startMillis()));
@@ -229,6 +233,11 @@ public final class Lanes {
     }
   }
 
+  private void retire(Lane lane) {
+    lanes.remove(lane.id());
+    changedLanes.add(lane.id());
+  }
+
   private static boolean isProgress(Command command) {
     return command instanceof Command.Advance
         || (command instanceof Command.ChangeParking change && change.reslice().isEmpty());
@@ -236,7 +245,7 @@ public final class Lanes {
 
   private void changeParking(Command.ChangeParking command) {
     Lane lane = lanes.get(command.lane());
-    update(
+    change(
         command.lane(),
         command.group(),
         cursor ->
@@ -244,6 +253,11 @@ public final class Lanes {
                 command,
                 lane.isSealed() && cursor.hasReached(lane.end(), Range.ALL),
                 grants::next));
+  }
+
+  private void change(long lane, int group, UnaryOperator<Cursor> change) {
+    changedLanes.add(lane);
+    update(lane, group, change);
   }
 
   private void update(long lane, int group, UnaryOperator<Cursor> change) {
@@ -259,6 +273,7 @@ public final class Lanes {
     catalog =
         new Command.Adopt(
             adopt.version(), adopt.lastId(), adopt.topics(), adopt.groups(), List.of());
+    changedLanes.addAll(lanes.keySet());
     lanes.values().removeIf(lane -> isDeleted(lane.info().topic()));
     sequences.keySet().removeIf(this::isDeleted);
     for (Lane lane : lanes.values()) {
@@ -299,6 +314,7 @@ public final class Lanes {
             clock.timeMillis());
     Lane.Birth birth = birthAfter(parents, seal.kind());
     parents.forEach(parent -> parent.seal(seal, clock));
+    changedLanes.addAll(command.parents());
     inLog(children, log).forEach(child -> openLane(child, birth));
     for (long reservation : command.reservations()) {
       openings.put(
@@ -339,6 +355,7 @@ public final class Lanes {
     if (!isDeleted(child.lane().topic())) {
       Lane lane = new Lane(child.lane(), birth, sequencesOf(child.lane().topic()));
       check(lanes.put(lane.id(), lane) == null, "a lane is born once");
+      changedLanes.add(lane.id());
       grants.addCursors(lane, catalog.groups(), child.readers(), clock.timeMillis());
     }
   }
@@ -396,6 +413,14 @@ public final class Lanes {
 
   public long forgottenBeforeMillis() {
     return window.startMillis();
+  }
+
+  /**
+   * The lanes that the last entry opened, sealed or removed, or whose cursors it changed other than
+   * by progress.
+   */
+  public Set<Long> changedLanes() {
+    return changedLanes;
   }
 
   /**

@@ -53,7 +53,7 @@ final class Leader {
   }
 
   void start() {
-    feeds.onApplied();
+    feeds.start();
     tick();
   }
 
