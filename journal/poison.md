@@ -68,3 +68,14 @@ Parking is by exact sub-key, not by position. A position has 24 bits of sub-key,
 3. **Charge before allocating.** 100 parked sub-keys and 32 isolated slices for each lane and group; one failure for each slice; 300 characters of error; one page in flight for each parked sub-key.
 4. **Alive means useful.** A worker whose calls all fail gets no new slices while another succeeds, and is tried again after 10 s.
 5. **A retry adds no load.** Retries back off by the total count of attempts, which follows the message, so moving it resets nothing. Appends of dead letters are stop-and-wait.
+
+## Evidence
+
+- Three seeds in ten have a group with poison messages, broken workers, one outage, and an operator who skips, dead-letters and releases. Of 700 seeds, 132 parked and replayed a sub-key, 75 passed one through a seal, and 62 skipped a message. None failed.
+- The seeds catch five planted bugs (`PlantedBugsTest`). A sixth, a worker that ignores its parked sub-keys, took hundreds of seeds and was dropped: the sub-key stays behind its poison message, so the bug mostly gives duplicates, which are allowed.
+- `DeadLetterTest.aParentIsNotRetired…` fails without the handshake. No seed is known to reach that case.
+
+## What is left
+
+- While one message is stuck, none of its lane's slices rejoin, so those that were cut for other failures count towards the 32.
+- A message that hangs its handler is found only when it is called alone, and by then holds a call on that worker for good.

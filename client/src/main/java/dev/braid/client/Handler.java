@@ -9,8 +9,8 @@ import dev.braid.protocol.model.Delivery;
  *
  * <p>A message is done with when the call returns. If it throws anything, the same message is
  * offered again after a pause that doubles up to 5 s. Its sub-key waits, others go on, and nothing
- * is skipped. After a crash, messages are delivered again from the last committed progress, with
- * the same IDs.
+ * is skipped, unless an operator or the group's dead-letter policy says so (see {@link Admin}).
+ * After a crash, messages are delivered again from the last committed progress, with the same IDs.
  */
 @FunctionalInterface
 public interface Handler {

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulator is only worth what it catches. Each test plants a bug, and runs ordinary seeds. */
@@ -107,6 +108,29 @@ class PlantedBugsTest {
   @Test
   void aMessageThatIsAcknowledgedAndNeverIndexed() throws ReflectiveOperationException {
     assertCaught(new Mutant().replace("broker.lane.Lane", "add", CodeBuilder::return_), "SAVED");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      textBlock =
+          """
+          an outage counts against a message, client.core.CallOutcomes, hasSucceededBetween, true, ONLY_POISON
+          progress passes a lost dead letter, broker.group.DeadLetterWriter, isAcknowledged, true, SAVED
+          children start before the dead letters, broker.lane.Parking, isSettledAt, true, NO_GAPS
+          live messages overtake a replay, broker.group.ReplayFlow, isComplete, true, NO_GAPS
+          """)
+  void aBugInDeadLetters(String bug, String type, String method, boolean answer, String invariant)
+      throws ReflectiveOperationException {
+    assertCaught(
+        new Mutant().replace(type, method, code -> code.loadConstant(answer ? 1 : 0).ireturn()),
+        invariant);
+  }
+
+  @Test
+  void childrenThatForgetWhatWasParked() throws ReflectiveOperationException {
+    ClassDesc parking = ClassDesc.of("dev.braid.broker.lane.Parking");
+    Consumer<CodeBuilder> none = code -> code.getstatic(parking, "NONE", parking).areturn();
+    assertCaught(new Mutant().replace("broker.lane.Parking", "inheriting", none), "NO_GAPS");
   }
 
   private static void assertCaught(Mutant mutant, String invariant)

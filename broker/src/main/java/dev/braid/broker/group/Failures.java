@@ -37,6 +37,9 @@ final class Failures {
   /** After this many attempts a message is stuck, and after each as many it changes workers. */
   private static final int ATTEMPTS_PER_WORKER = 3;
 
+  /** So is one whose calls are too slow to reach that many in this time. */
+  private static final long STUCK_NANOS = Clock.SECOND;
+
   /** A slice's oldest unhandled message, which has failed. */
   private static final class Failing {
     final boolean replayed;
@@ -104,8 +107,12 @@ final class Failures {
 
   boolean isAnyStuck() {
     prune();
-    return !failing.isEmpty()
-        && failing.stream().anyMatch(it -> it.failure.attempts() >= ATTEMPTS_PER_WORKER);
+    return !failing.isEmpty() && failing.stream().anyMatch(this::isStuck);
+  }
+
+  private boolean isStuck(Failing message) {
+    return message.failure.attempts() >= ATTEMPTS_PER_WORKER
+        || term.nanos() - message.sinceNanos > STUCK_NANOS;
   }
 
   private void prune() {
@@ -242,10 +249,7 @@ final class Failures {
 
   List<NodeReport.OfStuck> report() {
     prune();
-    return failing.stream()
-        .filter(it -> it.failure.attempts() >= ATTEMPTS_PER_WORKER)
-        .map(this::report)
-        .toList();
+    return failing.stream().filter(this::isStuck).map(this::report).toList();
   }
 
   private NodeReport.OfStuck report(Failing it) {

@@ -86,18 +86,25 @@ public final class Inbox {
     long now = clock.nanos();
     if (call.size() == 1 && call.state != HandlerCall.State.TIMED_OUT) {
       outcomes.onFailedAlone(call, call.messages.get(0), now);
-      reportFailure(call.messages.get(0), error);
+      if (call.delivery(0).attempt() > 1) { // Most failures end with the first retry.
+        reportFailure(call.messages.get(0), error.toString());
+      }
     }
     scheduler.onFailed(call, now);
     return afterCall(call, now);
   }
 
-  /**
-   * The leader hears only of a message that holds up its slice, and only once a retry has failed.
-   */
-  private void reportFailure(Pending message, Throwable error) {
+  /** A batch that hangs does not say which message is at fault. */
+  private void onTimeout(HandlerCall call) {
+    if (call.size() == 1) {
+      reportFailure(call.messages.get(0), "timeout: the handler has not returned");
+    }
+  }
+
+  /** The leader hears only of a message that holds up its slice. */
+  private void reportFailure(Pending message, String error) {
     Delivery delivery = message.delivery;
-    if (delivery.attempt() > 1 && message == message.slice.unfinished.first()) {
+    if (message == message.slice.unfinished.first()) {
       var failure =
           new Failure(
               delivery.offset(),
@@ -105,7 +112,7 @@ public final class Inbox {
               SubKey.of(delivery.message()),
               delivery.attempt(),
               message.countedFailures,
-              error.toString());
+              error);
       reports.send(message.slice.node, new Request.Failed(message.slice.grant, failure));
     }
   }
@@ -262,7 +269,7 @@ public final class Inbox {
     while (oldest.hasNext() && now - oldest.next().at() > REMEMBER_NANOS) {
       oldest.remove();
     }
-    scheduler.tick(now);
+    scheduler.tick(now, this::onTimeout);
     for (HeldSlice slice : List.copyOf(slices.values())) {
       if (now - slice.leasedAt > 3 * Limits.LEASE_NANOS) {
         slice.advanceTo(HeldSlice.State.DRAINING, now);

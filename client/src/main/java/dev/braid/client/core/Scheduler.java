@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 
 /**
  * Decides which messages go into each call of the handler. Guarded by its {@link Inbox}.
@@ -225,7 +226,7 @@ final class Scheduler {
   }
 
   /** Notes which calls have become slow, and stops the slices of those that have timed out. */
-  void tick(long now) {
+  void tick(long now, Consumer<HandlerCall> onTimeout) {
     long slowNanos = SLOW_FACTOR * timer.callNanos();
     for (HandlerCall call : calls) {
       long age = now - call.beganAt;
@@ -234,6 +235,7 @@ final class Scheduler {
       }
       if (age >= limits.timeoutNanos()) {
         moveTo(call, HandlerCall.State.TIMED_OUT);
+        onTimeout.accept(call);
         call.messages.forEach(message -> message.slice.advanceTo(HeldSlice.State.STOPPING, now));
       } else if (age > slowNanos) {
         moveTo(call, HandlerCall.State.SLOW);

@@ -22,10 +22,7 @@ import dev.braid.sim.cluster.SimNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** A group with a dead-letter topic. The checker sees to order, gaps and IDs in every test. */
@@ -123,7 +120,7 @@ class DeadLetterTest {
   void progressWaitsForTheDeadLetterToBeAcknowledged() {
     deadLetterAfter(2);
     LaneInfo parent = lane();
-    List<SimNode> stopped = stopTheLogOfTheDeadLetters();
+    List<SimNode> stopped = stopTheLogOf(moveApart(shop.admin.openLanes(DEAD_LETTERS).getFirst()));
     ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
     shop.producers.getFirst().send("shop", "bad");
     shop.cluster.await("it is parked", () -> !shop.cursorOf(parent).parked().isEmpty());
@@ -136,6 +133,32 @@ class DeadLetterTest {
     shop.cluster.await(
         "it is stored", () -> shop.cursorOf(parent).parked().getFirst().letters() == 1);
     ledger.throwOn(_ -> false);
+    release(0);
+    shop.close();
+  }
+
+  /** A child takes a parent that is gone as finished, with nothing parked. */
+  @Test
+  void aParentIsNotRetiredWhileItsChildHasYetToInherit() {
+    deadLetterAfter(2);
+    parkOrder(1);
+    others.stop();
+    ledger.workers.forEach(worker -> worker.setPaused(true));
+    shop.run(1);
+    shop.everyone().burst(1);
+    TopicSettings brief =
+        TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(1));
+    shop.admin.call(new Operation.AlterTopic(Shop.TOPIC, brief), Result.Done.class);
+    List<SimNode> stopped = stopTheLogOf(moveApart(lane()));
+    ledger.throwOn(_ -> false);
+    ledger.workers.forEach(worker -> worker.setPaused(false));
+    shop.run(600);
+    assertThat(shop.marks("lane.trimmed")).isPositive();
+    assertThat(shop.marks("lane.retired")).isZero();
+
+    stopped.forEach(SimNode::start);
+    shop.cluster.await("the parent is retired", () -> shop.marks("lane.retired") > 0);
+    shop.producers.getFirst().send("shop", "bad");
     release(0);
     shop.close();
   }
@@ -240,30 +263,36 @@ class DeadLetterTest {
     return order;
   }
 
-  /**
-   * Moves the dead-letter topic to a log that can be stopped alone, and returns the nodes that
-   * were.
-   */
-  private List<SimNode> stopTheLogOfTheDeadLetters() {
-    List<LogInfo> logs = shop.admin.view().logs();
-    Set<Integer> needed =
-        logs.get(lane().log()).voters().stream().map(ReplicaId::node).collect(Collectors.toSet());
-    Function<LogInfo, List<SimNode>> spare =
-        log ->
-            log.voters().stream()
-                .map(ReplicaId::node)
-                .filter(node -> !needed.contains(node))
-                .map(node -> shop.cluster.nodes().get(node - 1))
-                .toList();
-    LogInfo apart =
-        logs.stream().skip(1).filter(log -> spare.apply(log).size() >= 2).findFirst().orElseThrow();
-    LaneInfo lane = shop.admin.openLanes(DEAD_LETTERS).getFirst();
-    if (lane.log() != apart.id()) {
-      shop.admin.move(lane.id(), apart.id());
-    }
+  /** Moves a lane to a log that can be stopped without stopping the starting lane's. */
+  private LaneInfo moveApart(LaneInfo lane) {
+    int apart =
+        shop.admin.view().logs().stream()
+            .skip(1)
+            .map(LogInfo::id)
+            .filter(log -> nodesOnlyIn(log).size() >= 2)
+            .findFirst()
+            .orElseThrow();
+    return lane.log() == apart ? lane : shop.admin.move(lane.id(), apart);
+  }
+
+  private List<SimNode> stopTheLogOf(LaneInfo lane) {
+    List<SimNode> nodes = nodesOnlyIn(lane.log());
     shop.run(1);
-    spare.apply(apart).forEach(node -> node.machine().losePower());
-    return spare.apply(apart);
+    nodes.forEach(node -> node.machine().losePower());
+    return nodes;
+  }
+
+  private List<SimNode> nodesOnlyIn(int log) {
+    List<LogInfo> logs = shop.admin.view().logs();
+    List<Integer> needed =
+        logs.get(shop.startingLanes.getFirst().log()).voters().stream()
+            .map(ReplicaId::node)
+            .toList();
+    return logs.get(log).voters().stream()
+        .map(ReplicaId::node)
+        .filter(node -> !needed.contains(node))
+        .map(node -> shop.cluster.nodes().get(node - 1))
+        .toList();
   }
 
   private void release(long from) {

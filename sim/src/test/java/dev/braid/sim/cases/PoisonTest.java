@@ -1,17 +1,22 @@
 package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Failure;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimWorker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A message that the handler rejects, in a group with the default policy: never skip. */
@@ -91,6 +96,28 @@ class PoisonTest {
                 attempts.size(),
                 0,
                 "java.lang.Exception: rejected"));
+  }
+
+  @Test
+  void oneThatHangsItsHandlerIsReportedAndCanBeSkipped() {
+    Crew ledger =
+        shop.crew("ledger", GroupSettings.DEFAULT).hire(2, SimWorker.limits(1, 4), 0, MILLISECOND);
+    Sent poison = shop.producers.getFirst().send("hot", "bad");
+    Predicate<Delivery> hangs = delivery -> delivery.id().equals(poison.id());
+    ledger.throwOn(hangs);
+    ledger.workers.forEach(worker -> worker.delaying(it -> hangs.test(it) ? 3_600 * SECOND : 0));
+    shop.producers.getFirst().send("hot", "bad");
+    shop.run(35);
+
+    LaneInfo lane = shop.startingLaneOf("hot");
+    NodeReport.OfCursor cursor = shop.cursorOf(lane);
+    assertThat(cursor.stuck())
+        .singleElement()
+        .asString()
+        .contains(poison.id().toString(), "timeout");
+    ledger.group.maySkip(poison.id());
+    shop.admin.start(new Operation.SkipMessage(lane.id(), cursor.group(), poison.id()), _ -> {});
+    shop.close();
   }
 
   /** Promise 3 wins over the children's other keys. */
