@@ -256,3 +256,9 @@ The test now also drops every `Tunnel`, so the worker again reaches the child's 
 | `RestartTest.aVoteCountsOnlyFor…` forges a vote with another nonce, and not another log; so does the model's broken variant | A vote now names the request, which implies the log |
 | `RefoundingTest` knows that the lone founder has the log from its report's detail, and not its role | It now waits for the other founders before it is a follower. The steps that follow are the same |
 Appends gained a digest ([cloned-producers.md](cloned-producers.md)): `FramesTest` pins the new bytes. The fuzzer's corpora were not converted, so fewer of their inputs decode to an append.
+
+## `CrowdingTest.aHeavyLaneGetsItsShareOfALogThatLightOnesKeepFull` measured the disk's luck
+
+One simulated fsync in 64 takes up to ten times as long, here 420 ms. Two of them in a row broke the test's 600 ms on 1 or 2 seeds in 10, whatever the queueing did,
+and an unrelated change moved seed 1 among those. We first blamed the FIFO order of heavy lanes: deficit round robin changed nothing (698 ms both ways).
+The disks are now steady at 40 ms, and the light lanes' bound is **halved to 300 ms**. Seeds 1 to 8 give 172 to 214 ms.

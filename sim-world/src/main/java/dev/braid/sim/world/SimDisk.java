@@ -47,6 +47,7 @@ public final class SimDisk implements Disk {
   private long syncNanos = 400_000;
   private long readNanos;
   private long syncNanosPerRead;
+  private boolean steady;
   private int readsUnderWay;
   private long freeBytes = PLENTY;
   private long bytesRead;
@@ -90,6 +91,17 @@ public final class SimDisk implements Disk {
   /** The typical time that a sync takes. Writes and reads take a fraction of it. */
   public void syncTime(long nanos) {
     syncNanos = nanos;
+  }
+
+  /** The same, without the one sync in 64 that takes up to ten times as long. */
+  public void steadySyncTime(long nanos) {
+    syncNanos = nanos;
+    steady = true;
+  }
+
+  long drawSyncNanos(Dice from, int share) {
+    long typical = syncNanos() / share;
+    return steady ? from.between(typical / 2, typical * 3 / 2) : from.around(typical);
   }
 
   /** Each read takes this much longer, and while it lasts, syncs take {@code syncNanos} longer. */

@@ -166,7 +166,7 @@ final class SimFolder implements Folder, Files {
     if (!queue.isEmpty()) {
       working = true;
       boolean slow = queue.element().slow && !written.isEmpty();
-      world.after(dice.around(disk.syncNanos() / (slow ? 1 : 16)), this::work);
+      world.after(disk.drawSyncNanos(dice, slow ? 1 : 16), this::work);
     }
   }
 

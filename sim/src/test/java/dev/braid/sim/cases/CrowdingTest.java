@@ -47,7 +47,7 @@ class CrowdingTest {
     Shop shop = Shop.byHand(3, 150);
     shop.ledger(3, 2_000);
     LaneInfo heavy = shop.lanesOf(HOT).getFirst();
-    shop.cluster.nodes().forEach(node -> node.machine().disk().syncTime(40 * MILLISECOND));
+    shop.cluster.nodes().forEach(node -> node.machine().disk().steadySyncTime(40 * MILLISECOND));
     List<Traffic> light =
         shop.startingLanes.stream()
             .filter(lane -> lane.log() == heavy.log() && lane.id() != heavy.id())
@@ -59,7 +59,7 @@ class CrowdingTest {
     shop.close();
 
     assertThat(flood.acknowledgements().longest()).isLessThan(1_000);
-    light.forEach(each -> assertThat(each.acknowledgements().longest()).isLessThan(600));
+    light.forEach(each -> assertThat(each.acknowledgements().longest()).isLessThan(300));
   }
 
   @Test
