@@ -151,7 +151,7 @@ public final class Nemesis {
       case BLACKOUT -> target.nodes().forEach(this::losePowerSoon);
       case OUTAGE -> processes.outage(node);
       case PAUSE -> processes.pause(node);
-      case RESTART -> processes.takeDown(node, () -> target.stop(node));
+      case RESTART -> restart(node);
       case WRONG_CLOCK -> processes.setClockWrong(node);
       case ISOLATE -> links.isolate(node);
       case ONE_WAY -> links.cutOneWay(node);
@@ -170,6 +170,17 @@ public final class Nemesis {
       case CLIENT -> harassClient(node);
     }
     onStrike.run();
+  }
+
+  /**
+   * An operator may restart several nodes at once, so that a leader hands over to one that stops.
+   */
+  private void restart(Machine node) {
+    processes.takeDown(node, () -> target.stop(node));
+    if (dice.chance(0.3)) {
+      Machine next = dice.pick(target.nodes());
+      world.after(dice.scale(1_000, 50 * MILLISECOND), () -> strike(Fault.RESTART, next));
+    }
   }
 
   private void losePowerSoon(Machine node) {
