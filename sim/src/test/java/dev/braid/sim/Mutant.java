@@ -5,8 +5,11 @@ import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.CodeModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.net.URL;
 import java.util.ArrayList;
 import java.util.Enumeration;
@@ -15,7 +18,15 @@ import java.util.function.Consumer;
 
 /** A second copy of every class, with bugs planted in it. The product has no switch for them. */
 final class Mutant extends ClassLoader {
-  private record Bug(String type, String method, Consumer<CodeBuilder> body) {}
+  static final Consumer<CodeBuilder> YES = code -> code.iconst_1().ireturn();
+  static final Consumer<CodeBuilder> NO = code -> code.iconst_0().ireturn();
+  static final Consumer<CodeBuilder> RUN_FIRST_ARGUMENT =
+      code ->
+          code.aload(1)
+              .invokeinterface(ClassDesc.of("java.lang.Runnable"), "run", ConstantDescs.MTD_void)
+              .return_();
+
+  private record Bug(String type, String method, CodeTransform change) {}
 
   private static final ClassLoader SOUND = Mutant.class.getClassLoader();
 
@@ -27,8 +38,31 @@ final class Mutant extends ClassLoader {
 
   /** Gives a method another body. The type is named from {@code dev.braid} on. */
   Mutant replace(String type, String method, Consumer<CodeBuilder> body) {
-    bugs.add(new Bug("dev.braid." + type, method, body));
+    return change(type, method, startingWith(body, (_, _) -> {}));
+  }
+
+  /** Makes a method run this code before its own. */
+  Mutant prepend(String type, String method, Consumer<CodeBuilder> first) {
+    return change(type, method, startingWith(first, CodeTransform.ACCEPT_ALL));
+  }
+
+  Mutant change(String type, String method, CodeTransform change) {
+    bugs.add(new Bug("dev.braid." + type, method, change));
     return this;
+  }
+
+  private static CodeTransform startingWith(Consumer<CodeBuilder> first, CodeTransform rest) {
+    return new CodeTransform() {
+      @Override
+      public void atStart(CodeBuilder code) {
+        first.accept(code);
+      }
+
+      @Override
+      public void accept(CodeBuilder code, CodeElement element) {
+        rest.accept(code, element);
+      }
+    };
   }
 
   /** An instance of this copy's version of a class, as an interface of the JDK's. */
@@ -61,17 +95,7 @@ final class Mutant extends ClassLoader {
             .findFirst()
             .orElseThrow(() -> new AssertionError(bug.type + " has no " + bug.method));
     return ClassFile.of()
-        .transformClass(
-            model,
-            ClassTransform.transformingMethods(
-                target::equals,
-                (method, element) -> {
-                  if (element instanceof CodeModel) {
-                    method.withCode(bug.body);
-                  } else {
-                    method.with(element);
-                  }
-                }));
+        .transformClass(model, ClassTransform.transformingMethodBodies(target::equals, bug.change));
   }
 
   @Override

@@ -1,23 +1,18 @@
 package dev.braid.sim;
 
+import static dev.braid.sim.Mutant.YES;
 import static java.lang.constant.ConstantDescs.CD_List;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
-import static java.lang.constant.ConstantDescs.MTD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.sim.raft.LogScenario;
-import dev.braid.sim.run.Outcome;
-import dev.braid.sim.run.Scenario;
-import dev.braid.sim.system.SystemScenario;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.util.function.BiFunction;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,16 +21,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The simulator is only worth what it catches. Each test plants a bug, and runs ordinary seeds. */
 class PlantedBugsTest {
   private static final int MOST_SEEDS = 3_000;
-  private static final Consumer<CodeBuilder> YES = code -> code.iconst_1().ireturn();
 
   @Test
   void anAcknowledgementBeforeTheSync() throws ReflectiveOperationException {
-    Consumer<CodeBuilder> runAtOnce =
-        code ->
-            code.aload(1)
-                .invokeinterface(ClassDesc.of("java.lang.Runnable"), "run", MTD_void)
-                .return_();
-    assertCaught(new Mutant().replace("log.store.Tail", "whenDurable", runAtOnce), "SYNCED");
+    assertCaught(
+        new Mutant().replace("log.store.Tail", "whenDurable", Mutant.RUN_FIRST_ARGUMENT), "SYNCED");
   }
 
   @Test
@@ -140,23 +130,9 @@ class PlantedBugsTest {
 
   private static void assertCaught(Mutant mutant, boolean logOnly, String invariant)
       throws ReflectiveOperationException {
-    BiFunction<Boolean, String, String> hunt = mutant.create(Hunt.class);
-    String verdict = hunt.apply(logOnly, invariant);
-    System.out.println(verdict);
-    assertThat(verdict).contains(invariant + ":");
-  }
-
-  /** Runs within a mutant, until a seed breaks the invariant. */
-  public static final class Hunt implements BiFunction<Boolean, String, String> {
-    @Override
-    public String apply(Boolean logOnly, String invariant) {
-      Scenario scenario = logOnly ? LogScenario::play : SystemScenario::play;
-      return LongStream.rangeClosed(1, MOST_SEEDS)
-          .parallel()
-          .mapToObj(seed -> Outcome.of(scenario, seed).toString())
-          .filter(outcome -> outcome.contains(invariant + ":"))
-          .findAny()
-          .orElse("no seed broke it");
-    }
+    Optional<String> found =
+        new Hunt(mutant, logOnly, invariant + ":").search(MOST_SEEDS, _ -> true);
+    System.out.println(found);
+    assertThat(found).isPresent();
   }
 }

@@ -51,11 +51,7 @@ class SeedsTest {
 
     assertThat(campaign.failures()).isEmpty();
     assertThat(campaign.seedsByMark().keySet())
-        .containsAll(
-            Arrays.stream(Fault.values())
-                .filter(Fault::isOn)
-                .map(fault -> "fault " + fault)
-                .toList())
+        .containsAll(Arrays.stream(Fault.values()).map(fault -> "fault " + fault).toList())
         .contains("answer NOT_WRITTEN", "answer UNKNOWN")
         .contains("group.read_by_follower", "lane.waited_for_parent_to_expire")
         .contains("group.moved", "group.rejoined", "group.released", "group.resent", "group.sliced")

@@ -1,5 +1,6 @@
 package dev.braid.sim.cluster;
 
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
@@ -13,7 +14,7 @@ record Health(List<SimNode> nodes) {
   Optional<String> ailment() {
     for (SimNode node : nodes) {
       if (!node.isReady() && !node.isDestroyed()) {
-        return Optional.of(node + " is not ready: " + node.broker().report().replicas());
+        return Optional.of(node + " is not ready: " + unready(node));
       }
     }
     List<List<OfReplica>> reports =
@@ -30,11 +31,21 @@ record Health(List<SimNode> nodes) {
         .findFirst();
   }
 
+  private static List<OfReplica> unready(SimNode node) {
+    return node.broker().report().replicas().stream()
+        .filter(it -> it.role() != Role.LEADER)
+        .filter(it -> it.role() != Role.FOLLOWER || it.leader() == Ids.NO_NODE)
+        .toList();
+  }
+
   private Optional<String> ailmentOf(LogInfo log, List<List<OfReplica>> reports) {
     if (!log.isSettled() || log.voters().size() < (nodes.size() < 3 ? 1 : 3)) {
       return Optional.of("not settled: " + log);
     }
     for (ReplicaId voter : log.voters()) {
+      if (voter.node() > reports.size()) {
+        return Optional.of("an unlisted node votes in " + log);
+      }
       List<OfReplica> found =
           reports.get(voter.node() - 1).stream().filter(it -> it.log() == log.id()).toList();
       if (found.size() != 1 || !isFit(found.getFirst(), voter.node() == log.leader(), log)) {

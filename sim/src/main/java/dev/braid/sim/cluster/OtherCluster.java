@@ -23,6 +23,7 @@ public final class OtherCluster {
   private final SimCluster first;
   private final World world;
   private final List<SimNode> nodes = new ArrayList<>();
+  private final List<Machine> readyProducers;
   private final Runnable unblock;
   private boolean stopped;
 
@@ -30,15 +31,11 @@ public final class OtherCluster {
     this.first = first;
     this.world = first.world();
     first.removeSeed(reused.address());
-    // A client that has yet to learn its cluster's ID cannot tell one cluster from another.
-    List<Machine> known = first.readyProducers();
+    this.readyProducers = first.readyProducers();
     this.unblock =
         world
             .network()
-            .blockDials(
-                "new clients from " + reused,
-                (from, to) ->
-                    to == reused && first.clients().contains(from) && !known.contains(from));
+            .blockDials("newcomers from " + reused, (from, to) -> to == reused && isNewcomer(from));
     List<Machine> machines =
         new ArrayList<>(
             List.of(reused, world.machine(reused + "-x"), world.machine(reused + "-y")));
@@ -53,6 +50,14 @@ public final class OtherCluster {
       world.after(world.dice().scale(Clock.MILLISECOND, 2 * Clock.SECOND), () -> start(node));
     }
     watch();
+  }
+
+  /** Whoever has yet to learn the first cluster's ID believes its seeds, which must be right. */
+  private boolean isNewcomer(Machine machine) {
+    return first.clients().contains(machine)
+        ? !readyProducers.contains(machine)
+        : first.nodes().stream()
+            .anyMatch(node -> node.machine() == machine && !node.isDestroyed() && idOf(node) == 0);
   }
 
   private void start(SimNode node) {

@@ -49,6 +49,7 @@ import java.util.function.Supplier;
  */
 public final class SimCluster {
   private static final long PATIENCE_NANOS = 60 * SECOND;
+  private static final int UNLISTED_ID = 99;
   private static final long POLL_NANOS = MILLISECOND;
   private static final long SLOWEST_POLL_NANOS = 50 * MILLISECOND;
 
@@ -150,14 +151,16 @@ public final class SimCluster {
     return node;
   }
 
-  /** Starts a node on a new machine with an empty disk, and corrects everyone's seeds. */
-  public Machine replaceMachineOf(SimNode node) {
-    Address old = node.machine().address();
-    Machine machine = world.machine(node + "b");
-    machine.disk().onDurable(bytes -> history.onSynced(node.id(), bytes));
-    seeds.replaceAll(seed -> seed.equals(old) ? machine.address() : seed);
-    node.startOn(machine);
-    return machine;
+  /** Starts a node that is left out of {@link #nodes}, so nothing waits for it to be ready. */
+  public SimNode addUnlistedNode() {
+    return startNode(UNLISTED_ID, world.machine("n" + UNLISTED_ID), 0);
+  }
+
+  /** Adds every node to the seeds of the clients, and of the nodes that start from now on. */
+  public void updateSeeds() {
+    nodes.stream()
+        .filter(node -> !node.isDestroyed() && !seeds.contains(node.machine().address()))
+        .forEach(node -> seeds.add(node.machine().address()));
   }
 
   void removeSeed(Address address) {

@@ -3,7 +3,6 @@ package dev.braid.sim.cluster;
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.node.Broker;
 import dev.braid.log.LogSettings;
-import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Host;
 import dev.braid.sim.world.Machine;
@@ -13,9 +12,9 @@ import java.util.TreeMap;
 
 /** A real broker on a simulated machine, through all its restarts. */
 public final class SimNode {
+  private final Machine machine;
   private final BrokerSettings settings;
   private final Map<String, Long> earlierMarks = new TreeMap<>();
-  private Machine machine;
   private Host host;
   private Broker broker;
   private boolean stopping;
@@ -47,21 +46,18 @@ public final class SimNode {
     }
     stopping = false;
     host = machine.boot();
-    NodeInfo self = new NodeInfo(id(), machine.address(), zone(), machine.toString());
     broker =
         new Broker(
             host,
             machine.disk(),
             new BrokerSettings(
-                self, List.copyOf(settings.seeds()), formatNodes, log, settings.tuning()));
+                settings.self(),
+                List.copyOf(settings.seeds()),
+                formatNodes,
+                log,
+                settings.tuning()));
     machine.listen(broker);
     host.loop().execute(broker::start);
-  }
-
-  /** Starts it on another machine. Its process on the old one, if any, runs on. */
-  void startOn(Machine other) {
-    machine = other;
-    start();
   }
 
   /** Asks it to hand its work over and stop. */
@@ -69,8 +65,7 @@ public final class SimNode {
     if (machine.isUp() && !stopping) {
       stopping = true;
       Broker running = broker;
-      Runnable exit = machine::kill;
-      host.loop().execute(() -> running.stop(exit));
+      host.loop().execute(() -> running.stop(machine::kill));
     }
   }
 

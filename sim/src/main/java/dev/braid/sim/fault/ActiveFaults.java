@@ -13,18 +13,23 @@ final class ActiveFaults {
   private final World world;
   private final Dice dice;
   private final long longestNanos;
+  private final List<Long> leastNanos;
   private final Set<Runnable> heals = new LinkedHashSet<>();
 
-  ActiveFaults(World world, Dice dice, long longestNanos) {
+  ActiveFaults(World world, Dice dice, FaultPlan plan) {
     this.world = world;
     this.dice = dice;
-    this.longestNanos = longestNanos;
+    this.longestNanos = plan.longestNanos();
+    // A single fault matters most when it outlasts the 5 s that a write may wait.
+    this.leastNanos =
+        plan.style() == FaultPlan.Style.SINGLE
+            ? List.of(MILLISECOND, longestNanos / 2)
+            : List.of(MILLISECOND, longestNanos / 20, longestNanos / 3);
   }
 
   /** A random length for a fault. */
   long duration() {
-    long least = dice.pick(List.of(MILLISECOND, longestNanos / 20, longestNanos / 3));
-    return dice.scale(least, longestNanos);
+    return dice.scale(dice.pick(leastNanos), longestNanos);
   }
 
   void healLater(Runnable heal) {

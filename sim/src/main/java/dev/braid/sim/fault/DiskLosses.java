@@ -53,12 +53,7 @@ final class DiskLosses {
   /** Strikes the disk that is already lost, if there is one. */
   void lose(Fault fault, Machine wanted) {
     Machine node = lost == null ? wanted : lost;
-    if (twoDisks
-        || world.now() < sparedUntil
-        || !target.mayLose(node)
-        || !((lost != null && fault != Fault.DESTROY)
-            || Pending.MEMBERS.isOn()
-            || target.isWhole())) {
+    if (twoDisks || world.now() < sparedUntil || !target.mayLose(node)) {
       return;
     }
     boolean first = lost == null;
@@ -91,8 +86,11 @@ final class DiskLosses {
   /** A read error never passes for a sound disk, so an operator's word must not revive it. */
   private void makeUnreadable(Machine node) {
     processes.crash(node);
-    for (int files = dice.between(1, 8); files > 0; files--) {
-      damaged |= node.disk().damage(SimDisk.Damage.valueOf("UNREADABLE"), (_, _) -> true);
+    boolean segments = dice.nextBoolean();
+    for (int files = dice.between(1, 4); files > 0; files--) {
+      damaged |=
+          node.disk()
+              .damage(SimDisk.Damage.UNREADABLE, (_, file) -> !segments || file.endsWith(".log"));
     }
   }
 
@@ -122,8 +120,7 @@ final class DiskLosses {
     unmounted.forEach(Machine::losePower);
     long nanos = 0;
     for (Machine machine : unmounted) {
-      SimDisk.Backup volume = machine.disk().backUp();
-      machine.disk().wipe();
+      SimDisk.Backup volume = machine.disk().unmount();
       processes.restartSoon(machine);
       nanos += active.duration();
       active.healAfter(

@@ -22,6 +22,8 @@ public enum Fault {
   BRIDGE,
   /** A node can dial the others, and nobody can dial it. */
   CLOSED_PORT,
+  /** A node is added that nobody will ever be able to dial. The rest must do without it. */
+  UNREACHABLE_NODE,
   /** The nodes reach a node, and no client does. */
   CLIENTS_CUT,
   RESET,
@@ -50,16 +52,6 @@ public enum Fault {
   boolean isSingle() {
     return switch (this) {
       case BLACKOUT, OUTAGE, PARTITION, SLOW_NETWORK, UNMOUNT, REUSED_ID, CLIENT -> false;
-      default -> true;
-    };
-  }
-
-  public boolean isOn() {
-    return switch (this) {
-      case CLOSED_PORT -> Pending.REACH.isOn();
-      case READ_ERROR, UNMOUNT -> Pending.DISKS.isOn();
-      case REUSED_ID, REUSED_ADDRESS -> Pending.IDS.isOn();
-      case OUTAGE -> Pending.MEMBERS.isOn();
       default -> true;
     };
   }

@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.sim.world.Dice;
+import dev.braid.sim.world.World;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
@@ -37,13 +38,23 @@ public record FaultPlan(
 
   private static final long BURST_NANOS = 10 * SECOND;
 
+  /** What a scenario draws for this seed, as it draws its plan before anything else. */
+  public static FaultPlan of(long seed) {
+    return draw(new World(seed).dice().fork());
+  }
+
   public static FaultPlan draw(Dice dice) {
     int roll = dice.nextInt(100);
-    if (roll < 15 && Pending.MEMBERS.isOn()) {
+    if (roll < 15) {
       long span = dice.scale(20 * SECOND, (roll < 2 ? 900 : 120) * SECOND);
       return draw(dice, Style.LONG, span, span / dice.scale(4, 40), span);
-    } else if (roll >= 85 && Pending.REACH.isOn()) {
-      return draw(dice, Style.SINGLE, dice.between(15 * SECOND, 30 * SECOND), SECOND, 15 * SECOND);
+    } else if (roll >= 85) {
+      return draw(
+          dice,
+          Style.SINGLE,
+          dice.between(15 * SECOND, 30 * SECOND),
+          dice.scale(SECOND, 10 * SECOND),
+          12 * SECOND);
     }
     long gap = dice.scale(150 * MILLISECOND, 3 * SECOND);
     return draw(dice, Style.BURST, dice.between(2 * SECOND, BURST_NANOS), gap, 6 * SECOND);
@@ -52,7 +63,6 @@ public record FaultPlan(
   private static FaultPlan draw(Dice dice, Style style, long span, long gap, long longest) {
     List<Fault> kinds =
         Arrays.stream(Fault.values())
-            .filter(Fault::isOn)
             .filter(fault -> style != Style.SINGLE || fault.isSingle())
             .toList();
     List<Fault> mix = dice.swarm(kinds, dice.pick(List.of(0.1, 0.15, 0.3, 0.6)));

@@ -8,16 +8,13 @@ import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimNetwork;
 import dev.braid.sim.world.World;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * Carries out a {@link FaultPlan}. Faults strike at random times, and also just after a node logs a
- * line or an operator gives a command. The rarer that kind of line has been in this run, the
- * likelier the fault, so that each step of a drain, a refill or a seal gets its share.
+ * line, sends a frame or restarts, or an operator gives a command ({@link Triggers}). So each step
+ * of a drain, a refill or a seal gets its share.
  */
 public final class Nemesis {
   private static final long WATCH_NANOS = 100 * MILLISECOND;
@@ -26,8 +23,6 @@ public final class Nemesis {
 
   /** Single faults are further apart than a write may wait, so that no write meets two. */
   private static final long APART_NANOS = 5 * SECOND;
-
-  private static final Pattern NUMBERS = Pattern.compile("[\\d, ]+");
 
   private final World world;
   private final SimNetwork network;
@@ -39,8 +34,8 @@ public final class Nemesis {
   private final NetworkFaults links;
   private final DiskFaults disks;
   private final DiskLosses losses;
+  private final Triggers triggers;
   private final Set<Fault> used = EnumSet.noneOf(Fault.class);
-  private final Map<String, Integer> eventCounts = new HashMap<>();
   private Runnable onStrike = () -> {};
   private long endAt;
   private long faultyAt = -APART_NANOS;
@@ -51,14 +46,17 @@ public final class Nemesis {
     this.target = target;
     this.plan = plan;
     this.dice = world.dice().fork();
-    this.active = new ActiveFaults(world, dice, plan.longestNanos());
-    this.processes = new ProcessFaults(world, target, dice, active, plan);
+    this.active = new ActiveFaults(world, dice, plan);
+    this.processes =
+        new ProcessFaults(world, target, dice, active, plan, node -> aimAt(node, "restart"));
     this.links = new NetworkFaults(network, target, dice, active);
     this.disks = new DiskFaults(world, target, dice, active, processes);
     this.losses = new DiskLosses(world, target, dice, active, processes);
+    this.triggers = new Triggers(plan, dice.fork());
     network.latency(dice.scale(50_000, 3 * MILLISECOND));
     network.writableBytes((int) dice.scale(4 << 10, 1 << 20));
     world.watch(this::aimAt);
+    network.tap(this::aimAt);
     watch();
   }
 
@@ -75,22 +73,48 @@ public final class Nemesis {
     processes.restartStopped();
   }
 
-  /** Strikes a random node, as soon as faults have begun. */
-  public void strike() {
-    world.after(0, () -> strike(dice.pick(plan.mix()), dice.pick(target.nodes())));
+  /** Some nodes of a new cluster are started late, by up to this long. */
+  public void delayStarts(long nanos) {
+    for (Machine node : target.nodes()) {
+      if (dice.chance(0.25)) {
+        node.kill();
+        processes.holdDown(node, dice.between(0, nanos));
+      }
+    }
+  }
+
+  private void strike() {
+    strike(dice.pick(plan.mix()), dice.pick(target.nodes()), dice.pick(target.nodes()));
   }
 
   /** May strike in the next moments, because of an event on this machine. */
   public void aimAt(Machine machine, String event) {
-    if (world.now() >= endAt || plan.aimChance() == 0) {
-      return;
+    if (isAiming() && triggers.firesAt(event)) {
+      strikeSoon(dice.chance(0.6) ? machine : dice.pick(target.nodes()), dice.pick(target.nodes()));
     }
-    int count = eventCounts.merge(NUMBERS.matcher(event).replaceAll(""), 1, Integer::sum);
-    if (dice.chance(plan.aimChance() / Math.min(count, 4 * plan.stretch()))) {
-      boolean here = dice.chance(0.6) && target.nodes().contains(machine);
-      Machine node = here ? machine : dice.pick(target.nodes());
-      world.after(dice.scale(1_000, 100 * MILLISECOND), () -> strike(dice.pick(plan.mix()), node));
+  }
+
+  private long aimAt(SimNetwork.Frame frame) {
+    if (isAiming() && triggers.firesAt(frame.bytes())) {
+      boolean sender = dice.nextBoolean();
+      strikeSoon(sender ? frame.from() : frame.to(), sender ? frame.to() : frame.from());
     }
+    return 0;
+  }
+
+  private boolean isAiming() {
+    return plan.aimChance() > 0 && world.now() < endAt && !isResting();
+  }
+
+  private void strikeSoon(Machine machine, Machine other) {
+    world.after(
+        dice.scale(1_000, 100 * MILLISECOND),
+        () -> strike(dice.pick(plan.mix()), asNode(machine), asNode(other)));
+  }
+
+  private Machine asNode(Machine machine) {
+    List<Machine> nodes = target.nodes();
+    return machine != null && nodes.contains(machine) ? machine : dice.pick(nodes);
   }
 
   /** Runs the task after each fault has struck. */
@@ -106,6 +130,11 @@ public final class Nemesis {
   /** An operator has vouched, truly. No disk is lost until that has been delivered or given up. */
   public void onVouch() {
     losses.spareUntil(world.now() + VOUCH_NANOS);
+  }
+
+  /** Whether a disk has been lost, and the cluster has not been whole since. */
+  public boolean hasLostADisk() {
+    return losses.isAnyLost();
   }
 
   /** The kinds of fault that have struck. */
@@ -139,7 +168,8 @@ public final class Nemesis {
     return isSingle() && world.now() - faultyAt < APART_NANOS;
   }
 
-  private void strike(Fault fault, Machine node) {
+  /** A fault of a link strikes the one between the node and its peer. */
+  private void strike(Fault fault, Machine node, Machine peer) {
     if (world.now() >= endAt || isResting() || !target.nodes().contains(node)) {
       return;
     }
@@ -156,11 +186,12 @@ public final class Nemesis {
       case ISOLATE -> links.isolate(node);
       case ONE_WAY -> links.cutOneWay(node);
       case PARTITION -> links.partition(node);
-      case BRIDGE -> links.bridge(node);
+      case BRIDGE -> links.bridge(node, peer);
       case CLOSED_PORT -> links.closePort(node);
+      case UNREACHABLE_NODE -> target.addSpareNode().ifPresent(links::closePortForGood);
       case CLIENTS_CUT -> links.cutClients(node);
-      case RESET -> network.reset(node, dice.pick(target.nodes()));
-      case BLACK_HOLE -> network.blackHole(node, dice.pick(target.nodes()));
+      case RESET -> network.reset(node, peer);
+      case BLACK_HOLE -> network.blackHole(node, peer);
       case SLOW_NETWORK -> links.slowDown(node);
       case SLOW_DISK -> disks.slowDown(node);
       case FULL_DISK -> disks.fill(node);
@@ -184,7 +215,7 @@ public final class Nemesis {
   }
 
   private void losePowerSoon(Machine node) {
-    world.after(dice.scale(1_000, 5 * MILLISECOND), () -> strike(Fault.POWER_LOSS, node));
+    world.after(dice.scale(1_000, 5 * MILLISECOND), () -> strike(Fault.POWER_LOSS, node, node));
   }
 
   private void harassClient(Machine node) {

@@ -56,8 +56,7 @@ final class NetworkFaults {
         sides.get(0) + " <-> " + sides.get(1), sides.get(0)::contains, sides.get(1)::contains);
   }
 
-  void bridge(Machine node) {
-    Machine other = dice.pick(target.nodes());
+  void bridge(Machine node, Machine other) {
     if (other != node) {
       cutBothWays(node + " <-> " + other, node::equals, other::equals);
     }
@@ -68,6 +67,10 @@ final class NetworkFaults {
     active.healLater(network.blockDials("dials to " + node, (_, dialled) -> dialled == node));
     target.nodes().forEach(other -> network.reset(node, other));
     target.clients().forEach(client -> network.reset(node, client));
+  }
+
+  void closePortForGood(Machine node) {
+    var _ = network.blockDials("dials to " + node, (_, dialled) -> dialled == node);
   }
 
   void cutClients(Machine node) {

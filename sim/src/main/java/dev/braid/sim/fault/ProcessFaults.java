@@ -8,6 +8,7 @@ import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Takes nodes down, and starts them again with a wall clock that is seldom right. */
 final class ProcessFaults {
@@ -18,6 +19,7 @@ final class ProcessFaults {
   private final Target target;
   private final Dice dice;
   private final ActiveFaults active;
+  private final Consumer<Machine> onRestart;
   private final long mostSkewMillis;
 
   /** Each node once for every fault that keeps it down. */
@@ -25,7 +27,14 @@ final class ProcessFaults {
 
   private final List<Machine> wrongClocks = new ArrayList<>();
 
-  ProcessFaults(World world, Target target, Dice dice, ActiveFaults active, FaultPlan plan) {
+  ProcessFaults(
+      World world,
+      Target target,
+      Dice dice,
+      ActiveFaults active,
+      FaultPlan plan,
+      Consumer<Machine> onRestart) {
+    this.onRestart = onRestart;
     this.world = world;
     this.target = target;
     this.dice = dice;
@@ -85,7 +94,7 @@ final class ProcessFaults {
     target.nodes().forEach(this::restart);
   }
 
-  private void holdDown(Machine node, long nanos) {
+  void holdDown(Machine node, long nanos) {
     held.add(node);
     active.healAfter(
         nanos,
@@ -101,6 +110,7 @@ final class ProcessFaults {
         setClock(node, dice.pick(List.of(0, 0, -1, 1)) * dice.scale(1, mostSkewMillis));
       }
       target.start(node);
+      onRestart.accept(node);
     }
   }
 

@@ -42,6 +42,11 @@ public interface Target {
     return Optional.empty();
   }
 
+  /** Starts a node that is never among {@link #nodes}, and that the cluster can do without. */
+  default Optional<Machine> addSpareNode() {
+    return Optional.empty();
+  }
+
   /** For a node that has been destroyed. Returns the task that stops the new cluster. */
   default Runnable foundAnotherClusterOn(Machine machine) {
     return () -> {};

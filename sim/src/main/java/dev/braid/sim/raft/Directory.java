@@ -14,7 +14,8 @@ final class Directory {
   private final List<LogInfo> versions = new ArrayList<>();
 
   Directory(List<ReplicaId> founders) {
-    versions.add(LogInfo.founding(LOG, founders));
+    // Version 0 would mean that there is no directory yet, as only the controller's founders see.
+    versions.addAll(Collections.nCopies(2, LogInfo.founding(LOG, founders)));
   }
 
   int version() {

@@ -28,8 +28,6 @@ import java.util.stream.IntStream;
  * must take entries again, and every replica must hold them all.
  */
 public final class LogScenario implements Target {
-  private static final long PATIENCE_NANOS = 60 * SECOND;
-
   private final World world;
   private final Dice dice;
   private final FaultPlan plan;
@@ -40,6 +38,7 @@ public final class LogScenario implements Target {
   private final Referee referee;
   private final LogNode.Setting setting;
   private final int mostBodyBytes;
+  private long patienceNanos = 60 * SECOND;
 
   private LogScenario(World world) {
     this.world = world;
@@ -50,7 +49,7 @@ public final class LogScenario implements Target {
         IntStream.rangeClosed(1, Math.min(size, 3)).mapToObj(id -> new ReplicaId(id, 0)).toList();
     directory = new Directory(founders);
     referee = new Referee(Math.min(size, 2));
-    setting = new LogNode.Setting(machines, settings(dice), directory, referee, marks);
+    setting = new LogNode.Setting(machines, drawSettings(), directory, referee, marks);
     mostBodyBytes = (int) dice.scale(16, 2_000);
     for (int i = 1; i <= size; i++) {
       int id = i;
@@ -71,6 +70,23 @@ public final class LogScenario implements Target {
         false);
   }
 
+  /** In some long seeds a refill takes minutes, as that of a large log does. */
+  private LogSettings drawSettings() {
+    LogSettings usual = settings(dice);
+    if (plan.style() != FaultPlan.Style.LONG || dice.nextBoolean()) {
+      return usual;
+    }
+    long seconds = dice.scale(plan.spanNanos() / 4, plan.spanNanos()) / SECOND;
+    patienceNanos += 20 * seconds * SECOND;
+    return new LogSettings(
+        usual.segmentBytes(),
+        usual.tailEntries(),
+        usual.cacheBytes(),
+        Math.max(1, usual.segmentBytes() / seconds),
+        usual.scrubBytesPerSecond(),
+        false);
+  }
+
   public static Map<String, Long> play(World world) {
     return new LogScenario(world).play();
   }
@@ -82,6 +98,9 @@ public final class LogScenario implements Target {
     repeatFor(span, 3 * MILLISECOND, 100 * MILLISECOND, this::offer);
     repeatFor(span, 20 * MILLISECOND, SECOND, this::auditOne);
     repeatFor(span, 300 * MILLISECOND, 20 * SECOND, this::reshuffle);
+    if (dice.nextBoolean()) {
+      repeatFor(span, 50 * MILLISECOND, 2 * SECOND, () -> vouchForOne(nemesis));
+    }
     nemesis.runFor(span);
 
     await("the log is whole", this::isWhole);
@@ -102,7 +121,7 @@ public final class LogScenario implements Target {
   }
 
   private void await(String what, BooleanSupplier condition) {
-    long deadline = world.now() + PATIENCE_NANOS;
+    long deadline = world.now() + patienceNanos;
     while (!condition.getAsBoolean()) {
       Violation.unless(
           world.now() < deadline,
@@ -129,6 +148,17 @@ public final class LogScenario implements Target {
       directory.replace(dice.nextInt(3), node);
     }
     world.say("the directory says " + directory.latest());
+  }
+
+  private void vouchForOne(Nemesis nemesis) {
+    int id = dice.between(1, machines.size());
+    LogNode node = nodes.get(id);
+    Machine machine = machines.get(id - 1);
+    node.execute(
+        () ->
+            node.tally()
+                .filter(_ -> nemesis.mayBeVouchedFor(machine))
+                .ifPresent(tally -> tally.replica().vouch()));
   }
 
   private void auditOne() {

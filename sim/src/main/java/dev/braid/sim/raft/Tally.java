@@ -54,12 +54,14 @@ final class Tally implements StateMachine {
   /** Reads back an entry that it should still keep, and reports damage as a broker would. */
   void audit(Referee.Applied entry, Consumer<Boolean> sound) {
     byte[] frame = new byte[entry.length()];
+    // What is still in memory may have yet to be written.
+    boolean written = replica.cached(entry.segment(), entry.at()) == null;
     replica.read(
         files ->
             files.read(Segment.logFile(entry.segment()), entry.at(), frame, 0, frame.length)
                 && Checksum.of(frame, 0, frame.length) == entry.checksum(),
         same -> {
-          if (!same && replica.cached(entry.segment(), entry.at()) == null) {
+          if (!same && written && replica.cached(entry.segment(), entry.at()) == null) {
             replica.reportDamage(entry.segment());
           }
           sound.accept(same);

@@ -33,7 +33,6 @@ final class Commands {
     this.world = cluster.world();
     this.nemesis = nemesis;
     this.dice = dice;
-    this.lateChance = dice.pick(List.of(0.0, 0.1, 0.3));
     world.network().tap(this::delayOf);
   }
 
@@ -90,6 +89,10 @@ final class Commands {
               done.accept(result);
               unanswered--;
             });
+  }
+
+  void startDelaying() {
+    lateChance = dice.pick(List.of(0.0, 0.1, 0.3));
   }
 
   void stopDelaying() {

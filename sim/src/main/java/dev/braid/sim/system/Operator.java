@@ -11,10 +11,8 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.fault.Nemesis;
-import dev.braid.sim.fault.Pending;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.World;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -36,14 +34,7 @@ public final class Operator {
     RECREATE_TOPIC,
     RECREATE_GROUP,
     SEEK,
-    RETENTION;
-
-    boolean isOn() {
-      return switch (this) {
-        case VOUCH -> Pending.DISKS.isOn();
-        default -> true;
-      };
-    }
+    RETENTION
   }
 
   private static final int MOST_NODES = 6;
@@ -67,10 +58,7 @@ public final class Operator {
     this.commands = commands;
     this.orders = orders;
     this.audit = audit;
-    this.mix =
-        dice.swarm(
-            Arrays.stream(Action.values()).filter(Action::isOn).toList(),
-            dice.pick(List.of(0.25, 0.6, 1.0)));
+    this.mix = dice.swarm(List.of(Action.values()), dice.pick(List.of(0.25, 0.6, 1.0)));
     this.refunds = new Refunds(cluster, commands, dice.fork());
   }
 
@@ -83,6 +71,7 @@ public final class Operator {
   }
 
   void workUntil(long end, long stretch) {
+    commands.startDelaying();
     refunds.sendUntil(end, stretch);
     world.repeatUntil(end, stretch * dice.scale(100 * MILLISECOND, 5 * SECOND), dice, this::act);
     double reactChance = dice.pick(List.of(0.0, 0.2, 0.6));

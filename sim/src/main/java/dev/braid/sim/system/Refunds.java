@@ -32,6 +32,7 @@ final class Refunds {
   private final Commands commands;
   private final Dice dice;
   private final long costNanos;
+  private final long failingOneIn;
   private final RetentionHistory retention;
   private final List<SimProducer> producers = new ArrayList<>();
   private final List<Sent> sends = new ArrayList<>();
@@ -40,6 +41,7 @@ final class Refunds {
   private SimGroup group;
 
   private SimWorker worker;
+  private boolean settled;
 
   /** The producer that began after the last creation. Null from a delete until then. */
   private SimProducer current;
@@ -50,6 +52,7 @@ final class Refunds {
     this.commands = commands;
     this.dice = dice;
     this.costNanos = dice.scale(MILLISECOND / 10, 50 * MILLISECOND);
+    this.failingOneIn = dice.pick(List.of(5L, 20L, Long.MAX_VALUE));
     this.retention = new RetentionHistory(world, cluster.history(), TOPIC, TopicSettings.DEFAULT);
   }
 
@@ -91,8 +94,17 @@ final class Refunds {
     }
     send(current);
     if (group != null) {
-      worker = cluster.worker(group).costing(costNanos);
+      hire();
     }
+  }
+
+  /** Some messages fail until the faults end, so that a sealed parent is left unfinished. */
+  private void hire() {
+    worker =
+        cluster
+            .worker(group)
+            .costing(costNanos)
+            .accepting(it -> settled || it.id().counter() % failingOneIn != failingOneIn - 1);
   }
 
   void sendUntil(long end, long stretch) {
@@ -116,8 +128,9 @@ final class Refunds {
 
   /** Leaves the group with a worker, in case the last could not join while faults lasted. */
   void settle() {
+    settled = true;
     if (worker != null && !worker.isReady()) {
-      worker = cluster.worker(group).costing(costNanos);
+      hire();
     }
   }
 }

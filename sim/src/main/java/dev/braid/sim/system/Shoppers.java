@@ -41,6 +41,10 @@ final class Shoppers {
     }
   }
 
+  static String anyMerchant(Dice dice) {
+    return "m" + dice.nextInt(MERCHANTS);
+  }
+
   private SimProducer newProducer() {
     ProducerOptions options =
         ProducerOptions.DEFAULT
@@ -52,7 +56,7 @@ final class Shoppers {
   void shopUntil(long end, long stretch) {
     trickle(stretch * SECOND / dice.scale(10, 100), end);
     for (int sales = dice.between(0, 3); sales > 0; sales--) {
-      String merchant = "m" + dice.nextInt(MERCHANTS);
+      String merchant = anyMerchant(dice);
       int orders = dice.pick(List.of(1, 8, 50, 50, 1_000));
       long gapNanos = SECOND / dice.scale(laneMessagesPerSecond, 5 * laneMessagesPerSecond);
       long start = dice.between(world.now(), end);
@@ -85,7 +89,7 @@ final class Shoppers {
 
   private void trickle(long gapNanos, long end) {
     if (world.now() < end) {
-      send("m" + dice.nextInt(MERCHANTS), 3);
+      send(anyMerchant(dice), 3);
       if (dice.chance(0.003)) {
         stopOne();
       }

@@ -15,7 +15,6 @@ import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.fault.Fault;
 import dev.braid.sim.fault.FaultPlan;
 import dev.braid.sim.fault.Nemesis;
-import dev.braid.sim.fault.Pending;
 import dev.braid.sim.fault.Target;
 import dev.braid.sim.raft.LogScenario;
 import dev.braid.sim.world.Dice;
@@ -45,16 +44,13 @@ public final class SystemScenario implements Target {
   private final SimCluster cluster;
   private final Nemesis nemesis;
   private boolean founded;
+  private boolean hasSpareNode;
 
   private SystemScenario(World world) {
     this.world = world;
     this.dice = world.dice().fork();
     this.plan = FaultPlan.draw(dice);
-    this.smallDisks =
-        Pending.DISKS.isOn()
-            && !isTimed()
-            && !plan.mix().contains(Fault.FULL_DISK)
-            && dice.chance(0.15);
+    this.smallDisks = !isTimed() && !plan.mix().contains(Fault.FULL_DISK) && dice.chance(0.15);
     this.tuning = drawTuning();
     int size = dice.pick(List.of(1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6));
     int zones = dice.pick(List.of(1, 1, 3));
@@ -112,14 +108,10 @@ public final class SystemScenario implements Target {
     }
     nemesis.runFor(plan.spanNanos());
     billing.ifPresent(Billing::heal);
+    workers.settle();
+    operator.refunds().settle();
 
-    if (smallDisks) {
-      // Topics share segments, so what one keeps may keep the others' too.
-      workers.settle();
-      clicks.orElseThrow().freeSpace(commands);
-      orders.cutRetention();
-      operator.refunds().recreate();
-    }
+    clicks.ifPresent(it -> freeSpace(it, commands, orders, operator));
     operator.settle();
     workers.settle();
     operator.refunds().settle();
@@ -139,10 +131,21 @@ public final class SystemScenario implements Target {
     return marks(operator);
   }
 
+  /** Topics share segments, so what one of them keeps may keep the others' messages too. */
+  private void freeSpace(Clicks clicks, Commands commands, Orders orders, Operator operator) {
+    clicks.freeSpace(commands);
+    orders.cutRetention();
+    operator.refunds().recreate();
+    if (nemesis.hasLostADisk()) {
+      clicks.enlargeDisks();
+    }
+  }
+
   private void found() {
     if (!isTimed() && dice.chance(0.15)) {
-      nemesis.strike();
-      nemesis.runFor(Math.min(plan.spanNanos(), 30 * SECOND));
+      long nanos = Math.clamp(2 * plan.spanNanos(), 10 * SECOND, 40 * SECOND);
+      nemesis.delayStarts(nanos);
+      nemesis.runFor(nanos);
     }
     cluster.awaitWhole();
     founded = true;
@@ -217,14 +220,12 @@ public final class SystemScenario implements Target {
     return founded && cluster.nodes().size() >= 3 && nodes().contains(node);
   }
 
-  /** Clients know only the first nodes' addresses, so some of those must stay. */
+  /** The operator adds one node if fewer than three are left. */
   @Override
   public boolean destroy(Machine node) {
-    boolean spare =
-        cluster.nodes().size() - nodes().size() < MOST_DESTROYED
-            && (Pending.MEMBERS.isOn()
-                || (nodes().size() > 3 && nodes().size() == cluster.nodes().size()));
+    boolean spare = nodes().size() >= 3 && cluster.nodes().size() - nodes().size() < MOST_DESTROYED;
     if (spare) {
+      cluster.updateSeeds();
       cluster.nodeOn(node).destroy();
     }
     return spare;
@@ -232,7 +233,19 @@ public final class SystemScenario implements Target {
 
   @Override
   public Optional<Machine> replace(Machine node) {
-    return Optional.of(cluster.replaceMachineOf(cluster.nodeOn(node)));
+    cluster.updateSeeds();
+    Machine twin = cluster.replace(cluster.nodeOn(node)).machine();
+    cluster.updateSeeds();
+    return Optional.of(twin);
+  }
+
+  @Override
+  public Optional<Machine> addSpareNode() {
+    if (hasSpareNode || !founded || cluster.nodes().size() < 3) {
+      return Optional.empty();
+    }
+    hasSpareNode = true;
+    return Optional.of(cluster.addUnlistedNode().machine());
   }
 
   @Override

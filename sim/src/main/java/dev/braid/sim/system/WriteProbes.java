@@ -14,8 +14,8 @@ import dev.braid.sim.world.World;
 /** Promise 5: two producers, one direct and one through relays, whose writes are timed. */
 final class WriteProbes {
   private static final long MOST_WAIT_NANOS = 5 * SECOND;
-  private static final long GAP_NANOS = 150 * MILLISECOND;
-  private static final int KEYS = 16;
+  private static final long GAP_NANOS = 100 * MILLISECOND;
+  private static final int ORDERS = 100;
 
   private final World world;
   private final Dice dice;
@@ -39,7 +39,7 @@ final class WriteProbes {
   }
 
   private void send(SimProducer producer) {
-    Sent sent = producer.send("probe" + dice.nextInt(KEYS), "");
+    Sent sent = producer.send(Shoppers.anyMerchant(dice), "probe" + dice.nextInt(ORDERS));
     world.after(
         MOST_WAIT_NANOS,
         () ->

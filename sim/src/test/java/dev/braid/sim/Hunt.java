@@ -1,0 +1,66 @@
+package dev.braid.sim;
+
+import dev.braid.sim.raft.LogScenario;
+import dev.braid.sim.run.Outcome;
+import dev.braid.sim.run.Scenario;
+import dev.braid.sim.system.SystemScenario;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Runs ordinary seeds on a {@link Mutant}, in order, until one finds its bug. */
+final class Hunt {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  private final BiFunction<Boolean, Long, String> mutated;
+  private final boolean logOnly;
+  private final Pattern symptom;
+
+  /** The symptom is a pattern for the start of a failure's message, such as a promise's name. */
+  Hunt(Mutant mutant, boolean logOnly, String symptom) throws ReflectiveOperationException {
+    this.mutated = mutant.create(Player.class);
+    this.logOnly = logOnly;
+    this.symptom = Pattern.compile("trace \\w+: (?!passed)(" + symptom + ")");
+  }
+
+  /** The outcome of one of the first seeds that find the bug, of those that are worth running. */
+  Optional<String> search(long lastSeed, LongPredicate worthRunning) {
+    AtomicLong next = new AtomicLong(1);
+    return Stream.generate(() -> next).limit(CORES).toList().parallelStream()
+        .flatMap(_ -> searchFrom(next, lastSeed, worthRunning).stream())
+        .findAny();
+  }
+
+  private Optional<String> searchFrom(AtomicLong next, long lastSeed, LongPredicate worthRunning) {
+    for (long seed = next.getAndIncrement(); seed <= lastSeed; seed = next.getAndIncrement()) {
+      Optional<String> found = worthRunning.test(seed) ? trySeed(seed) : Optional.empty();
+      if (found.isPresent()) {
+        next.set(lastSeed + 1);
+        return found;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A seed finds the bug only if it passes without it. */
+  Optional<String> trySeed(long seed) {
+    return Optional.of(mutated.apply(logOnly, seed))
+        .filter(outcome -> symptom.matcher(outcome).find())
+        .filter(_ -> Outcome.of(Player.scenario(logOnly), seed).failure().isEmpty());
+  }
+
+  /** Runs within a mutant. */
+  public static final class Player implements BiFunction<Boolean, Long, String> {
+    static Scenario scenario(boolean logOnly) {
+      return logOnly ? LogScenario::play : SystemScenario::play;
+    }
+
+    @Override
+    public String apply(Boolean logOnly, Long seed) {
+      return Outcome.of(scenario(logOnly), seed).toString();
+    }
+  }
+}
