@@ -210,7 +210,7 @@ public final class Nemesis {
     processes.takeDown(node, () -> target.stop(node));
     if (dice.chance(0.3)) {
       Machine next = dice.pick(target.nodes());
-      world.after(dice.scale(1_000, 50 * MILLISECOND), () -> strike(Fault.RESTART, next));
+      world.after(dice.scale(1_000, 50 * MILLISECOND), () -> strike(Fault.RESTART, next, next));
     }
   }
 
