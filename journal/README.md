@@ -8,6 +8,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 
 **The design**
 - [Segments as snapshots](segments-as-snapshots.md): one way to catch up, refill and repair
+- [Compaction](compaction.md): taking one topic's bytes off a shared log, and keeping the index off the heap
 - [Restarted replicas](restarted-replicas.md): one rule for every disk that comes back
 - [Fencing](fencing.md): reused node IDs, re-created topics and late commands
 - [A hole in the log](holes.md): power cut or damage, and why no command revives a log from one copy

@@ -142,3 +142,6 @@
 | Logs with no leader could hold every repair slot. | Reading; then reproduced. | `PlacementTest` |
 | After a pause, a worker on a narrow link never caught up: leases expired behind queued pages, which were then sent again ([narrow-links.md](narrow-links.md)). | A scripted test. | `SlowWorkerLinkTest` |
 | The controller stopped for good when its log needed a disk that it had yet to admit ([fencing.md](fencing.md#disks)). | 4 of 6,000 swarm seeds. | `SameIdTest.theControllerReopens…` |
+| Each trim closed a segment, which later caused a trim, and every run was on the heap and in every checkpoint. A checkpoint went as one frame ([compaction.md](compaction.md)). | Review. | `LongRunTest`, `ManySegmentsTest`, `CheckpointGrowthIT`, `StoreTest.aCheckpointLarger…` |
+| One retained message kept every other topic's bytes in its segment, even a deleted topic's. | Review. | `LongRunTest`, `CompactionTest` |
+| If the lead changed just after a trim or a delete, its files stayed until some later segment closed. | `DiskFillTest`, where full leaders hand over. | `DiskFillTest.aFullCluster…` |

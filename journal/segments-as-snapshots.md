@@ -1,5 +1,7 @@
 # Segments are the same on every replica, and MicroRaft never gets a snapshot
 
+Since this was written, replicas also [compact](compaction.md) closed segments, each by itself.
+
 **Problem.** The log's segments are the message store, so a replica that is far behind needs gigabytes of files, not a
 state. MicroRaft installs a snapshot from memory, at once, and counts the follower as current. The design said: make the
 snapshot a manifest, and get the files to the follower before handing it over.

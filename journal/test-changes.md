@@ -262,3 +262,10 @@ Appends gained a digest ([cloned-producers.md](cloned-producers.md)): `FramesTes
 One simulated fsync in 64 takes up to ten times as long, here 420 ms. Two of them in a row broke the test's 600 ms on 1 or 2 seeds in 10, whatever the queueing did,
 and an unrelated change moved seed 1 among those. We first blamed the FIFO order of heavy lanes: deficit round robin changed nothing (698 ms both ways).
 The disks are now steady at 40 ms, and the light lanes' bound is **halved to 300 ms**. Seeds 1 to 8 give 172 to 214 ms.
+## Compaction (not yet checked by a second reader)
+
+| Change | Why |
+| --- | --- |
+| `LongRunTest.aTrickle…` allows 1 MiB after two minutes, where it allowed 20 MiB after two hours, and reads the trickle back | Stricter |
+| `CheckpointGrowthIT` sends 5 million messages, where it sent until a checkpoint passed 33 MiB or 12 minutes had gone. Its two cases are one, on the default heap | No checkpoint now gets there. That is more runs than ended a node. It also bounds the checkpoint, and fails on a failed send. `StoreTest.aCheckpointLarger…` refills from a checkpoint of 33 MiB |
+| `LaneFuzzTest.index` damages the whole index file, and every second change reaches twice as far | The file now has a table and a node before the block |

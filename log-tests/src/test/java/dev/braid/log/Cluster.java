@@ -45,6 +45,9 @@ final class Cluster {
   /** How many closed segments the state machine still needs. */
   int retainedSegments = Integer.MAX_VALUE;
 
+  /** Zeros that the state machine adds to its state. */
+  int statePadding;
+
   long acknowledged;
   long longestStallNanos;
   private long acknowledgedAt;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
-import dev.braid.log.store.Segment;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;

@@ -18,6 +18,7 @@ import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimDisk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -128,7 +129,7 @@ final class Node implements StateMachine {
   @Override
   public void restore(byte[] state) {
     applied.clear();
-    for (ByteReader in = new ByteReader(state); in.remaining() > 0; ) {
+    for (ByteReader in = new ByteReader(state); in.remaining() > 0 && state[in.at()] != 0; ) {
       record(in.varint());
     }
   }
@@ -153,7 +154,9 @@ final class Node implements StateMachine {
     applied.forEach(state::varint);
     byte[] index = new ByteWriter().int32(segment).int32(applied.size()).finish();
     return new Archive.Snapshot(
-        state.finish(), List.of(index), earlier -> segment - earlier < cluster.retainedSegments);
+        Arrays.copyOf(state.finish(), state.size() + cluster.statePadding),
+        List.of(index),
+        earlier -> segment - earlier < cluster.retainedSegments);
   }
 
   @Override

@@ -6,7 +6,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.log.store.Segment;
 import dev.braid.protocol.model.NodeReport.Role;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

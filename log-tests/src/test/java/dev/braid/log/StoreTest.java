@@ -12,7 +12,6 @@ import dev.braid.log.disk.Files;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Recovery;
-import dev.braid.log.store.Segment;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.world.SimDisk;
@@ -114,6 +113,26 @@ class StoreTest {
     away.disk.leaveFree(10 * CRAMPED.segmentBytes());
     away.start();
     cluster.awaitAgreement();
+  }
+
+  /** Newer checkpoints replace the one that is being sent. */
+  @Test
+  void aCheckpointLargerThanAnyFrameRefillsAReplica() {
+    Cluster cluster = new Cluster(CRAMPED);
+    cluster.statePadding = 33 << 20;
+    cluster.write(12);
+    Node wiped = cluster.node(3);
+    wiped.machine.kill();
+    wiped.disk.wipe();
+    cluster.lose =
+        letter ->
+            letter.message() instanceof LogMessage.CheckpointChunk it
+                && it.bytes().length > 1 << 20;
+    wiped.start();
+    cluster.world.runFor(20 * MILLISECOND);
+    cluster.write(12);
+    cluster.awaitAgreement();
+    assertThat(wiped.count("log.refilled")).isOne();
   }
 
   private static Files inReadsOf(int mostBytes, Files real) {

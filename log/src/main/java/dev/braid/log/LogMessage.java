@@ -8,6 +8,12 @@ public sealed interface LogMessage {
   /** Raft's own messages. */
   sealed interface OfRaft extends LogMessage {}
 
+  /** A request for part of a replica's closed segments. */
+  sealed interface Fetch extends LogMessage {}
+
+  /** The answer to a {@link Fetch}. */
+  sealed interface Fetched extends LogMessage {}
+
   /**
    * Entries, as the frames that every replica stores.
    *
@@ -70,16 +76,27 @@ public sealed interface LogMessage {
     }
   }
 
+  /**
+   * Asks for a part of the checkpoint. The part at 0 is of the latest, and the rest of the same.
+   */
   @Tag(20)
-  record FetchCheckpoint() implements LogMessage {}
+  record FetchCheckpoint(int at) implements Fetch {}
 
   @Tag(21)
-  record CheckpointCopy(byte[] bytes) implements LogMessage {}
+  record CheckpointChunk(int at, boolean last, byte[] bytes) implements Fetched {}
+
+  /** Asks which segments the receiver has for the numbers from {@code from} up to {@code end}. */
+  @Tag(24)
+  record ListSegments(int from, int end) implements Fetch {}
+
+  /** Only from a replica that has closed all of them: what it does not list has been dropped. */
+  @Tag(25)
+  record Segments(int from, int end, List<Segment> segments) implements Fetched {}
 
   @Tag(22)
-  record FetchChunk(String file, long at) implements LogMessage {}
+  record FetchChunk(int segment, String file, long at) implements Fetch {}
 
   /** Empty if the sender does not have the file. */
   @Tag(23)
-  record Chunk(String file, long at, byte[] bytes) implements LogMessage {}
+  record Chunk(String file, long at, byte[] bytes) implements Fetched {}
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
-import dev.braid.log.store.Segment;
+import dev.braid.log.Segment;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.TopicSettings;

@@ -62,6 +62,7 @@ class SeedsTest {
         .contains("group.parked_inherited", "group.replay_begun", "group.unparked")
         .contains("lane.retired", "lane.trimmed", "node destroyed")
         .contains("log.lead_declined", "log.term_learned_on_trial", "log.witness_gone")
+        .contains("log.segment_rewritten", "log.segments_deleted", "log.segments_merged")
         .contains("node.replica_dropped", "seal.merge", "seal.move", "seal.split")
         .contains("seal.reservation_late", "seal.reservation_resolved_late");
   }

@@ -2,6 +2,7 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.PageRequest;
+import dev.braid.broker.lane.RunCache;
 import dev.braid.broker.lane.Stretch;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.Ids;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The reading from disk of one feed's backlog. Each stretch is read once for a whole {@linkplain
@@ -30,6 +32,7 @@ final class BacklogReader {
   private final StretchReader stretchReader;
   private final BacklogThrottle throttle;
   private final ReadSources sources;
+  private RunCache runs;
   private final Map<Long, Read> reads = new LinkedHashMap<>();
 
   BacklogReader(Term term, Feed feed, StretchReader stretchReader, BacklogThrottle throttle) {
@@ -43,6 +46,31 @@ final class BacklogReader {
   /** Asks, when its turn comes, for what credit allows. */
   void pump() {
     throttle.askForTurn(this);
+  }
+
+  /** About when the message at an offset was stored. */
+  long millisAt(long offset) {
+    return runs().millisAt(offset);
+  }
+
+  /** It keeps only the runs that some slice is in the middle of. */
+  private RunCache runs() {
+    if (runs == null) {
+      runs = new RunCache(feed.reader(), feed.lane, this::onRunFound);
+    }
+    long owedFrom = feed.start.offset();
+    runs.retainOnly(
+        run ->
+            run.contains(owedFrom)
+                || feed.flows().stream()
+                    .anyMatch(it -> run.contains(it.sent()) || run.contains(it.handled())));
+    return runs;
+  }
+
+  private void onRunFound() {
+    if (!term.isOver() && feed.flows().stream().anyMatch(it -> !it.isReplaced())) {
+      feed.pump();
+    }
   }
 
   boolean isNearlyLive() {
@@ -59,9 +87,11 @@ final class BacklogReader {
     if (behind.isEmpty()) {
       return false;
     }
-    double messageBytes =
-        feed.reader().stretchAt(feed.lane, behind.getFirst().sent()).messageBytes();
-    List<Pack> packs = Pack.of(behind, messageBytes);
+    Optional<Stretch> near = runs().stretchAt(behind.getFirst().sent());
+    if (near.isEmpty()) {
+      return false;
+    }
+    List<Pack> packs = Pack.of(behind, near.get().messageBytes());
     for (Pack pack : packs) {
       List<Flow> next = pack.hindmost();
       if (next.stream().allMatch(Flow::hasRoom)
@@ -76,8 +106,20 @@ final class BacklogReader {
 
   private boolean read(List<Flow> pack, long limit) {
     long from = pack.getFirst().sent();
-    Stretch stretch = feed.reader().stretchAt(feed.lane, from);
-    int node = stretch.end() > from ? sources.choose(stretch, mayShare(pack)) : Ids.NO_NODE;
+    long owedFrom = feed.start.offset();
+    if (from < owedFrom) {
+      // The group starts at a later time, so there is nothing to read before that.
+      List<Flow> flows = inRangeOrder(pack);
+      long to = Math.min(owedFrom, limit);
+      flows.forEach(flow -> flow.onAsked(to, 0));
+      begin(message(flows, from, to, PageRequest.SKIP_ALL), flows, term.node().id());
+      return true;
+    }
+    Stretch stretch = runs().stretchAt(from).orElse(null);
+    int node =
+        stretch != null && stretch.end() > from
+            ? sources.choose(stretch, mayShare(pack))
+            : Ids.NO_NODE;
     if (node == Ids.NO_NODE) {
       return false;
     }
@@ -88,10 +130,17 @@ final class BacklogReader {
             .orElseThrow();
     long offsets = Math.min(stretch.end(), limit) - from;
     long to = from + Math.clamp((long) offsetsInPage, 1, offsets);
-    List<Flow> flows =
-        pack.stream().sorted(Comparator.comparingLong(flow -> flow.range.start())).toList();
-    PeerMessage.ReadFor message = message(flows, from, to);
-    flows.forEach(flow -> flow.onAsked(to, stretch));
+    List<Flow> flows = inRangeOrder(pack);
+    flows.forEach(flow -> flow.onAsked(to, flow.bytesPerOffset(stretch)));
+    begin(message(flows, from, to, feed.sinceMillis), flows, node);
+    return true;
+  }
+
+  private static List<Flow> inRangeOrder(List<Flow> pack) {
+    return pack.stream().sorted(Comparator.comparingLong(flow -> flow.range.start())).toList();
+  }
+
+  private void begin(PeerMessage.ReadFor message, List<Flow> flows, int node) {
     reads.put(message.id(), new Read(message, flows, node, term.nanos()));
     throttle.onReadBegun(message.id());
     if (node == term.node().id()) {
@@ -99,10 +148,9 @@ final class BacklogReader {
     } else {
       term.node().peers().send(node, message);
     }
-    return true;
   }
 
-  private PeerMessage.ReadFor message(List<Flow> flows, long from, long to) {
+  private PeerMessage.ReadFor message(List<Flow> flows, long from, long to, long sinceMillis) {
     return new PeerMessage.ReadFor(
         term.node().host().random().nextLong(), // Not a count, which another term would repeat.
         feed.group,
@@ -112,7 +160,7 @@ final class BacklogReader {
             flows.stream().map(flow -> flow.range).toList(),
             from,
             to,
-            feed.sinceMillis,
+            sinceMillis,
             2 * Stretch.BYTES));
   }
 

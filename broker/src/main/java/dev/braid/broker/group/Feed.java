@@ -57,7 +57,7 @@ final class Feed {
   private final Term term;
   private final Roster roster;
   private final PageReader reader;
-  private final TimeSearch start;
+  final TimeSearch start;
   private final Map<Range, Double> plannedShares = new HashMap<>();
   private List<Flow> flows = List.of();
   private long stopAt = NO_STOP;
@@ -78,7 +78,7 @@ final class Feed {
     this.lane = lane;
     this.group = group;
     this.sinceMillis = cursor().sinceMillis();
-    this.start = new TimeSearch(term.replica(), lane.index(), sinceMillis);
+    this.start = new TimeSearch(reader, lane, sinceMillis);
     this.failures = new Failures(term, this);
     this.deadLetters = new DeadLetters(term, this, topics);
 
@@ -337,7 +337,7 @@ final class Feed {
       lag += (lane.end() - next) * (total == 0 ? 1 : flow.share / total);
     }
     long lagMillis =
-        offset < lane.end() ? Math.max(0, term.logMillis() - lane.index().millisAt(offset)) : 0;
+        offset < lane.end() ? Math.max(0, term.logMillis() - backlog.millisAt(offset)) : 0;
     List<NodeReport.OfSlice> slices =
         flows.stream()
             .map(flow -> new NodeReport.OfSlice(flow.range, flow.handled(), flow.worker))

@@ -439,9 +439,9 @@ sealed class Flow permits ReplayFlow {
   }
 
   /** Its pages up to an offset have been asked for. They count at a guess until they are read. */
-  void onAsked(long to, Stretch stretch) {
+  void onAsked(long to, double bytesEach) {
     reads++;
-    count(to, (int) ((to - sent) * bytesPerOffset(stretch)));
+    count(to, (int) ((to - sent) * bytesEach));
   }
 
   /** A read has ended, perhaps short of what was asked. */

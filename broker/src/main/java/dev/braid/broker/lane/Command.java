@@ -95,10 +95,13 @@ public sealed interface Command {
 
   /**
    * Forgets the messages below an offset that every group has read. It does nothing if the log has
-   * adopted another catalog since it was decided.
+   * adopted another catalog since it was decided. Its result is 1 if it took effect.
+   *
+   * @param next the closed run that starts at that offset, if there is one
    */
   @Tag(9)
-  record Trim(long lane, long offset, long catalogVersion) implements Command {}
+  record Trim(long lane, long offset, Optional<Run.Summary> next, long catalogVersion)
+      implements Command {}
 
   /** Forgets a sealed lane that has no messages left. */
   @Tag(10)

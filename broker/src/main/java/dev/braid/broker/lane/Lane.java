@@ -33,8 +33,7 @@ public final class Lane {
       Birth birth,
       long sealedUptimeMillis,
       long lastStampMillis,
-      long end,
-      List<Run.Summary> runs,
+      LaneIndex.Image index,
       List<Cursor> cursors) {}
 
   private final LaneInfo info;
@@ -47,7 +46,7 @@ public final class Lane {
   private long lastStampMillis;
 
   Lane(LaneInfo info, Birth birth, Sequences sequences) {
-    this(new Image(info, birth, 0, 0, 0, List.of(), List.of()), null, sequences);
+    this(new Image(info, birth, 0, 0, LaneIndex.Image.EMPTY, List.of()), null, sequences);
   }
 
   Lane(Image image, Seal seal, Sequences sequences) {
@@ -57,7 +56,7 @@ public final class Lane {
     this.sequences = sequences;
     lastStampMillis = image.lastStampMillis;
     sealedUptimeMillis = image.sealedUptimeMillis;
-    index = new LaneIndex(image.end, image.runs);
+    index = new LaneIndex(info.id(), image.index);
     image.cursors.forEach(cursor -> cursors.put(cursor.group(), cursor));
   }
 
@@ -67,8 +66,7 @@ public final class Lane {
         birth,
         sealedUptimeMillis,
         lastStampMillis,
-        index.end(),
-        index.runs(),
+        index.image(),
         List.copyOf(cursors.values()));
   }
 

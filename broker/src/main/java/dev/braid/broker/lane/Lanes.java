@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /**
  * The lanes of one log. Every decision that a promise rests on is made here, as entries are
@@ -75,6 +74,7 @@ public final class Lanes {
   private final LaneIds ids;
   private final Grants grants;
   private final ProducerWindow window;
+  private final FreedSegments freed = new FreedSegments();
 
   /** What other logs have yet to be told to open, by reservation. */
   private final Map<Long, Command.Open> openings = new TreeMap<>();
@@ -108,17 +108,10 @@ public final class Lanes {
   }
 
   public Archive.Snapshot snapshot(int segment) {
-    List<byte[]> index = new ArrayList<>();
-    long indexBytes = 0;
-    for (Lane lane : lanes.values()) {
-      indexBytes = lane.index().close(segment, index, indexBytes);
-    }
+    List<IndexFile.Content> runs = new ArrayList<>();
+    lanes.values().forEach(lane -> lane.index().close().ifPresent(runs::add));
+    freed.onSegmentClosed();
     List<Lane.Image> images = lanes.values().stream().map(Lane::image).toList();
-    Set<Integer> needed =
-        images.stream()
-            .flatMap(lane -> lane.runs().stream())
-            .map(Run.Summary::segment)
-            .collect(Collectors.toSet());
     Image image =
         new Image(
             clock,
@@ -134,7 +127,8 @@ public final class Lanes {
                 .toList(),
             List.copyOf(ids.reservations()),
             List.copyOf(openings.values()));
-    return new Archive.Snapshot(IMAGE.encode(image), index, needed::contains);
+    // The compactor drops segments, as soon as it can and not only when another closes.
+    return new Archive.Snapshot(IMAGE.encode(image), IndexFile.encode(segment, runs), _ -> true);
   }
 
   public void onArchived(int segment) {
@@ -215,7 +209,9 @@ public final class Lanes {
               it.lane(),
               it.group(),
               cursor -> cursor.reslice(it.grants(), it.slices(), grants::next));
-      case Command.Trim trim -> trim(trim);
+      case Command.Trim trim -> {
+        return trim(trim) ? 1 : 0;
+      }
       case Command.Retire retire ->
           find(retire.lane()).filter(Lane::isSpent).ifPresent(this::retire);
       case Command.Forget forget -> {
@@ -226,11 +222,14 @@ public final class Lanes {
     return 0;
   }
 
-  private void trim(Command.Trim trim) {
-    if (trim.catalogVersion() == catalog.version()) {
-      find(trim.lane())
-          .ifPresent(lane -> lane.index().trim(Math.min(trim.offset(), lane.readByAll())));
+  private boolean trim(Command.Trim trim) {
+    Lane lane = lanes.get(trim.lane());
+    if (lane == null
+        || trim.catalogVersion() != catalog.version()
+        || trim.offset() > lane.readByAll()) {
+      return false;
     }
+    return lane.index().trim(trim.offset(), trim.next(), freed);
   }
 
   private void retire(Lane lane) {
@@ -274,6 +273,9 @@ public final class Lanes {
         new Command.Adopt(
             adopt.version(), adopt.lastId(), adopt.topics(), adopt.groups(), List.of());
     changedLanes.addAll(lanes.keySet());
+    lanes.values().stream()
+        .filter(lane -> isDeleted(lane.info().topic()))
+        .forEach(lane -> freed.addAllOf(lane.index()));
     lanes.values().removeIf(lane -> isDeleted(lane.info().topic()));
     sequences.keySet().removeIf(this::isDeleted);
     for (Lane lane : lanes.values()) {
@@ -358,6 +360,10 @@ public final class Lanes {
       changedLanes.add(lane.id());
       grants.addCursors(lane, catalog.groups(), child.readers(), clock.timeMillis());
     }
+  }
+
+  public FreedSegments freed() {
+    return freed;
   }
 
   /** Null if it is not here. */

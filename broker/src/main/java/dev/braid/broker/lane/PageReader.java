@@ -1,13 +1,20 @@
 package dev.braid.broker.lane;
 
+import dev.braid.log.disk.Files;
 import dev.braid.log.replica.Replica;
-import java.nio.ByteBuffer;
+import dev.braid.protocol.model.Page;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
-/** Reads a replica's lanes: the live tail from memory, and the rest from disk, off the loop. */
+/**
+ * Reads a replica's lanes: the live tail from memory, and the rest from disk, off the loop. A read
+ * of the disk calls back with nothing if a file is damaged, or has just been compacted.
+ */
 public final class PageReader {
   /** How many index items one page may look at on the loop. */
   private static final int MEMORY_ITEMS = 8 * Run.BLOCK_ITEMS;
@@ -22,57 +29,74 @@ public final class PageReader {
 
   /** Whether {@link #fromMemory} can read from an offset. */
   public boolean isInMemory(Lane lane, long offset) {
-    return isCached(lane.index().runOf(offset), offset);
+    return isCached(lane.index().recentRun(offset), offset);
   }
 
   private boolean isCached(Run run, long offset) {
-    int item = (int) (offset - run.summary().firstOffset());
-    return run.blocks() != null
-        && replica.cached(
-                run.segment(),
-                ByteBuffer.wrap(run.blocks().get(item / Run.BLOCK_ITEMS))
-                    .getInt(Run.itemAt(item) + 8))
-            != null;
+    return run != null && replica.cached(run.segment(), run.field(offset, Run.AT)) != null;
   }
 
   /** Reads at least one offset, at once. */
   public Pages fromMemory(Lane lane, PageRequest request) {
     long from = request.from();
-    return new Scan(lane.index().runOf(from), from, Math.min(request.limit(), from + MEMORY_ITEMS))
-        .fromMemory(request, replica);
+    long to = Math.min(request.limit(), from + MEMORY_ITEMS);
+    return new Scan(lane.index().recentRun(from), from, to).fromMemory(request, replica);
   }
 
-  /** Calls back with at least one offset, or with nothing if the replica's copy is damaged. */
+  /** Reads at least one offset. */
   public void read(Lane lane, PageRequest request, Consumer<Optional<Pages>> done) {
     long from = request.from();
-    Run run = lane.index().runOf(from);
-    if (isCached(run, from)) {
+    if (request.sinceMillis() == PageRequest.SKIP_ALL) {
+      Page empty = new Page(lane.id(), from, request.limit(), new byte[0]);
+      done.accept(
+          Optional.of(
+              new Pages(empty.to(), Collections.nCopies(request.ranges().size(), List.of(empty)))));
+    } else if (isInMemory(lane, from)) {
       done.accept(Optional.of(fromMemory(lane, request)));
-      return;
+    } else {
+      long to = firstCached(lane, from, Math.min(request.limit(), from + Stretch.MOST_ITEMS));
+      Function<Files, StoredRun> search = searchFor(lane, from);
+      SegmentReads.run(
+          replica, files -> new Scan(search.apply(files), from, to).fromDisk(request, files), done);
     }
-    long to = Math.min(Math.min(request.limit(), run.endOffset()), from + Stretch.MOST_ITEMS);
-    Scan scan = new Scan(run, from, firstCached(run, from, to));
-    replica.read(
-        files -> scan.fromDisk(request, files),
-        pages -> {
-          if (pages.isEmpty() && from >= lane.index().start()) {
-            replica.reportDamage(scan.segment());
-          }
-          done.accept(pages);
-        });
   }
 
-  /** The stretch that holds an offset, as far as it must be read from disk. */
-  public Stretch stretchAt(Lane lane, long offset) {
-    Run run = lane.index().runOf(offset);
-    Stretch stretch = Stretch.around(run.summary(), offset);
-    return stretch.endingAt(firstCached(run, offset, stretch.end()));
+  private Function<Files, StoredRun> searchFor(Lane lane, long offset) {
+    return search(lane, run -> run.endOffset() > offset).orElseThrow();
   }
 
-  /** What is cached may not have reached the file yet. */
-  private long firstCached(Run run, long from, long to) {
+  private Optional<Function<Files, StoredRun>> search(Lane lane, Predicate<Run.Summary> test) {
+    return lane.index().search(test, replica.archive().latest().segments());
+  }
+
+  /** Finds the first run that passes a test. One must, and then so must every later one. */
+  public void findRun(
+      Lane lane, Predicate<Run.Summary> test, Consumer<Optional<Run.Summary>> done) {
+    SegmentReads.run(replica, search(lane, test).orElseThrow().andThen(StoredRun::summary), done);
+  }
+
+  /** Finds the offset of the first message that is no older than a time. */
+  void findTime(Lane lane, long millis, Consumer<Optional<Long>> done) {
+    Optional<Function<Files, StoredRun>> search = search(lane, run -> run.lastMillis() >= millis);
+    Function<StoredRun, Long> scan =
+        run -> new Scan(run, run.summary().firstOffset(), Long.MAX_VALUE).firstSince(millis);
+    SegmentReads.run(replica, search.orElseThrow().andThen(scan), done);
+  }
+
+  /** The stretch of a run that holds an offset, as far as it must be read from disk. */
+  Stretch stretchAt(Lane lane, Run.Summary run, long offset) {
+    Stretch stretch = Stretch.around(run, offset);
+    return stretch.endingAt(firstCached(lane, offset, stretch.end()));
+  }
+
+  /** What is cached may not have reached the file yet. It looks no further than one run. */
+  private long firstCached(Lane lane, long from, long to) {
+    Run run = lane.index().recentRun(from);
+    if (run == null) {
+      return to;
+    }
     long low = from;
-    for (long high = to; low < high; ) {
+    for (long high = Math.min(to, run.summary().endOffset()); low < high; ) {
       long middle = (low + high) >>> 1;
       if (isCached(run, middle)) {
         high = middle;
@@ -87,11 +111,14 @@ public final class PageReader {
   public void sample(Lane lane, long from, Consumer<long[]> done) {
     long end = lane.index().end();
     long step = Math.max(Run.BLOCK_ITEMS, (end - from) / SAMPLE_BLOCKS);
-    List<Scan> scans = new ArrayList<>();
+    List<Function<Files, Scan>> scans = new ArrayList<>();
     for (long offset = from; offset < end; offset += step) {
-      scans.add(new Scan(lane.index().runOf(offset), offset, offset + Run.BLOCK_ITEMS));
+      long at = offset;
+      scans.add(searchFor(lane, at).andThen(run -> new Scan(run, at, at + Run.BLOCK_ITEMS)));
     }
-    replica.read(
-        files -> scans.stream().flatMapToLong(scan -> scan.positions(files)).toArray(), done);
+    SegmentReads.run(
+        replica,
+        files -> scans.stream().flatMapToLong(scan -> scan.apply(files).positions()).toArray(),
+        positions -> done.accept(positions.orElse(new long[0])));
   }
 }

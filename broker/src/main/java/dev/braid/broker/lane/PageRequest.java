@@ -14,6 +14,9 @@ public record PageRequest(
   /** Twice this is under half a heap region, past which the collector treats an array apart. */
   public static final int PAGE_BYTES = 224 << 10;
 
+  /** As {@code sinceMillis}: asks for empty pages, since every message is known to be too old. */
+  public static final long SKIP_ALL = Long.MAX_VALUE;
+
   public static PageRequest onePage(
       long lane, Range range, long from, long limit, long sinceMillis) {
     return new PageRequest(lane, List.of(range), from, limit, sinceMillis, PAGE_BYTES);

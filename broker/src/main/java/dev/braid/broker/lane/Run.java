@@ -1,14 +1,14 @@
 package dev.braid.broker.lane;
 
-import dev.braid.protocol.codec.Checksum;
+import dev.braid.log.Segment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * The index of one lane's messages in one segment. It is built in memory in the form that it has on
- * disk: blocks of a checksum and then up to {@link #BLOCK_ITEMS} items, in offset order.
+ * The index of one lane's messages in one recent segment. It is built in memory in the form that it
+ * has on disk: blocks of a checksum and then up to {@link #BLOCK_ITEMS} items, in offset order.
  *
  * <pre>
  * item = position:8  at:4  length:4  millisSinceFirst:4  recordChecksum:4
@@ -19,63 +19,75 @@ public final class Run {
   static final int ITEM_BYTES = 24;
   static final int BLOCK_BYTES = 4 + BLOCK_ITEMS * ITEM_BYTES;
 
-  /** Its blocks start at {@code indexAt} in its segment's index file. */
+  /** Where an item's fields are. */
+  static final int AT = 8;
+
+  static final int LENGTH = 12;
+  static final int MILLIS = 16;
+  static final int CHECKSUM = 20;
+
+  /**
+   * What is true of a run wherever it is stored.
+   *
+   * @param bytesBefore the size of all the lane's earlier records, trimmed ones included
+   */
   public record Summary(
       int segment,
       long firstOffset,
       int count,
-      long indexAt,
       long firstMillis,
       long lastMillis,
       long firstUptimeMillis,
       long lastUptimeMillis,
+      long bytesBefore,
       long bytes) {
     public long endOffset() {
       return firstOffset + count;
     }
+
+    /** About when one of its messages was stored. */
+    long millisAt(long offset) {
+      return firstMillis + (lastMillis - firstMillis) * (offset - firstOffset) / count;
+    }
+
+    public boolean contains(long offset) {
+      return firstOffset <= offset && offset < endOffset();
+    }
   }
 
   private final int segment;
+  private String logFile;
   private final long firstOffset;
-  private final long firstMillis;
-  private final long firstUptimeMillis;
+  private final LogClock first;
+  private final long bytesBefore;
+  private LogClock last;
   private int count;
-  private long indexAt;
-  private long lastMillis;
-  private long lastUptimeMillis;
   private long bytes;
 
-  /** Null once they are left to the disk. Items never change, so readers may share the arrays. */
-  private List<byte[]> blocks;
+  /** Items never change, so readers may share the arrays. */
+  private final List<byte[]> blocks = new ArrayList<>();
 
-  Run(int segment, long firstOffset, LogClock first) {
-    this(
-        new Summary(segment, firstOffset, 0, 0, first.timeMillis(), 0, first.uptimeMillis(), 0, 0));
-    blocks = new ArrayList<>();
+  /** See {@link LaneIndex}. Null until its segment closes. */
+  private List<Summary> children;
+
+  Run(int segment, long firstOffset, long bytesBefore, LogClock first) {
+    this.segment = segment;
+    this.firstOffset = firstOffset;
+    this.bytesBefore = bytesBefore;
+    this.first = first;
+    this.last = first;
   }
 
-  Run(Summary summary) {
-    segment = summary.segment;
-    firstOffset = summary.firstOffset;
-    count = summary.count;
-    indexAt = summary.indexAt;
-    firstMillis = summary.firstMillis;
-    lastMillis = summary.lastMillis;
-    firstUptimeMillis = summary.firstUptimeMillis;
-    lastUptimeMillis = summary.lastUptimeMillis;
-    bytes = summary.bytes;
-  }
-
-  public Summary summary() {
+  Summary summary() {
     return new Summary(
         segment,
         firstOffset,
         count,
-        indexAt,
-        firstMillis,
-        lastMillis,
-        firstUptimeMillis,
-        lastUptimeMillis,
+        first.timeMillis(),
+        last.timeMillis(),
+        first.uptimeMillis(),
+        last.uptimeMillis(),
+        bytesBefore,
         bytes);
   }
 
@@ -83,8 +95,13 @@ public final class Run {
     return segment;
   }
 
-  long endOffset() {
-    return firstOffset + count;
+  String logFile() {
+    logFile = logFile == null ? Segment.logFile(segment) : logFile;
+    return logFile;
+  }
+
+  long firstOffset() {
+    return firstOffset;
   }
 
   static int itemAt(int item) {
@@ -98,47 +115,40 @@ public final class Run {
     } else if (itemAt == blocks.getLast().length) {
       blocks.set(blocks.size() - 1, Arrays.copyOf(blocks.getLast(), 2 * itemAt - 4));
     }
-    int sinceFirst = (int) Math.min(Integer.MAX_VALUE, clock.timeMillis() - firstMillis);
+    int sinceFirst = (int) Math.min(Integer.MAX_VALUE, clock.timeMillis() - first.timeMillis());
     ByteBuffer.wrap(blocks.getLast())
         .putLong(itemAt, position)
-        .putInt(itemAt + 8, at)
-        .putInt(itemAt + 12, length)
-        .putInt(itemAt + 16, sinceFirst)
-        .putInt(itemAt + 20, checksum);
+        .putInt(itemAt + AT, at)
+        .putInt(itemAt + LENGTH, length)
+        .putInt(itemAt + MILLIS, sinceFirst)
+        .putInt(itemAt + CHECKSUM, checksum);
     count++;
     bytes += length;
-    lastMillis = clock.timeMillis();
-    lastUptimeMillis = clock.uptimeMillis();
+    last = clock;
   }
 
-  /**
-   * Adds its blocks to an index file that is {@code fileBytes} long so far, and returns the new
-   * length.
-   */
-  long close(List<byte[]> file, long fileBytes) {
-    indexAt = fileBytes;
+  /** Returns what the segment's index file must hold of it. */
+  IndexFile.Content close(long lane, List<Summary> earlier) {
+    children = earlier;
     blocks.set(blocks.size() - 1, Arrays.copyOf(blocks.getLast(), itemAt(count - 1) + ITEM_BYTES));
-    long at = fileBytes;
-    for (byte[] block : blocks) {
-      ByteBuffer.wrap(block).putInt(0, checksum(block, segment, at));
-      file.add(block);
-      at += block.length;
-    }
-    return at;
+    return new IndexFile.Content(lane, new IndexFile.Node(summary(), children), blocks);
   }
 
-  /** It covers where the block belongs, so that a whole block in the wrong place is noticed. */
-  static int checksum(byte[] block, int segment, long at) {
-    return Checksum.of(block, 4, block.length - 4)
-        ^ Long.hashCode(at * 0x9E3779B97F4A7C15L + segment);
+  boolean isClosed() {
+    return children != null;
   }
 
-  void forgetBlocks() {
-    blocks = null;
+  List<Summary> children() {
+    return children;
   }
 
-  /** Null if they are only on disk. */
   List<byte[]> blocks() {
     return blocks;
+  }
+
+  /** One of an item's four-byte fields, by its place in the item. */
+  int field(long offset, int place) {
+    int item = (int) (offset - firstOffset);
+    return ByteBuffer.wrap(blocks.get(item / BLOCK_ITEMS)).getInt(itemAt(item) + place);
   }
 }

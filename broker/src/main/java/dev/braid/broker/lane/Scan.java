@@ -3,7 +3,6 @@ package dev.braid.broker.lane;
 import dev.braid.log.disk.Files;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Entry;
-import dev.braid.log.store.Segment;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
@@ -11,49 +10,44 @@ import dev.braid.protocol.model.Records;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * One pass over part of one run, for any number of ranges. It looks at the index once, and touches
- * only the records in those ranges. It holds nothing that changes, and may run off the loop.
+ * only the records in those ranges. It holds nothing that changes, and may run off the loop. It
+ * throws {@link UnreadableException} if anything that it reads is damaged.
  */
 final class Scan {
   /** Records this close together are read in one call: the gap costs less than another would. */
-  private static final int GAP_BYTES = 8 << 10;
+  static final int GAP_BYTES = 8 << 10;
 
   private static final int SPAN_BYTES = 2 * PageRequest.PAGE_BYTES;
 
   private record Item(
       PageBuilder.Draft draft, long offset, int at, int length, long millis, int checksum) {}
 
+  private final StoredRun stored;
   private final Run.Summary run;
-  private final List<byte[]> blocks;
   private final int from;
   private final int to;
   private final List<Item> items = new ArrayList<>();
   private final List<PageBuilder> builders = new ArrayList<>();
 
-  Scan(Run source, long fromOffset, long toOffset) {
-    run = source.summary();
+  Scan(StoredRun stored, long fromOffset, long toOffset) {
+    this.stored = stored;
+    run = stored.summary();
     from = (int) (fromOffset - run.firstOffset());
     to = (int) (Math.min(toOffset, run.endOffset()) - run.firstOffset());
-    blocks =
-        source.blocks() == null
-            ? null
-            : List.copyOf(
-                source.blocks().subList(from / Run.BLOCK_ITEMS, (to - 1) / Run.BLOCK_ITEMS + 1));
   }
 
-  int segment() {
-    return run.segment();
+  Scan(Run recent, long fromOffset, long toOffset) {
+    this(StoredRun.of(recent, fromOffset, toOffset), fromOffset, toOffset);
   }
 
   /** Of records that are all in the replica's cache. */
   Pages fromMemory(PageRequest request, Replica replica) {
-    long end = select(request, null);
+    long end = select(request);
     for (Item item : items) {
       Entry entry = replica.cached(run.segment(), item.at);
       item.draft.write(item.offset, item.millis, entry.frame(), item.at - entry.at(), item.length);
@@ -61,10 +55,9 @@ final class Scan {
     return finish(request, end);
   }
 
-  /** Empty if anything that it read was damaged. */
-  Optional<Pages> fromDisk(PageRequest request, Files files) {
-    long end = select(request, files);
-    String file = Segment.logFile(run.segment());
+  Pages fromDisk(PageRequest request, Files files) {
+    long end = select(request);
+    String file = stored.logFile();
     files.expectJumps(file);
     byte[] span = new byte[0];
     for (int first = 0, next; first < items.size(); first = next) {
@@ -75,18 +68,18 @@ final class Scan {
         span = new byte[Math.max(length, Math.min(2 * length, SPAN_BYTES))];
       }
       if (!files.read(file, start, span, 0, length)) {
-        return Optional.empty();
+        throw new UnreadableException(run.segment(), file);
       }
       for (Item item : items.subList(first, next)) {
         // An intact record is not enough: it may be another one, written in the wrong place.
         if (!Checksum.isStamped(span, item.at - start, item.length)
             || Records.checksum(span, item.at - start) != item.checksum) {
-          return Optional.empty();
+          throw new UnreadableException(run.segment(), file);
         }
         item.draft.write(item.offset, item.millis, span, item.at - start, item.length);
       }
     }
-    return end < 0 ? Optional.empty() : Optional.of(finish(request, end));
+    return finish(request, end);
   }
 
   /** The first item after this one that is not worth reading in the same call. */
@@ -109,55 +102,52 @@ final class Scan {
     return new Pages(end, pages);
   }
 
-  /** The positions of its first block; none if it cannot be read. */
-  LongStream positions(Files files) {
-    ByteBuffer block = block(from / Run.BLOCK_ITEMS, files);
+  /** The positions of its first block. */
+  LongStream positions() {
+    ByteBuffer block = block(from / Run.BLOCK_ITEMS);
     int end = Math.min(to, (from / Run.BLOCK_ITEMS + 1) * Run.BLOCK_ITEMS);
-    return block == null
-        ? LongStream.empty()
-        : IntStream.range(from, end).mapToLong(item -> block.getLong(Run.itemAt(item)));
+    return IntStream.range(from, end).mapToLong(item -> block.getLong(Run.itemAt(item)));
   }
 
-  /**
-   * The offset of its first message that is no older than a time; empty if the index is damaged.
-   */
-  OptionalLong firstSince(long millis, Files files) {
+  /** The offset of its first message that is no older than a time. */
+  long firstSince(long millis) {
     int low = from;
     for (int high = to; low < high; ) {
       int middle = (low + high) >>> 1;
-      ByteBuffer block = block(middle / Run.BLOCK_ITEMS, files);
-      if (block == null) {
-        return OptionalLong.empty();
-      } else if (run.firstMillis() + block.getInt(Run.itemAt(middle) + 16) < millis) {
+      ByteBuffer block = block(middle / Run.BLOCK_ITEMS);
+      if (run.firstMillis() + block.getInt(Run.itemAt(middle) + Run.MILLIS) < millis) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return OptionalLong.of(run.firstOffset() + low);
+    return run.firstOffset() + low;
   }
 
-  /** Picks the items, and returns the offset that it got to; or -1 if the index is damaged. */
-  private long select(PageRequest request, Files files) {
+  /** Picks the items, and returns the offset that it got to. */
+  private long select(PageRequest request) {
     request.ranges().forEach(_ -> builders.add(new PageBuilder(request.from())));
     ByteBuffer block = null;
     int item = from;
     for (int bytes = 0; item < to && bytes < request.bytes(); item++) {
       if (block == null || item % Run.BLOCK_ITEMS == 0) {
-        block = block(item / Run.BLOCK_ITEMS, files);
-        if (block == null) {
-          return -1;
-        }
+        block = block(item / Run.BLOCK_ITEMS);
       }
       int at = Run.itemAt(item);
       int range = indexOf(request.ranges(), block.getLong(at));
-      long millis = run.firstMillis() + block.getInt(at + 16);
+      long millis = run.firstMillis() + block.getInt(at + Run.MILLIS);
       if (range >= 0 && millis >= request.sinceMillis()) {
         long offset = run.firstOffset() + item;
-        int length = block.getInt(at + 12);
+        int length = block.getInt(at + Run.LENGTH);
         PageBuilder.Draft draft = builders.get(range).reserve(offset, millis, length);
         items.add(
-            new Item(draft, offset, block.getInt(at + 8), length, millis, block.getInt(at + 20)));
+            new Item(
+                draft,
+                offset,
+                block.getInt(at + Run.AT),
+                length,
+                millis,
+                block.getInt(at + Run.CHECKSUM)));
         bytes += length + PageBuilder.MOST_HEAD_BYTES;
       }
     }
@@ -178,19 +168,7 @@ final class Scan {
     return ranges.get(low).contains(position) ? low : -1;
   }
 
-  private ByteBuffer block(int number, Files files) {
-    if (blocks != null) {
-      return ByteBuffer.wrap(blocks.get(number - from / Run.BLOCK_ITEMS));
-    }
-    byte[] bytes =
-        new byte
-            [4
-                + Run.ITEM_BYTES
-                    * Math.min(Run.BLOCK_ITEMS, run.count() - number * Run.BLOCK_ITEMS)];
-    long at = run.indexAt() + (long) number * Run.BLOCK_BYTES;
-    boolean read = files.read(Segment.indexFile(run.segment()), at, bytes, 0, bytes.length);
-    return read && ByteBuffer.wrap(bytes).getInt(0) == Run.checksum(bytes, run.segment(), at)
-        ? ByteBuffer.wrap(bytes)
-        : null;
+  private ByteBuffer block(int number) {
+    return ByteBuffer.wrap(stored.blocks().apply(number));
   }
 }

@@ -50,27 +50,17 @@ public final class Housekeeper {
       // To a log, a group that has been overtaken is as good as deleted.
       List<GroupInfo> groups =
           directory.groups().stream().filter(group -> !group.isOvertaken()).toList();
-      boolean deletes =
-          term.lanes().all().stream()
-              .anyMatch(
-                  lane ->
-                      lane.info().topic() <= directory.lastId()
-                          && directory.topic(lane.info().topic()).isEmpty());
       term.proposals()
           .hurry(
               new Command.Adopt(adopting, directory.lastId(), topics, groups, starting),
               _ -> onAdopted.run());
-      if (deletes) {
-        retention.freeSoon();
-      }
     }
   }
 
   public void tick() {
     forgetSilentProducers();
-    long now = term.clock().now().uptimeMillis();
-    retention.tick(now);
-    overdue = LaggingGroups.overLimit(term.lanes(), now);
+    retention.tick();
+    overdue = LaggingGroups.overLimit(term.lanes(), term.clock().now().uptimeMillis());
   }
 
   /** On an idle log this also commits the uptime, so that a restart loses little of it. */

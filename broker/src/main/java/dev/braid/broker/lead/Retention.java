@@ -3,12 +3,15 @@ package dev.braid.broker.lead;
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.PageReader;
 import dev.braid.broker.lane.Run;
 import dev.braid.protocol.model.TopicSettings;
-import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -19,81 +22,107 @@ import java.util.stream.Collectors;
  * it.
  */
 final class Retention {
-  private static final long MAX_OPEN_MILLIS = 3_600_000;
+  /** A run expires whole, so its first message may outlive the topic's retention by this much. */
+  private static final long MAX_OPEN_MILLIS = 300_000;
 
-  /** How long files that retention has freed may wait for the checkpoint that deletes them. */
-  private static final long FREE_AFTER_NANOS = 5 * Clock.SECOND;
+  /** The most lanes that one review trims. The next begins as soon as those are committed. */
+  private static final int TRIMS_PER_REVIEW = 256;
 
   private final Term term;
   private final Expiry expiry;
-  private long freeAt = Long.MAX_VALUE;
+  private final PageReader reader;
+  private int trimsUnderWay;
+  private boolean trimmed;
 
   Retention(Term term, Expiry expiry) {
     this.term = term;
     this.expiry = expiry;
+    this.reader = new PageReader(term.replica());
   }
 
-  /** At this uptime of the log. */
-  void tick(long now) {
-    Command.Adopt catalog = term.lanes().catalog();
-    // A change that is on its way may keep more, so it is worth waiting for.
-    if (catalog.version() >= term.directory().catalogVersion()) {
-      Map<Integer, List<Lane>> byTopic =
-          term.lanes().all().stream()
-              .filter(lane -> lane.birth().knownVersion() <= catalog.version())
-              .collect(
-                  Collectors.groupingBy(
-                      lane -> lane.info().topic(), TreeMap::new, Collectors.toList()));
-      byTopic.forEach(
-          (topic, lanes) ->
-              catalog.topic(topic).ifPresent(info -> retain(info.settings(), lanes, now)));
-    }
+  void tick() {
     expiry.prune();
-    if (term.replica().oldestSegment() < oldestNeeded()) {
-      freeSoon(); // Perhaps an earlier leader trimmed it.
-    }
-    if (term.nanos() >= freeAt
-        || (freeAt != Long.MAX_VALUE && term.replica().availableBytes() == 0)) {
-      freeAt = Long.MAX_VALUE;
+    if (term.lanes().freed().inOpenSegment()) {
       closeSegment();
     }
+    review();
   }
 
-  /** The segment that closed last is always kept. */
-  private int oldestNeeded() {
-    return term.lanes().all().stream()
-        .flatMap(lane -> lane.index().runs().stream().limit(1))
-        .map(Run.Summary::segment)
-        .reduce(term.replica().openSegment() - 1, Math::min);
+  private void review() {
+    Command.Adopt catalog = term.lanes().catalog();
+    // A change that is on its way may keep more, so it is worth waiting for.
+    if (trimsUnderWay > 0 || catalog.version() < term.directory().catalogVersion()) {
+      return;
+    }
+    trimmed = false;
+    long now = term.clock().now().uptimeMillis();
+    Map<Integer, List<Lane>> byTopic =
+        term.lanes().all().stream()
+            .filter(lane -> lane.birth().knownVersion() <= catalog.version())
+            .collect(
+                Collectors.groupingBy(
+                    lane -> lane.info().topic(), TreeMap::new, Collectors.toList()));
+    byTopic.forEach(
+        (topic, lanes) ->
+            catalog.topic(topic).ifPresent(info -> retain(info.settings(), lanes, now)));
   }
 
   private void retain(TopicSettings settings, List<Lane> lanes, long now) {
     int lastOversize = lastSegmentOverSize(settings, lanes);
-    int openSegment = term.replica().openSegment();
+    long mostOpenMillis = Math.min(settings.retentionMillis(), MAX_OPEN_MILLIS);
     for (Lane lane : lanes) {
-      long trimTo = 0;
-      long readByAll = lane.readByAll();
-      int lastUnwanted = expiry.isDoomed(lane) ? openSegment : lastOversize;
-      for (Run.Summary run : lane.index().runs()) {
-        if (run.segment() >= openSegment) {
-          if (now - run.firstUptimeMillis() > Math.min(settings.retentionMillis(), MAX_OPEN_MILLIS)
-              || run.segment() <= lastUnwanted) {
-            closeSegment();
-          }
-        } else if (run.endOffset() <= readByAll
-            && (hasExpired(run, settings, now) || run.segment() <= lastUnwanted)) {
-          trimTo = run.endOffset();
-        }
-      }
-      boolean cleared = (trimTo > 0 || expiry.isDoomed(lane)) && expiry.clearParents(lane);
-      if (trimTo > 0 && cleared) {
-        term.mark("lane.trimmed");
-        term.proposals().add(new Command.Trim(lane.id(), trimTo, term.lanes().catalog().version()));
-        freeSoon();
+      int lastUnwanted = expiry.isDoomed(lane) ? Integer.MAX_VALUE : lastOversize;
+      lane.index()
+          .openRun()
+          .filter(
+              run ->
+                  now - run.firstUptimeMillis() > mostOpenMillis || run.segment() <= lastUnwanted)
+          .ifPresent(_ -> closeSegment());
+      long limit = Math.min(lane.readByAll(), lane.index().closedEnd());
+      Predicate<Run.Summary> mayDrop =
+          run ->
+              run.endOffset() <= limit
+                  && (hasExpired(run, settings, now) || run.segment() <= lastUnwanted);
+      boolean due = lane.index().oldestClosed().filter(mayDrop).isPresent();
+      boolean cleared = (due || expiry.isDoomed(lane)) && expiry.clearParents(lane);
+      if (due && cleared && trimsUnderWay < TRIMS_PER_REVIEW) {
+        trim(lane, mayDrop);
       } else if (mayRetire(lane, settings, now)) {
         term.mark("lane.retired");
         term.proposals().add(new Command.Retire(lane.id()));
       }
+    }
+  }
+
+  /** Drops the oldest runs that pass a test. Only the disk may know which is the first to stay. */
+  private void trim(Lane lane, Predicate<Run.Summary> mayDrop) {
+    trimsUnderWay++;
+    long version = term.lanes().catalog().version();
+    if (lane.index().newestClosed().filter(mayDrop).isPresent()) {
+      propose(new Command.Trim(lane.id(), lane.index().closedEnd(), Optional.empty(), version));
+      return;
+    }
+    reader.findRun(
+        lane,
+        mayDrop.negate(),
+        next -> {
+          if (next.isPresent() && !term.isOver()) {
+            propose(new Command.Trim(lane.id(), next.get().firstOffset(), next, version));
+          } else {
+            onTrimEnded(false);
+          }
+        });
+  }
+
+  private void propose(Command.Trim trim) {
+    term.mark("lane.trimmed");
+    term.proposals().hurry(trim, result -> onTrimEnded(result != 0));
+  }
+
+  private void onTrimEnded(boolean tookEffect) {
+    trimmed |= tookEffect;
+    if (--trimsUnderWay == 0 && trimmed) {
+      term.schedule(0, this::review);
     }
   }
 
@@ -102,26 +131,27 @@ final class Retention {
   }
 
   /**
-   * The newest segment that does not fit in the topic's size along with all those after it; or 0.
+   * The newest segment that is known not to fit in the topic's size along with all those after it;
+   * or 0. Once the lanes are trimmed to there, more may be known.
    */
-  private static int lastSegmentOverSize(TopicSettings settings, List<Lane> lanes) {
-    if (settings.retentionBytes() == Long.MAX_VALUE) {
+  private int lastSegmentOverSize(TopicSettings settings, List<Lane> lanes) {
+    IntPredicate isOver =
+        segment ->
+            lanes.stream().mapToLong(lane -> lane.index().bytesFrom(segment)).sum()
+                > settings.retentionBytes();
+    if (settings.retentionBytes() == Long.MAX_VALUE || !isOver.test(0)) {
       return 0;
     }
-    TreeMap<Integer, Long> bySegment = new TreeMap<>();
-    lanes.forEach(
-        lane ->
-            lane.index()
-                .runs()
-                .forEach(run -> bySegment.merge(run.segment(), run.bytes(), Long::sum)));
-    long total = 0;
-    for (Map.Entry<Integer, Long> segment : bySegment.reversed().entrySet()) {
-      total += segment.getValue();
-      if (total > settings.retentionBytes()) {
-        return segment.getKey();
+    int low = 0;
+    for (int high = term.replica().archive().latest().nextSegment(); low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (isOver.test(middle)) {
+        low = middle;
+      } else {
+        high = middle - 1;
       }
     }
-    return 0;
+    return low;
   }
 
   /**
@@ -138,10 +168,6 @@ final class Retention {
         && (lane.end() > 0
             || expiry.isDoomed(lane)
             || now - lane.sealedUptimeMillis() > settings.retentionMillis());
-  }
-
-  void freeSoon() {
-    freeAt = Math.min(freeAt, term.nanos() + FREE_AFTER_NANOS);
   }
 
   private void closeSegment() {

@@ -4,11 +4,13 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.group.Roster;
 import dev.braid.broker.group.StretchReader;
+import dev.braid.broker.lane.Compactor;
 import dev.braid.broker.lane.Evictions;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lead.LeaderClock;
 import dev.braid.broker.lead.Proposals;
 import dev.braid.broker.lead.Term;
+import dev.braid.log.DiskSpace;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.Archive;
@@ -25,6 +27,7 @@ final class LaneLog implements StateMachine {
   private final DirectoryCopy directoryCopy;
   private final Evictions evictions = new Evictions();
   private Lanes lanes;
+  private Compactor compactor;
   private Leader leader;
   private long appliedAt;
 
@@ -69,6 +72,7 @@ final class LaneLog implements StateMachine {
   @Override
   public void restore(byte[] state) {
     lanes = new Lanes(id, state);
+    compactor = null;
     appliedAt = node.nanos();
   }
 
@@ -91,6 +95,14 @@ final class LaneLog implements StateMachine {
   @Override
   public void onArchived(int segment) {
     lanes.onArchived(segment);
+  }
+
+  @Override
+  public void compact(DiskSpace space) {
+    if (compactor == null) {
+      compactor = new Compactor(replica, lanes, node.loop(), node.settings().log(), node.marks());
+    }
+    compactor.tick(space);
   }
 
   @Override

@@ -33,14 +33,17 @@ class ScanTest {
 
   /** Indexes the debit and then the credit, and reads them from a file that holds these. */
   private Optional<Page> read(byte[] first, byte[] second) {
-    Run run = new Run(1, 0, LogClock.ZERO);
+    Run run = new Run(1, 0, 0, LogClock.ZERO);
     long position = Records.position(debit, 0, debit.length);
     run.add(position, 0, debit.length, LogClock.ZERO, Records.checksum(debit, 0));
     run.add(position, debit.length, credit.length, LogClock.ZERO, Records.checksum(credit, 0));
     byte[] file = ByteBuffer.allocate(2 * debit.length).put(first).put(second).array();
-    return new Scan(run, 0, 2)
-        .fromDisk(PageRequest.onePage(1, Range.ALL, 0, 2, 0), new OneFile(file))
-        .map(Pages::first);
+    try {
+      PageRequest request = PageRequest.onePage(1, Range.ALL, 0, 2, 0);
+      return Optional.of(new Scan(run, 0, 2).fromDisk(request, new OneFile(file)).first());
+    } catch (UnreadableException damaged) {
+      return Optional.empty();
+    }
   }
 
   private record OneFile(byte[] bytes) implements Files {

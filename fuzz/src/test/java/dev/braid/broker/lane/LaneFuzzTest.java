@@ -6,15 +6,14 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.braid.fuzz.Corpus;
 import dev.braid.fuzz.Decoders;
 import dev.braid.fuzz.FixedFiles;
+import dev.braid.log.Segment;
 import dev.braid.log.store.Entry;
-import dev.braid.log.store.Segment;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,7 +54,7 @@ class LaneFuzzTest {
   @ArgumentsSource(Corpus.class)
   @FuzzTest(maxDuration = Decoders.DURATION)
   void index(byte[] damage) {
-    Run run = new Run(1, 0, LogClock.ZERO);
+    Run run = new Run(1, 0, 0, LogClock.ZERO);
     ByteWriter records = new ByteWriter();
     for (int i = 0; i < MESSAGES; i++) {
       byte[] record =
@@ -68,25 +67,30 @@ class LaneFuzzTest {
           Records.checksum(record, 0));
       records.raw(record, 0, record.length);
     }
-    List<byte[]> blocks = new ArrayList<>();
-    run.close(blocks, 0);
-    run.forgetBlocks();
-    byte[] index = blocks.getFirst();
+    ByteWriter written = new ByteWriter();
+    IndexFile.encode(1, List.of(run.close(1, List.of())))
+        .forEach(it -> written.raw(it, 0, it.length));
+    byte[] index = written.finish();
     byte[] segment = records.finish();
-    byte[] sound = read(run, index, segment).orElseThrow();
+    byte[] sound = read(index, segment).orElseThrow();
 
     for (int i = 0; i + 1 < damage.length; i += 2) {
       byte[] file = damage[i] < 0 ? index : segment;
-      file[(damage[i] & 0x7F) % file.length] ^= damage[i + 1];
+      file[(damage[i] & 0x7F) * (1 + i / 2 % 2) % file.length] ^= damage[i + 1];
     }
-    read(run, index, segment).ifPresent(items -> assertThat(items).isEqualTo(sound));
+    read(index, segment).ifPresent(items -> assertThat(items).isEqualTo(sound));
   }
 
-  private static Optional<byte[]> read(Run run, byte[] index, byte[] segment) {
+  private static Optional<byte[]> read(byte[] index, byte[] segment) {
     FixedFiles files =
         new FixedFiles(Map.of(Segment.indexFile(1), index, Segment.logFile(1), segment));
-    return new Scan(run, 0, MESSAGES)
-        .fromDisk(PageRequest.onePage(1, Range.ALL, 0, MESSAGES, 0), files)
-        .map(pages -> pages.first().items());
+    try {
+      Segment closed = new Segment(1, 1, false, segment.length, 0, index.length, 0);
+      Scan scan = new Scan(new IndexFile(files, closed).find(1, 1), 0, MESSAGES);
+      return Optional.of(
+          scan.fromDisk(PageRequest.onePage(1, Range.ALL, 0, MESSAGES, 0), files).first().items());
+    } catch (UnreadableException refused) {
+      return Optional.empty();
+    }
   }
 }

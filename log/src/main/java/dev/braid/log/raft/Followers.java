@@ -83,7 +83,7 @@ final class Followers {
         || isWithheldFrom(to)) {
       // Guard: MicroRaft would send the same entries every 100 ms, and jam a slow link for good.
       send.accept(List.of());
-    } else if (first == null || (first.frame() == null && !archive.keeps(first.segment()))) {
+    } else if (first == null || (first.frame() == null && !archive.hasEntriesOf(first.segment()))) {
       sendGap(to, request.getTerm(), archive.latest().point(), flow);
     } else {
       follower.loading = true;

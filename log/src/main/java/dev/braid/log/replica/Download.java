@@ -2,8 +2,8 @@ package dev.braid.log.replica;
 
 import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.Segment;
 import dev.braid.log.disk.Folder;
-import dev.braid.log.store.Segment;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.function.Consumer;
@@ -53,7 +53,7 @@ final class Download {
   private void ask() {
     if (!over) {
       askedAt = context.nanos();
-      context.send(source, new LogMessage.FetchChunk(part.name(), at));
+      context.send(source, new LogMessage.FetchChunk(part.segment(), part.name(), at));
     }
   }
 
@@ -95,6 +95,9 @@ final class Download {
   private void finish(boolean copied) {
     if (!over) {
       over = true;
+      if (!copied) {
+        folder.delete(draft);
+      }
       done.accept(copied);
     }
   }

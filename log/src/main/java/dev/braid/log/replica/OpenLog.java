@@ -62,6 +62,7 @@ final class OpenLog implements Raft.Owner {
   final Archive archive;
   final Applier applier;
   final Scrubber scrubber;
+  final FileServer server;
   private final ReplicaContext context;
   private final Inquiry inquiry;
   private final StateMachine machine;
@@ -89,7 +90,8 @@ final class OpenLog implements Raft.Owner {
     this.context = context;
     this.tail = tail;
     this.archive = new Archive(bulk, tail, checkpoint);
-    this.scrubber = new Scrubber(context, bulk, archive);
+    this.scrubber = new Scrubber(context, archive);
+    this.server = new FileServer(context, archive);
     this.applier = new Applier(tail, archive, machine, this::onChange, this::onUnreadable);
     this.inquiry = inquiry;
     this.machine = machine;
@@ -119,6 +121,7 @@ final class OpenLog implements Raft.Owner {
 
   void stop() {
     applier.stop();
+    archive.stop();
     scrubber.stop();
     if (raft != null) {
       raft.stop();
@@ -144,6 +147,8 @@ final class OpenLog implements Raft.Owner {
     }
     lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
     scrubber.tick(applier.members().all());
+    server.tick();
+    machine.compact(space());
     if (leadership != null) {
       leadership.tick(applier.members(), owner.wanted(), owner.standing(), isDiskSlow());
       leadership.reviewSpace(applier.members(), space());

@@ -2,14 +2,16 @@ package dev.braid.log.replica;
 
 import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
-import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Recovery;
-import dev.braid.log.store.Segment;
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,10 +22,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a replica that is empty, or too far behind, up to a peer's checkpoint. It fetches the
- * files that it lacks under other names, so that the old log is whole until the checkpoint replaces
- * it. It first deletes what that checkpoint no longer needs, and fetches only while all the rest
- * fits outside the disk's reserve.
+ * One attempt to bring a replica that is empty, or too far behind, up to a peer's checkpoint.
+ *
+ * <ol>
+ *   <li>Fetch the checkpoint, and delete what it no longer needs.
+ *   <li>Fetch the segments that follow this replica's own, while all of them fit outside the disk's
+ *       reserve. They get other names, so the old log is whole until the checkpoint replaces it.
+ * </ol>
+ *
+ * If the peer drops or compacts a segment meanwhile, the next attempt keeps what this one fetched.
  */
 final class Refill {
   private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
@@ -34,49 +41,80 @@ final class Refill {
   private final ReplicaContext context;
   private final ReplicaFolder folder;
   private final ReplicaId source;
-  private final Optional<Archive> archive;
+  private final Optional<OpenLog> open;
   private final Predicate<Checkpoint> isWanted;
   private final Consumer<Optional<Checkpoint>> done;
   private final ArrayDeque<Lack> lacking = new ArrayDeque<>();
+
+  /** Null once the whole checkpoint is here. */
+  private ByteWriter received = new ByteWriter();
+
   private Checkpoint checkpoint;
+
+  /** The segments below this number come from this replica's own archive. */
+  private int ownBelow;
+
   private Download download;
   private long lackingBytes;
   private boolean outOfSpace;
   private long giveUpAt;
   private boolean over;
 
-  /**
-   * Calls back with the checkpoint once all its files are durable here, or with nothing if it
-   * failed.
-   */
+  /** Calls back with a checkpoint once all its files are durable here, or with nothing. */
   Refill(
       ReplicaContext context,
       ReplicaFolder folder,
       ReplicaId source,
-      Optional<Archive> archive,
+      Optional<OpenLog> open,
       Predicate<Checkpoint> isWanted,
       Consumer<Optional<Checkpoint>> done) {
     this.context = context;
     this.folder = folder;
     this.source = source;
-    this.archive = archive;
+    this.open = open;
     this.isWanted = isWanted;
     this.done = done;
-    this.giveUpAt = context.nanos() + Download.PATIENCE_NANOS;
-    context.send(source, new LogMessage.FetchCheckpoint());
+    askForCheckpoint();
   }
 
-  void onCheckpoint(ReplicaId from, LogMessage.CheckpointCopy copy) {
-    if (checkpoint == null && from.equals(source)) {
-      checkpoint = Checkpoint.decode(copy.bytes()).filter(isWanted).orElse(null);
-      if (checkpoint == null) {
-        finish(Optional.empty());
+  private void askForCheckpoint() {
+    giveUpAt = context.nanos() + Download.PATIENCE_NANOS;
+    context.send(source, new LogMessage.FetchCheckpoint(received.size()));
+  }
+
+  void receive(ReplicaId from, LogMessage.Fetched answer) {
+    if (answer instanceof LogMessage.Chunk chunk && download != null) {
+      download.onChunk(from, chunk);
+    } else if (answer instanceof LogMessage.CheckpointChunk chunk
+        && from.equals(source)
+        && received != null
+        && chunk.at() == received.size()) {
+      received.raw(chunk.bytes(), 0, chunk.bytes().length);
+      if (chunk.last()) {
+        onCheckpoint();
       } else {
-        giveUpAt = Long.MAX_VALUE;
-        archive.ifPresent(it -> it.retainOnly(checkpoint));
-        folder.bulk.read(Refill::sizes, this::plan);
+        askForCheckpoint();
       }
     }
+  }
+
+  private void onCheckpoint() {
+    checkpoint = Checkpoint.decode(received.finish()).filter(isWanted).orElse(null);
+    received = null;
+    if (checkpoint == null) {
+      finish(Optional.empty());
+      return;
+    }
+    giveUpAt = Long.MAX_VALUE;
+    open.ifPresent(it -> it.archive.retainOnly(checkpoint));
+    int closedBelow = open.map(it -> it.archive.latest().nextSegment()).orElse(0);
+    ownBelow =
+        Segment.find(checkpoint.segments(), closedBelow).map(Segment::number).orElse(closedBelow);
+    folder.bulk.read(Refill::sizes, this::plan);
+  }
+
+  private List<Segment> theirs() {
+    return Segment.overlapping(checkpoint.segments(), ownBelow, Integer.MAX_VALUE);
   }
 
   private static Map<String, Long> sizes(Files files) {
@@ -89,25 +127,81 @@ final class Refill {
     if (over) {
       return;
     }
-    Set<Segment.Part> held = new HashSet<>();
-    archive.ifPresent(it -> held.addAll(it.latest().parts()));
     Set<String> wanted = new HashSet<>();
-    for (Segment.Part part : checkpoint.parts()) {
+    for (Segment.Part part : theirs().stream().flatMap(it -> it.parts().stream()).toList()) {
       wanted.add(part.name());
-      if (!held.contains(part)) {
-        String name = part.name() + Recovery.FETCHED;
-        long here = sizes.getOrDefault(name, sizes.getOrDefault(part.name(), 0L));
-        lacking.add(new Lack(part, here == part.bytes() ? 0 : part.bytes()));
+      // A fetched file was verified as it arrived. One under its own name has yet to be.
+      if (sizes.getOrDefault(part.name() + Recovery.FETCHED, -1L) != part.bytes()) {
+        boolean mayBeHere = sizes.getOrDefault(part.name(), -1L) == part.bytes();
+        lacking.add(new Lack(part, mayBeHere ? 0 : part.bytes()));
         lackingBytes += lacking.getLast().bytes;
       }
     }
     // Earlier attempts fetched for earlier checkpoints; with no log, nothing else is of use either.
     sizes.keySet().stream()
-        .filter(
-            name -> name.contains(Recovery.FETCHED) || (archive.isEmpty() && Segment.isPart(name)))
+        .filter(name -> name.contains(Recovery.FETCHED) || (open.isEmpty() && Segment.isPart(name)))
         .filter(name -> !wanted.contains(name.replace(Recovery.FETCHED, "")))
         .forEach(folder.bulk::delete);
     folder.bulk.sync(this::fetchNext);
+  }
+
+  private void fetchNext() {
+    if (over) {
+      return;
+    } else if (lacking.isEmpty()) {
+      finish(combined().filter(isWanted));
+    } else if (fits()) {
+      Lack next = lacking.remove();
+      lackingBytes -= next.bytes;
+      download = null;
+      folder.bulk.read(files -> isHere(files, next.part), here -> fetchUnless(here, next.part));
+    } else {
+      context.marks().hit("log.refill_out_of_space");
+      outOfSpace = true;
+      download = null;
+      giveUpAt = context.nanos() + Download.PATIENCE_NANOS;
+      open.ifPresent(it -> it.scrubber.shrinkTo(checkpoint));
+    }
+  }
+
+  private boolean fits() {
+    return lackingBytes <= folder.space().availableBytes();
+  }
+
+  /** It may be in this replica's tail, or have outlived a damaged checkpoint. */
+  private static boolean isHere(Files files, Segment.Part part) {
+    files.settle(part.name());
+    return files.size(part.name() + Recovery.FETCHED) < 0 && part.isIn(files, part.name());
+  }
+
+  private void fetchUnless(boolean here, Segment.Part part) {
+    if (over || here) {
+      fetchNext();
+      return;
+    }
+    Consumer<Boolean> onEnded =
+        copied -> {
+          if (copied) {
+            fetchNext();
+          } else {
+            finish(Optional.empty());
+          }
+        };
+    download =
+        new Download(context, folder.bulk, source, part, part.name() + Recovery.FETCHED, onEnded);
+  }
+
+  /** The peer's state, with this replica's own segments as far as they go. */
+  private Optional<Checkpoint> combined() {
+    List<Segment> segments = new ArrayList<>();
+    open.ifPresent(
+        it -> segments.addAll(Segment.overlapping(it.archive.latest().segments(), 0, ownBelow)));
+    // One that has since been compacted with later ones would overlap the peer's.
+    if (!segments.isEmpty() && segments.getLast().end() > ownBelow) {
+      return Optional.empty();
+    }
+    segments.addAll(theirs());
+    return Optional.of(checkpoint.withSegments(segments));
   }
 
   /** For an operator. */
@@ -115,65 +209,6 @@ final class Refill {
     return outOfSpace
         ? "needs " + lackingBytes + " bytes of disk, beyond the reserve, to copy segments"
         : "copying segments from a peer";
-  }
-
-  void onChunk(ReplicaId from, LogMessage.Chunk chunk) {
-    if (download != null) {
-      download.onChunk(from, chunk);
-    }
-  }
-
-  private void fetchNext() {
-    if (over) {
-      return;
-    } else if (lacking.isEmpty()) {
-      finish(Optional.of(checkpoint).filter(isWanted));
-      return;
-    } else if (!fits()) {
-      context.marks().hit("log.refill_out_of_space");
-      outOfSpace = true;
-      download = null;
-      giveUpAt = context.nanos() + Download.PATIENCE_NANOS;
-      return;
-    }
-    Segment.Part part = lacking.peek().part;
-    lackingBytes -= lacking.remove().bytes;
-    String fetched = part.name() + Recovery.FETCHED;
-    folder.bulk.read(
-        files -> isHere(files, part, fetched),
-        here -> {
-          if (over) {
-            return;
-          } else if (here) {
-            fetchNext();
-          } else {
-            download =
-                new Download(
-                    context,
-                    folder.bulk,
-                    source,
-                    part,
-                    fetched,
-                    copied -> {
-                      if (copied) {
-                        fetchNext();
-                      } else {
-                        finish(Optional.empty());
-                      }
-                    });
-          }
-        });
-  }
-
-  private boolean fits() {
-    return lackingBytes <= folder.space().availableBytes();
-  }
-
-  /** An earlier attempt may have fetched it, or it may have outlived a damaged checkpoint. */
-  private static boolean isHere(Files files, Segment.Part part, String fetched) {
-    String name = files.size(fetched) >= 0 ? fetched : part.name();
-    files.settle(name);
-    return part.isIn(files, name);
   }
 
   void tick() {

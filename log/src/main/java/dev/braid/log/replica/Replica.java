@@ -4,14 +4,15 @@ import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.Segment;
 import dev.braid.log.Standing;
 import dev.braid.log.Ticks;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Files;
+import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Recovery;
-import dev.braid.log.store.Segment;
 import dev.braid.log.store.Tail;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
@@ -144,16 +145,13 @@ public final class Replica {
         inquiry.hear(from, testimony);
         advance();
       }
-      case LogMessage.FetchCheckpoint _ when open != null ->
-          context.send(from, new LogMessage.CheckpointCopy(open.archive.durable().encode()));
-      case LogMessage.FetchChunk fetch when open != null -> open.scrubber.serve(from, fetch);
-      case LogMessage.CheckpointCopy copy when refill != null -> refill.onCheckpoint(from, copy);
-      case LogMessage.Chunk chunk -> {
+      case LogMessage.Fetch fetch when open != null -> open.server.serve(from, fetch);
+      case LogMessage.Fetched answer -> {
         if (refill != null) {
-          refill.onChunk(from, chunk);
+          refill.receive(from, answer);
         }
         if (open != null) {
-          open.scrubber.onChunk(from, chunk);
+          open.scrubber.receive(from, answer);
         }
       }
       default -> {}
@@ -326,14 +324,12 @@ public final class Replica {
     }
   }
 
-  /** Something read from this segment was not what was written. */
-  public void reportDamage(int segment) {
-    if (open == null || !open.archive.keeps(segment)) {
+  /** Something read from this file of a segment was not what was written. */
+  public void reportDamage(int segment, String file) {
+    if (open == null || !open.archive.uses(segment, file)) {
       return;
     } else if (segment < open.archive.durable().nextSegment()) {
-      open.archive.durable().parts().stream()
-          .filter(part -> part.segment() == segment)
-          .forEach(open.scrubber::suspect);
+      open.scrubber.suspect(segment);
       return;
     }
     LOG.warn("log {}: segment {} is damaged; reading the log again", context.log(), segment);
@@ -375,16 +371,9 @@ public final class Replica {
     open.tail.closeSoon();
   }
 
-  /** The number of the segment that is being written. Only while it leads. */
-  public int openSegment() {
-    return open.archive.latest().nextSegment();
-  }
-
-  public int oldestSegment() {
-    return open.archive.latest().segments().stream()
-        .findFirst()
-        .map(Segment::number)
-        .orElse(openSegment());
+  /** The closed segments. Only while it {@linkplain #isOpen is open}. */
+  public Archive archive() {
+    return open.archive;
   }
 
   /** Whether it has a log, and the state machine has that log's state. */
@@ -476,7 +465,7 @@ public final class Replica {
                 context,
                 folder,
                 source,
-                Optional.ofNullable(open).map(it -> it.archive),
+                Optional.ofNullable(open),
                 Replica.this::lacks,
                 checkpoint -> {
                   refill = null;
@@ -487,7 +476,7 @@ public final class Replica {
 
     @Override
     public void onDamage(int segment) {
-      reportDamage(segment);
+      reportDamage(segment, Segment.logFile(segment));
     }
 
     @Override

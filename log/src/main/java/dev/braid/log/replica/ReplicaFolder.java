@@ -1,11 +1,11 @@
 package dev.braid.log.replica;
 
 import dev.braid.log.DiskSpace;
+import dev.braid.log.Segment;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Recovery;
-import dev.braid.log.store.Segment;
 import dev.braid.log.store.SmallFile;
 import java.util.List;
 

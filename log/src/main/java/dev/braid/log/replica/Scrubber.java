@@ -2,49 +2,62 @@ package dev.braid.log.replica;
 
 import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
-import dev.braid.log.disk.Folder;
+import dev.braid.log.Segment;
 import dev.braid.log.store.Archive;
-import dev.braid.log.store.Segment;
+import dev.braid.log.store.Checkpoint;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Keeps closed segments sound: rereads them slowly, replaces damaged files from peers, and serves
- * files to peers.
- */
+/** Rereads closed segments slowly, and replaces damaged ones from peers. */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final long REST_NANOS = 10 * Clock.SECOND;
   private static final long RETRY_NANOS = 200 * Clock.MILLISECOND;
 
   private final ReplicaContext context;
-  private final Folder folder;
   private final Archive archive;
-  private final Set<Segment.Part> broken = new LinkedHashSet<>();
-  private final ArrayDeque<Segment.Part> unscrubbed = new ArrayDeque<>();
-  private Download download;
+
+  /** The segments to replace, each with its damaged files, if that is the reason. */
+  private final Map<Segment, Set<Segment.Part>> toReplace = new LinkedHashMap<>();
+
+  private SegmentRepair repair;
   private long repairAt;
   private int attempts;
+
+  /** What is left of the segment that is being reread. */
+  private final ArrayDeque<Segment.Part> unscrubbed = new ArrayDeque<>();
+
+  private int nextToScrub;
+  private int endOfPass;
   private long scrubAt;
   private CRC32C scrubSum = new CRC32C();
   private long scrubbedBytes;
 
-  Scrubber(ReplicaContext context, Folder folder, Archive archive) {
+  Scrubber(ReplicaContext context, Archive archive) {
     this.context = context;
-    this.folder = folder;
     this.archive = archive;
     this.scrubAt = context.nanos() + Clock.SECOND;
   }
 
+  void suspect(int number) {
+    Segment.find(archive.latest().segments(), number)
+        .ifPresent(segment -> segment.parts().forEach(this::suspect));
+  }
+
   void suspect(Segment.Part part) {
-    if (archive.keeps(part.segment()) && broken.add(part)) {
+    Segment segment = Segment.find(archive.latest().segments(), part.segment()).orElse(null);
+    if (segment != null
+        && segment.parts().contains(part)
+        && toReplace.computeIfAbsent(segment, _ -> new HashSet<>()).add(part)) {
       context.marks().hit("log.file_damaged");
       LOG.warn(
           "log {}: {} is damaged or missing, and will be fetched from a peer",
@@ -53,15 +66,29 @@ final class Scrubber {
     }
   }
 
+  /**
+   * Replaces the segments that a peer has compacted to much less. A replica with a full disk may be
+   * too far behind to know what it could compact itself.
+   */
+  void shrinkTo(Checkpoint peers) {
+    for (Segment ours : archive.durable().segments()) {
+      List<Segment> theirs = Segment.overlapping(peers.segments(), ours.number(), ours.end());
+      if (Segment.bytesOf(theirs) < ours.bytes() * 3 / 4
+          && theirs.stream().allMatch(it -> it.end() <= archive.durable().nextSegment())) {
+        toReplace.putIfAbsent(ours, new HashSet<>());
+      }
+    }
+  }
+
   int brokenCount() {
-    return broken.size();
+    return toReplace.values().stream().mapToInt(Set::size).sum();
   }
 
   void tick(List<ReplicaId> members) {
-    broken.removeIf(part -> !archive.keeps(part.segment()));
-    if (download != null) {
-      download.tick();
-    } else if (!broken.isEmpty() && context.nanos() >= repairAt) {
+    toReplace.keySet().removeIf(segment -> !archive.holds(segment));
+    if (repair != null) {
+      repair.tick();
+    } else if (!toReplace.isEmpty() && context.nanos() >= repairAt) {
       repair(members.stream().filter(member -> !member.equals(context.self())).toList());
     }
     if (context.nanos() >= scrubAt) {
@@ -74,84 +101,83 @@ final class Scrubber {
       return;
     }
     // At random, so that a file that nobody has does not hold up the rest.
-    Segment.Part part = List.copyOf(broken).get(context.host().random().nextInt(broken.size()));
-    download =
-        new Download(
-            context,
-            folder,
-            peers.get(attempts % peers.size()),
-            part,
-            part.name(),
-            copied -> {
-              download = null;
-              if (copied) {
-                broken.remove(part);
-                context.marks().hit("log.file_repaired");
-                LOG.info("log {}: repaired {}", context.log(), part.name());
-              } else {
-                attempts++;
-                repairAt = context.nanos() + RETRY_NANOS;
-              }
-            });
+    Segment segment =
+        List.copyOf(toReplace.keySet()).get(context.host().random().nextInt(toReplace.size()));
+    Set<Segment.Part> damaged = Set.copyOf(toReplace.get(segment));
+    ReplicaId source = peers.get(attempts % peers.size());
+    repair =
+        new SegmentRepair(
+            context, archive, source, segment, damaged, ok -> onRepairEnded(segment, damaged, ok));
+  }
+
+  private void onRepairEnded(Segment segment, Set<Segment.Part> damaged, boolean replaced) {
+    repair = null;
+    if (!replaced) {
+      attempts++;
+      repairAt = context.nanos() + RETRY_NANOS;
+      return;
+    }
+    toReplace.remove(segment, damaged); // Unless more damage has been found meanwhile.
+    context.marks().hit(damaged.isEmpty() ? "log.compacted_by_peer" : "log.file_repaired");
+    if (!damaged.isEmpty()) {
+      LOG.info("log {}: repaired segment {}", context.log(), segment.number());
+    }
   }
 
   private void scrub() {
-    Segment.Part part = unscrubbed.peek();
-    if (part == null) {
-      unscrubbed.addAll(archive.durable().parts());
-      scrubAt = context.nanos() + (unscrubbed.isEmpty() ? Clock.SECOND : 0);
+    if (unscrubbed.isEmpty() && !beginSegment()) {
       return;
     }
+    Segment.Part part = unscrubbed.element();
     long from = scrubbedBytes;
     CRC32C sum = scrubSum;
     scrubAt = Long.MAX_VALUE;
-    folder.read(
-        files -> part.digest(files, part.name(), from, sum),
-        next -> {
-          scrubbedBytes = next;
-          if (archive.isEvicted(part.segment())) {
-            folder.evict(part.name(), 0, Long.MAX_VALUE);
-          }
-          if (next < 0 || next == part.bytes()) {
-            if (next < 0 || (int) sum.getValue() != part.checksum()) {
-              suspect(part);
-            }
-            unscrubbed.poll();
-            scrubbedBytes = 0;
-            scrubSum = new CRC32C();
-          }
-          long pause =
-              Math.max(0, next - from) * Clock.SECOND / context.settings().scrubBytesPerSecond();
-          scrubAt = context.nanos() + (unscrubbed.isEmpty() ? REST_NANOS : pause);
-        });
+    archive
+        .folder()
+        .read(
+            files -> part.digest(files, part.name(), from, sum),
+            next -> {
+              scrubbedBytes = next;
+              if (archive.isEvicted(part.segment())) {
+                archive.folder().evict(part.name(), 0, Long.MAX_VALUE);
+              }
+              if (next < 0 || next == part.bytes()) {
+                if (next < 0 || (int) sum.getValue() != part.checksum()) {
+                  suspect(part);
+                }
+                unscrubbed.poll();
+                scrubbedBytes = 0;
+                scrubSum = new CRC32C();
+              }
+              long bytes = Math.max(0, next - from);
+              scrubAt =
+                  context.nanos() + bytes * Clock.SECOND / context.settings().scrubBytesPerSecond();
+            });
   }
 
-  void onChunk(ReplicaId from, LogMessage.Chunk chunk) {
-    if (download != null) {
-      download.onChunk(from, chunk);
+  /** False at the end of a pass. */
+  private boolean beginSegment() {
+    endOfPass = nextToScrub == 0 ? archive.durable().nextSegment() : endOfPass;
+    List<Segment> rest = Segment.overlapping(archive.durable().segments(), nextToScrub, endOfPass);
+    if (rest.isEmpty()) {
+      scrubAt = context.nanos() + (nextToScrub == 0 ? Clock.SECOND : REST_NANOS);
+      nextToScrub = 0;
+      return false;
+    }
+    unscrubbed.addAll(rest.getFirst().parts());
+    nextToScrub = rest.getFirst().end();
+    return true;
+  }
+
+  void receive(ReplicaId from, LogMessage.Fetched answer) {
+    if (repair != null) {
+      repair.receive(from, answer);
     }
   }
 
-  void serve(ReplicaId to, LogMessage.FetchChunk fetch) {
-    long size =
-        archive.durable().parts().stream()
-            .filter(part -> part.name().equals(fetch.file()))
-            .mapToLong(Segment.Part::bytes)
-            .sum();
-    int length = fetch.at() < 0 ? 0 : Math.clamp(size - fetch.at(), 0, Download.CHUNK_BYTES);
-    folder.read(
-        files -> {
-          byte[] bytes = new byte[length];
-          return length > 0 && files.read(fetch.file(), fetch.at(), bytes, 0, length)
-              ? bytes
-              : new byte[0];
-        },
-        bytes -> context.send(to, new LogMessage.Chunk(fetch.file(), fetch.at(), bytes)));
-  }
-
   void stop() {
-    if (download != null) {
-      download.cancel();
+    if (repair != null) {
+      repair.cancel();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
 
@@ -16,6 +17,9 @@ public interface StateMachine {
 
   /** That segment's index file can now be read. */
   default void onArchived(int segment) {}
+
+  /** At each tick: a chance to drop or rewrite the closed segments that it needs less of. */
+  default void compact(DiskSpace space) {}
 
   /** This replica leads, and has applied all that earlier leaders committed. */
   void onLeading();

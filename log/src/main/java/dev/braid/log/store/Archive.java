@@ -3,11 +3,14 @@ package dev.braid.log.store;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.Members;
+import dev.braid.log.Segment;
 import dev.braid.log.disk.Folder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -15,7 +18,7 @@ import java.util.zip.CRC32C;
 
 /**
  * The closed end of a replica's log: it turns each segment that closes into a checkpoint, and
- * deletes those no longer needed.
+ * replaces or deletes segments as it is told.
  */
 public final class Archive {
   /** Evictions overlap, since the kernel drops only whole runs of pages. */
@@ -34,6 +37,7 @@ public final class Archive {
   private final CRC32C openChecksum = new CRC32C();
   private Checkpoint latest;
   private Checkpoint durable;
+  private boolean stopped;
   private int evictedBelow;
   private long evictedFrom = -1;
 
@@ -54,15 +58,44 @@ public final class Archive {
     return durable;
   }
 
-  /** Whether the entries of a segment can still be read. */
-  public boolean keeps(int segment) {
+  /** The queue in which to write the files of a segment for {@link #replace}. */
+  public Folder folder() {
+    return folder;
+  }
+
+  /** Once it is stopped, nothing more may be queued in its folder. */
+  public void stop() {
+    stopped = true;
+  }
+
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  public boolean holds(Segment segment) {
+    return isIn(latest, segment);
+  }
+
+  private static boolean isIn(Checkpoint checkpoint, Segment segment) {
+    return Segment.find(checkpoint.segments(), segment.number()).equals(Optional.of(segment));
+  }
+
+  /** Whether a segment is here as it was written, and so its entries can still be read. */
+  public boolean hasEntriesOf(int segment) {
     return segment >= latest.nextSegment()
-        || latest.segments().reversed().stream().anyMatch(it -> it.number() == segment);
+        || Segment.find(latest.segments(), segment).filter(it -> !it.compacted()).isPresent();
+  }
+
+  /** Whether this file of a segment is still in use. If not, a read of it may well fail. */
+  public boolean uses(int segment, String file) {
+    return segment >= latest.nextSegment()
+        || Segment.find(latest.segments(), segment)
+            .filter(it -> it.logFile().equals(file) || it.indexFile().equals(file))
+            .isPresent();
   }
 
   public long bytes() {
-    return latest.segments().stream().mapToLong(it -> it.logBytes() + it.indexBytes()).sum()
-        + tail.openBytes();
+    return Segment.bytesOf(latest.segments()) + tail.openBytes();
   }
 
   /** Nobody is expected to read the flood just before this byte again. */
@@ -99,6 +132,8 @@ public final class Archive {
     segments.add(
         new Segment(
             number,
+            1,
+            false,
             last.at() + last.length(),
             (int) openChecksum.getValue(),
             indexBytes,
@@ -119,12 +154,52 @@ public final class Archive {
 
   /** Deletes the segments that a later, committed checkpoint no longer needs. */
   public void retainOnly(Checkpoint later) {
-    Set<Segment> needed = new HashSet<>(later.segments());
-    Map<Boolean, List<Segment>> byNeed =
-        latest.segments().stream().collect(Collectors.partitioningBy(needed::contains));
-    if (!byNeed.get(false).isEmpty()) {
-      save(latest.withSegments(byNeed.get(true)), byNeed.get(false), () -> {});
+    List<Segment> unneeded =
+        latest.segments().stream()
+            .filter(it -> Segment.overlapping(later.segments(), it.number(), it.end()).isEmpty())
+            .toList();
+    if (!unneeded.isEmpty()) {
+      replace(unneeded, List.of());
     }
+  }
+
+  /**
+   * Swaps some segments for others, whose files are durable and hold all that is still needed of
+   * them. If the old ones have changed meanwhile, it discards the new ones and returns false.
+   */
+  public boolean replace(List<Segment> old, List<Segment> fresh) {
+    Set<Segment> gone = new HashSet<>(old);
+    List<Segment> segments = new ArrayList<>(latest.segments());
+    segments.removeIf(gone::contains);
+    boolean valid =
+        segments.size() + gone.size() == latest.segments().size()
+            && fresh.stream()
+                .allMatch(
+                    it ->
+                        it.end() <= latest.nextSegment()
+                            && Segment.overlapping(segments, it.number(), it.end()).isEmpty());
+    if (valid) {
+      segments.addAll(fresh);
+      segments.sort(Comparator.comparingInt(Segment::number));
+      save(latest.withSegments(segments), old, () -> {});
+    } else {
+      discard(fresh);
+    }
+    return valid;
+  }
+
+  /** Deletes the files of these segments, unless they are in use. */
+  public void discard(List<Segment> segments) {
+    Checkpoint saved = latest;
+    tail.whenDurable(
+        () -> delete(segments, saved)); // After any checkpoint that is yet to be saved.
+  }
+
+  private void delete(List<Segment> segments, Checkpoint saved) {
+    segments.stream()
+        .filter(it -> !isIn(saved, it) && !holds(it))
+        .flatMap(it -> it.parts().stream())
+        .forEach(part -> folder.delete(part.name()));
   }
 
   private void save(Checkpoint checkpoint, List<Segment> unneeded, Runnable onDurable) {
@@ -137,7 +212,7 @@ public final class Archive {
                 durable = checkpoint;
                 onDurable.run();
               });
-          unneeded.forEach(old -> old.parts().forEach(part -> folder.delete(part.name())));
+          delete(unneeded, checkpoint);
         });
   }
 }

@@ -2,12 +2,18 @@ package dev.braid.log.store;
 
 import dev.braid.log.Members;
 import dev.braid.log.Point;
+import dev.braid.log.Segment;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
 import java.util.Optional;
 
-/** The state after the last entry of a segment, and the closed segments that it needs. */
+/**
+ * The state after the last entry of a segment, and the closed segments that this replica keeps.
+ *
+ * @param segments in order. They may lack messages that the state refers to, if a later committed
+ *     entry has dropped those: no replica serves before it has applied that entry too.
+ */
 public record Checkpoint(
     Point point, int nextSegment, Members members, List<Segment> segments, byte[] state) {
   public static final String FILE = "checkpoint";
@@ -28,7 +34,7 @@ public record Checkpoint(
     return SmallFile.encode(CODEC, this);
   }
 
-  Checkpoint withSegments(List<Segment> others) {
+  public Checkpoint withSegments(List<Segment> others) {
     return new Checkpoint(point, nextSegment, members, others, state);
   }
 

@@ -2,6 +2,7 @@ package dev.braid.log.store;
 
 import dev.braid.log.Members;
 import dev.braid.log.Point;
+import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;

@@ -1,6 +1,7 @@
 package dev.braid.log.store;
 
 import dev.braid.log.Point;
+import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
 import dev.braid.log.disk.Folder;
 import dev.braid.protocol.codec.Codec;

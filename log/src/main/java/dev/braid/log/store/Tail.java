@@ -5,6 +5,7 @@ import static dev.braid.protocol.Invariant.check;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.Segment;
 import dev.braid.log.disk.Folder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -139,7 +139,7 @@ public final class SimDisk implements Disk {
     freeBytes = Math.max(0, freeBytes - usedBytes());
   }
 
-  private long usedBytes() {
+  public long usedBytes() {
     return folders.values().stream()
         .flatMap(files -> files.values().stream())
         .mapToLong(SimFile::size)

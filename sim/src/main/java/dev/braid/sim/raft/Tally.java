@@ -1,10 +1,10 @@
 package dev.braid.sim.raft;
 
+import dev.braid.log.Segment;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
-import dev.braid.log.store.Segment;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.Violation;
@@ -62,7 +62,7 @@ final class Tally implements StateMachine {
                 && Checksum.of(frame, 0, frame.length) == entry.checksum(),
         same -> {
           if (!same && written && replica.cached(entry.segment(), entry.at()) == null) {
-            replica.reportDamage(entry.segment());
+            replica.reportDamage(entry.segment(), Segment.logFile(entry.segment()));
           }
           sound.accept(same);
         });

@@ -1,0 +1,272 @@
+package dev.braid.broker.lane;
+
+import dev.braid.log.DiskSpace;
+import dev.braid.log.LogSettings;
+import dev.braid.log.Marks;
+import dev.braid.log.Segment;
+import dev.braid.log.replica.Replica;
+import dev.braid.log.store.Archive;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Loop;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Takes trimmed and deleted messages off one replica's disk. Each replica does so by itself, from
+ * what it has applied, and so from committed facts.
+ *
+ * <ul>
+ *   <li>A segment with no retained run is deleted.
+ *   <li>One with some is rewritten, if the rest have not followed within a grace period.
+ *   <li>Small neighbours are merged, so that the number of segments follows the bytes retained.
+ * </ul>
+ */
+public final class Compactor {
+  private static final long REVIEW_NANOS = 500 * Clock.MILLISECOND;
+
+  /** A follower that is a little behind may still need a segment's entries. */
+  private static final long DELETE_GRACE_NANOS = 5 * Clock.SECOND;
+
+  /**
+   * The grace before a rewrite is the time that a log of this speed takes to fill a segment. A
+   * topic's runs expire over that time, so only a slower log rewrites a segment of one topic.
+   */
+  private static final long SLOW_LOG_BYTES_PER_SECOND = 1 << 20;
+
+  private static final long MOST_GRACE_NANOS = 60 * Clock.SECOND;
+
+  /** Merges take aligned blocks of 4, 16, 64 and more segment numbers. */
+  private static final int MERGE_RADIX = 4;
+
+  /** A merged segment is rewritten as each of its runs expires, so it is kept small. */
+  private static final int MERGED_SIZE_DIVISOR = 8;
+
+  /** What is known of one segment's runs. */
+  private static final class Usage {
+    final long seenAt;
+    boolean stale = true;
+    long retainedBytes;
+    long garbageBytes;
+    long garbageSince;
+
+    Usage(long seenAt) {
+      this.seenAt = seenAt;
+    }
+  }
+
+  private final Replica replica;
+  private final Archive archive;
+  private final Lanes lanes;
+  private final Loop loop;
+  private final LogSettings settings;
+  private final Marks marks;
+  private final long graceNanos;
+  private final Map<Segment, Usage> usages = new LinkedHashMap<>();
+  private final ArrayDeque<Segment> toExamine = new ArrayDeque<>();
+  private List<Segment> segments = List.of();
+  private long reviewAt;
+  private long compactAt;
+  private boolean examining;
+  private boolean compacting;
+  private DiskSpace space;
+
+  public Compactor(Replica replica, Lanes lanes, Loop loop, LogSettings settings, Marks marks) {
+    this.replica = replica;
+    this.archive = replica.archive();
+    this.lanes = lanes;
+    this.loop = loop;
+    this.settings = settings;
+    this.marks = marks;
+    this.graceNanos =
+        Math.min(
+            MOST_GRACE_NANOS, settings.segmentBytes() * Clock.SECOND / SLOW_LOG_BYTES_PER_SECOND);
+  }
+
+  public void tick(DiskSpace space) {
+    this.space = space;
+    if (loop.nanos() < reviewAt) {
+      return;
+    }
+    reviewAt = loop.nanos() + REVIEW_NANOS;
+    refresh();
+    lanes
+        .freed()
+        .drain((from, end) -> Segment.overlapping(segments, from, end).forEach(this::markStale));
+    examineNext();
+    deleteEmpty();
+    compactNext();
+  }
+
+  /** Follows the archive, which also changes as segments close and as they are repaired. */
+  private void refresh() {
+    List<Segment> written =
+        Segment.overlapping(archive.latest().segments(), 0, archive.durable().nextSegment());
+    if (written.equals(segments)) {
+      return;
+    }
+    segments = written;
+    usages.keySet().retainAll(new HashSet<>(segments));
+    for (Segment segment : segments) {
+      if (usages.putIfAbsent(segment, new Usage(loop.nanos())) == null) {
+        toExamine.add(segment);
+      }
+    }
+  }
+
+  private void markStale(Segment segment) {
+    Usage usage = usages.get(segment);
+    if (!usage.stale) {
+      usage.stale = true;
+      toExamine.add(segment);
+    }
+  }
+
+  private void examineNext() {
+    if (examining || toExamine.isEmpty() || archive.isStopped()) {
+      return;
+    }
+    examining = true;
+    Segment segment = toExamine.remove();
+    SegmentReads.run(
+        replica,
+        files -> new IndexFile(files, segment).rows(),
+        rows -> {
+          examining = false;
+          Usage usage = usages.get(segment);
+          if (usage != null && rows.isEmpty()) {
+            onUnreadable(segment, usage);
+            return;
+          } else if (usage != null) {
+            measure(usage, rows.get());
+          }
+          examineNext();
+        });
+  }
+
+  /** It may never be repaired, but is known to be empty once every lane has moved past it. */
+  private void onUnreadable(Segment segment, Usage usage) {
+    if (lanes.all().stream().anyMatch(lane -> lane.index().retains(segment.end() - 1))) {
+      toExamine.add(segment);
+    } else {
+      measure(usage, List.of());
+    }
+  }
+
+  private void measure(Usage usage, List<IndexFile.Row> rows) {
+    usage.stale = false;
+    usage.garbageSince = usage.garbageBytes == 0 ? loop.nanos() : usage.garbageSince;
+    usage.retainedBytes =
+        rows.stream().filter(this::isRetained).mapToLong(IndexFile.Row::recordBytes).sum();
+    usage.garbageBytes =
+        rows.stream().mapToLong(IndexFile.Row::recordBytes).sum() - usage.retainedBytes;
+  }
+
+  private boolean isRetained(IndexFile.Row row) {
+    Lane lane = lanes.get(row.lane());
+    return lane != null && lane.index().retains(row.segment());
+  }
+
+  private boolean hasPassed(long nanos, long since) {
+    return space.isFull() || loop.nanos() - since >= nanos;
+  }
+
+  private void deleteEmpty() {
+    long grace = Math.min(DELETE_GRACE_NANOS, graceNanos);
+    List<Segment> empty =
+        usages.entrySet().stream()
+            .filter(it -> !it.getValue().stale && it.getValue().retainedBytes == 0)
+            .filter(it -> hasPassed(grace, it.getValue().seenAt))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!empty.isEmpty() && archive.replace(empty, List.of())) {
+      marks.hit("log.segments_deleted");
+      refresh();
+    }
+  }
+
+  private void compactNext() {
+    if (compacting || loop.nanos() < compactAt) {
+      return;
+    }
+    Optional<Compaction.Plan> plan = planRewrite().or(this::planMerge);
+    if (plan.isPresent()) {
+      compacting = true;
+      // A quarter of a refill's pace, since every replica on the disk may be compacting at once.
+      new Compaction(
+              replica,
+              loop,
+              settings.copyBytesPerSecond() / 4,
+              plan.get(),
+              it -> onCompacted(plan.get(), it))
+          .start(this::isRetained);
+    }
+  }
+
+  private void onCompacted(Compaction.Plan plan, boolean replaced) {
+    compacting = false;
+    if (replaced) {
+      marks.hit(plan.sources().size() > 1 ? "log.segments_merged" : "log.segment_rewritten");
+    } else {
+      // It goes to the back of the queue, and does not hold up the rest.
+      compactAt = loop.nanos() + REVIEW_NANOS;
+      plan.sources().forEach(usages::remove);
+      segments = List.of();
+    }
+    refresh();
+    compactNext();
+  }
+
+  /** Of the segments that are due, the one that frees most for each byte copied. */
+  private Optional<Compaction.Plan> planRewrite() {
+    return usages.entrySet().stream()
+        .filter(it -> isDue(it.getValue()))
+        .max(
+            Comparator.comparingDouble(
+                it -> (double) it.getValue().garbageBytes / it.getValue().retainedBytes))
+        .map(Map.Entry::getKey)
+        .map(it -> new Compaction.Plan(it.number(), it.span(), List.of(it)));
+  }
+
+  private boolean isDue(Usage usage) {
+    return !usage.stale
+        && usage.garbageBytes > 0
+        && usage.retainedBytes > 0
+        && hasPassed(graceNanos, usage.garbageSince)
+        && fits(usage.retainedBytes);
+  }
+
+  /** A rewrite may borrow from the reserve, which it then more than repays. */
+  private boolean fits(long bytes) {
+    return bytes <= space.freeBytes() / 4;
+  }
+
+  private Optional<Compaction.Plan> planMerge() {
+    long most = settings.segmentBytes() / MERGED_SIZE_DIVISOR;
+    for (int i = 0; i + 1 < segments.size() && !space.isFull(); i++) {
+      Segment first = segments.get(i);
+      Segment second = segments.get(i + 1);
+      if (first.bytes() + second.bytes() > most) {
+        continue;
+      }
+      int span = MERGE_RADIX;
+      while (first.number() / span != second.number() / span) {
+        span *= MERGE_RADIX;
+      }
+      int number = first.number() - first.number() % span;
+      List<Segment> block = Segment.overlapping(segments, number, number + span);
+      if (number + span <= archive.durable().nextSegment()
+          && Segment.bytesOf(block) <= most
+          && block.stream()
+              .map(usages::get)
+              .allMatch(it -> loop.nanos() - it.seenAt > graceNanos)) {
+        return Optional.of(new Compaction.Plan(number, span, block));
+      }
+    }
+    return Optional.empty();
+  }
+}

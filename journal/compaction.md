@@ -1,0 +1,47 @@
+# Taking one topic's bytes off a shared log
+
+**Decision.** Topics go on sharing segments and one fsync. Each replica rewrites a segment, by itself, a minute after part of it has been trimmed or deleted.
+A lane's runs move from the heap and the checkpoint to a Fenwick tree in the index files.
+A trim closes no segment: the replica saves the same checkpoint again, with a shorter list of files.
+
+## The problems
+
+1. Files were deleted only at a checkpoint, and a checkpoint needed a segment to close. So each trim closed a segment, which later caused a trim: 3, 23, 70 and 101 live segments in successive retention periods (`LongRunTest`).
+2. Every pair of a lane and a segment was on the heap and in every checkpoint. About 1.2 million ended a node, and a checkpoint over 32 MiB could not be sent (`CheckpointGrowthIT`).
+3. One retained message kept its whole segment. A topic limited to 10 MiB held 666 MB beside a trickle, and deleting it freed nothing.
+
+## Freeing a shared segment
+
+The first two were built as [a trial](trials/reclaim/RESULTS.md) on a real file system. MB left of a 67 MB segment, and the time taken:
+
+| Messages a second: expired, retained | Retained | Punching holes | Rewriting |
+| --- | ---: | ---: | ---: |
+| 20,000 and 50 | 0.17 | 2.45 in 181 ms | 0.17 in 23 ms |
+| 5,000 and 500 | 6.04 | 47.35 in 577 ms | 6.05 in 42 ms |
+| 2,500 and 2,500 | 33.21 | 67.11 | 33.21 in 72 ms |
+| 50 and 5,000 | 65.77 | 67.10 | 65.77 in 95 ms |
+
+- **Holes** write nothing, but a group commit puts a retained message in nearly every 4 KiB block. I had expected them to lose on space and win on time. They lost on both wherever they freed anything.
+- **A file for each topic** needs an fsync for each: a commit took 0.22 ms with one file, 0.6 to 0.75 with two, and 1.7 with eight, one after another. Keeping one fsync means a journal and a second copy of every byte, even with one topic.
+- **Appending the survivors to the log again** would get replication for nothing. But they would land beside new short-lived messages, and be copied every few minutes for a day. Not built.
+- **Rewriting** was chosen. Its worst case is the last row: a small topic with a short retention makes a large one be written twice. Kafka's cleaner would skip such a segment; we do not, since deleted data must leave the disk. The emptiest go first, at a fixed pace.
+
+**Why each replica decides alone.** A compaction that the leader commits would keep files identical, but needs two phases, so that no replica deletes its sources before it has the result. Instead a replica acts on trims that it has applied, and peers exchange
+whatever they have for a range of segment numbers. Merged ranges are aligned, so two replicas' ranges never overlap in part. A refill fetches only the numbers that the replica never closed.
+
+**The grace period.** The runs of one topic in a segment expire over as long as the segment took to fill. Waiting a minute lets a log above 1 MiB a second delete such a segment whole. A slower log may rewrite it, which costs little.
+
+**Merging.** A 5 s retention closes a segment every 5 s, each leaving a few bytes of its neighbour: 17,000 a day. Aligned blocks under 8 MiB are merged. In `LongRunTest`, 300 MB of clicks leave 22 KB in 5 segments, and steady traffic keeps 3 or 4 segments through eight retention periods.
+
+## Finding a run
+
+| Option | Heap and checkpoint | Why not |
+| --- | --- | --- |
+| Every run on the heap | lanes × segments | The problem |
+| A file of runs for each lane | lanes | An fsync for each lane as a segment closes |
+| Every index file lists every lane; binary search | lanes | Idle lanes take room in every segment |
+| **Each run links to earlier runs of its lane** | lanes × log(segments) | Chosen |
+
+What needed a run at once now makes do with a bound, or waits for a read. A group that starts at a time gets a cursor that is too early, and its leader skips the rest without reading it. A limit on bytes is applied in rounds, each from a lower bound.
+
+**What still grows** is the list of segments: about 25 bytes of checkpoint for each 64 MiB. Paging that to disk did not seem worth it.
