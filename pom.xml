@@ -42,6 +42,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <format>false</format>
+    <excludedGroups>slow</excludedGroups>
     <javac.internals>jdk.compiler/com.sun.tools.javac</javac.internals>
   </properties>
 
@@ -113,6 +114,13 @@
       <id>quick</id>
       <activation><property><name>quick</name></property></activation>
       <properties><skipTests>true</skipTests></properties>
+    </profile>
+
+    <!-- `-Dbraid.slow=true` also runs the tests that are tagged slow. -->
+    <profile>
+      <id>slow</id>
+      <activation><property><name>braid.slow</name></property></activation>
+      <properties><excludedGroups/></properties>
     </profile>
 
     <profile>
