@@ -145,3 +145,4 @@
 | Each trim closed a segment, which later caused a trim, and every run was on the heap and in every checkpoint. A checkpoint went as one frame ([compaction.md](compaction.md)). | Review. | `LongRunTest`, `ManySegmentsTest`, `CheckpointGrowthIT`, `StoreTest.aCheckpointLarger…` |
 | One retained message kept every other topic's bytes in its segment, even a deleted topic's. | Review. | `LongRunTest`, `CompactionTest` |
 | If the lead changed just after a trim or a delete, its files stayed until some later segment closed. | `DiskFillTest`, where full leaders hand over. | `DiskFillTest.aFullCluster…` |
+| A delete that had timed out arrived after its topic was deleted and created again, and deleted the new one. Commands about one topic now run in ticket order (`CommandOrder`). | 2 of 22,500 swarm seeds. | `LateCommandTest.aDeleteThatTimedOutSparesTheTopicThatReplacedIt` |

@@ -45,6 +45,7 @@ final class ControllerLeader {
   private final Adoptions adoptions;
   private final Liveness liveness;
   private final Hints hints;
+  private final CommandOrder order = new CommandOrder();
   private final Set<Change> news = new LinkedHashSet<>();
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
   private final List<Runnable> answers = new ArrayList<>();
@@ -97,7 +98,7 @@ final class ControllerLeader {
     if (directory.clusterId() == 0) {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the cluster is being founded"));
     } else if (operation instanceof Operation.Command && ticket.isEmpty()) {
-      done.accept(receipts.issue(directory.clusterId(), replica.term(), node.host().random()));
+      done.accept(issueTicket());
     } else if (requests.size() + held.size() >= MAX_REQUESTS) {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the controller is overloaded"));
     } else {
@@ -105,6 +106,10 @@ final class ControllerLeader {
           new Asked(operation, ticket.filter(_ -> operation instanceof Operation.Command), done));
       propose();
     }
+  }
+
+  private Result issueTicket() {
+    return receipts.issue(directory.clusterId(), replica.term(), node.host().random());
   }
 
   /** Even a read waits for a commit, which shows that this node still leads. */
@@ -151,6 +156,10 @@ final class ControllerLeader {
         asked.ticket.flatMap(it -> receipts.answerTo(it, directory.clusterId(), replica.term()));
     if (earlier.isPresent()) {
       return new Decisions.Decision(List.of(), earlier.get());
+    } else if (asked.ticket.isPresent()
+        && !order.admit(asked.operation, asked.ticket.get(), replica.term())) {
+      node.marks().hit("controller.command_overtaken");
+      return new Decisions.Decision(List.of(), issueTicket());
     }
     var decision = new Decisions(directory, node.clock().millis()).decide(asked.operation);
     asked
@@ -167,7 +176,7 @@ final class ControllerLeader {
       return;
     }
     Optional<Directory.Unconfirmed> change =
-        result instanceof Result.Failed ? Optional.empty() : unconfirmed(asked.operation);
+        result instanceof Result.Done ? unconfirmed(asked.operation) : Optional.empty();
     change.ifPresentOrElse(
         it -> held.add(new Held(it, node.nanos() + HOLD_NANOS, result, asked.done)),
         () -> asked.done.accept(result));

@@ -81,7 +81,7 @@ public final class Call implements Link.Listener {
   }
 
   private void onResult(Result result) {
-    if (result instanceof Result.Issued issued && ticket.isEmpty()) {
+    if (result instanceof Result.Issued issued) {
       ticket = Optional.of(issued.ticket());
       link.send(new Request.Call(1, operation, ticket));
       return;
