@@ -91,8 +91,12 @@ public class Reclaim {
     Arrays.sort(nanos);
     System.out.printf(
         "| %s | %.2f MB | %s | %.2f MB | %.2f MB | %d ms |%n",
-        mix.name, retained / 1e6, punch ? "punch" : "rewrite", left / 1e6,
-        punch ? 0 : retained / 1e6, nanos[1] / 1_000_000);
+        mix.name,
+        retained / 1e6,
+        punch ? "punch" : "rewrite",
+        left / 1e6,
+        punch ? 0 : retained / 1e6,
+        nanos[1] / 1_000_000);
   }
 
   /** An entry every 4 ms, sorted by topic, which is the best case for holes. */
@@ -120,10 +124,12 @@ public class Reclaim {
       long from = 0;
       for (int i = 0; i <= kept.size(); i++) {
         long to = i == kept.size() ? SEGMENT : kept.get(i).at / BLOCK * BLOCK;
-        if (to > from && (int) FALLOCATE.invoke(descriptor, PUNCH_HOLE_KEEP_SIZE, from, to - from) != 0) {
+        if (to > from
+            && (int) FALLOCATE.invoke(descriptor, PUNCH_HOLE_KEEP_SIZE, from, to - from) != 0) {
           throw new AssertionError("this file system cannot punch holes");
         }
-        from = i == kept.size() ? 0 : Math.ceilDiv(kept.get(i).at + kept.get(i).length, BLOCK) * BLOCK;
+        from =
+            i == kept.size() ? 0 : Math.ceilDiv(kept.get(i).at + kept.get(i).length, BLOCK) * BLOCK;
       }
       FSYNC.invoke(descriptor);
       CLOSE.invoke(descriptor);
@@ -169,7 +175,8 @@ public class Reclaim {
       nanos[commit] = System.nanoTime() - began;
     }
     Arrays.sort(nanos);
-    System.out.printf("%d files: median %.2f ms, p99 %.2f ms%n", count, nanos[250] / 1e6, nanos[495] / 1e6);
+    System.out.printf(
+        "%d files: median %.2f ms, p99 %.2f ms%n", count, nanos[250] / 1e6, nanos[495] / 1e6);
     for (int i = 0; i < count; i++) {
       files.get(i).close();
       Files.delete(folder.resolve("topic" + i));
