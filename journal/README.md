@@ -34,7 +34,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [When to believe that a lane is hot](noticing.md)
 - [Sudden events](sudden-events.md): six reasons why a cliff cost 200 ms
 - [One scan for all slices](backlogs.md) of a backlog
-- [What grows with the cluster](scale.md)
+- [What grows with the cluster](scale.md), and [with lineage, groups and producers](age.md)
 - [An idle node, and its start](idleness.md)
 - [Cold nodes](cold-nodes.md): after an outage, and at a hand-back
 - [Narrow links](narrow-links.md): a retry adds no load to a full one

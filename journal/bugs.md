@@ -146,3 +146,7 @@
 | One retained message kept every other topic's bytes in its segment, even a deleted topic's. | Review. | `LongRunTest`, `CompactionTest` |
 | If the lead changed just after a trim or a delete, its files stayed until some later segment closed. | `DiskFillTest`, where full leaders hand over. | `DiskFillTest.aFullCluster…` |
 | A delete that had timed out arrived after its topic was deleted and created again, and deleted the new one. Commands about one topic now run in ticket order (`CommandOrder`). | 2 of 22,500 swarm seeds. | `LateCommandTest.aDeleteThatTimedOutSparesTheTopicThatReplacedIt` |
+| A group behind a long lineage made the gate quadratic, and stalled other topics ([age.md](age.md)). | A review, on real processes. | `LongLineageTest`, `IdleGroupIT` |
+| One slow group blocked merges until splitting was switched off for a healthy one. | A review, with a script. | `LaggingGroupTest` |
+| Short-lived producers filled every node's heap with deduplication state. | A review, on real processes. | `QuotaTest`, `ManyProducersIT` |
+| A merge's seal was stored once for each parent, so a node could not restart after a wide one. | A review, on real processes. | `WideMergeTest`, `WideMergeIT` |

@@ -269,3 +269,14 @@ The disks are now steady at 40 ms, and the light lanes' bound is **halved to 300
 | `LongRunTest.aTrickle…` allows 1 MiB after two minutes, where it allowed 20 MiB after two hours, and reads the trickle back | Stricter |
 | `CheckpointGrowthIT` sends 5 million messages, where it sent until a checkpoint passed 33 MiB or 12 minutes had gone. Its two cases are one, on the default heap | No checkpoint now gets there. That is more runs than ended a node. It also bounds the checkpoint, and fails on a failed send. `StoreTest.aCheckpointLarger…` refills from a checkpoint of 33 MiB |
 | `LaneFuzzTest.index` damages the whole index file, and every second change reaches twice as far | The file now has a table and a node before the block |
+
+## With [the limits on age](age.md)
+
+Yet to be checked by someone else.
+
+| Change | Why |
+| --- | --- |
+| The simulator's check of promise 3 carries the latest delivery down the lineage, and no longer lists each lane's ancestors | That was quadratic, and a soak has 400,000 lanes. It compares the same pairs of deliveries |
+| `LaggingGroupTest` and `ManyProducersIT` lost their controls | Each doubled a slow test. `ManyProducersIT` now also fails on any failed send |
+| `WideMergeIT` requires the merge of 4,000 lanes to be refused, and then merges the most that is allowed | It had accepted either outcome |
+| `SequencesTest`'s model has several lanes | One table now holds all of a topic's lanes |

@@ -12,16 +12,18 @@ import java.util.Map;
 
 /** Keeps an eye on who owns what, for promise 7. */
 final class Owners {
-  private static final long WATCH_NANOS = 25 * Clock.MILLISECOND;
+  static final long WATCH_NANOS = 25 * Clock.MILLISECOND;
   private static final int ROUNDS_PER_REPORT = 8;
 
   private final World world;
   private final List<SimNode> nodes;
   private final Lineage lineage;
   private final Map<Integer, Long> versions = new HashMap<>();
+  private final long watchNanos;
   private int round;
 
-  Owners(World world, List<SimNode> nodes, Lineage lineage) {
+  Owners(World world, List<SimNode> nodes, Lineage lineage, long watchNanos) {
+    this.watchNanos = watchNanos;
     this.world = world;
     this.nodes = nodes;
     this.lineage = lineage;
@@ -41,7 +43,7 @@ final class Owners {
       }
     }
     round++;
-    world.after(WATCH_NANOS, this::watch);
+    world.after(watchNanos, this::watch);
   }
 
   private void inspect(NodeReport report) {

@@ -108,7 +108,15 @@ public final class SimCluster {
   public static SimCluster found(
       World world, int nodes, int zones, LogSettings log, Tuning tuning) {
     SimCluster cluster = new SimCluster(world, nodes, zones, log, tuning);
-    new Owners(world, cluster.nodes, cluster.lineage).watch();
+    new Owners(world, cluster.nodes, cluster.lineage, Owners.WATCH_NANOS).watch();
+    return cluster;
+  }
+
+  /** For a long run, in which lanes outlive many seconds: it looks at them only once in each. */
+  public static SimCluster startForLong(World world, int nodes, LogSettings log, Tuning tuning) {
+    SimCluster cluster = new SimCluster(world, nodes, 1, log, tuning);
+    new Owners(world, cluster.nodes, cluster.lineage, SECOND).watch();
+    cluster.awaitWhole();
     return cluster;
   }
 

@@ -165,6 +165,10 @@ public final class SimWorker {
     return stopped;
   }
 
+  public WorkerCore core() {
+    return core;
+  }
+
   public Machine machine() {
     return machine;
   }

@@ -7,18 +7,26 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What must not grow with a cluster's age. Each is taken on the node that has most of it. */
+/**
+ * What must not grow with a cluster's age. Each is taken on the node that has most of it; but
+ * {@link #CLIENT_KB} is the heap of one producer and one worker.
+ */
 enum Measure {
   HEAP_KB,
+  CLIENT_KB,
   FILES,
   DISK_KB,
   CHECKPOINT_KB,
   DIRECTORY_KB,
   LANES,
+  RESTART_KB,
   RESTART_MS;
 
-  /** Steady figures differ by chance. One that grows evenly from nothing gains a half. */
+  /** Steady figures differ by chance. One that grows evenly from nothing gains two fifths. */
   private static final double TOLERANCE = 1.25;
+
+  /** A restart takes one retry longer, or not, by chance. */
+  private static final long RETRY_MILLIS = 100;
 
   static String heading() {
     return Stream.of(values())
@@ -32,12 +40,13 @@ enum Measure {
         .collect(Collectors.joining());
   }
 
-  /** Compares the last third of the periods with the second. The first is for caches to fill. */
+  /** Compares the last quarter of the periods with the one before. The first half fills caches. */
   Optional<String> growthIn(List<Map<Measure, Long>> periods) {
-    int third = periods.size() / 3;
-    double earlier = mean(periods.subList(periods.size() - 2 * third, periods.size() - third));
-    double later = mean(periods.subList(periods.size() - third, periods.size()));
-    return later > TOLERANCE * earlier
+    int end = periods.size();
+    int quarter = end / 4;
+    double earlier = mean(periods.subList(end - 2 * quarter, end - quarter));
+    double later = mean(periods.subList(end - quarter, end));
+    return later > TOLERANCE * earlier + (this == RESTART_MS ? RETRY_MILLIS : 0)
         ? Optional.of("%s grew from %.0f to %.0f".formatted(this, earlier, later))
         : Optional.empty();
   }

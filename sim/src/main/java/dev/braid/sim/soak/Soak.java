@@ -7,6 +7,7 @@ import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -33,19 +34,24 @@ import java.util.stream.Stream;
  * fault. One topic is kept for three days and another for seconds, and a group that nobody runs
  * holds the first until its limit. Every promise is checked as in any other simulation.
  *
- * <p>The first node's process is never restarted, so that a leak in it is not hidden.
+ * <p>The first node, one producer and one worker are never restarted, so that no leak is hidden. A
+ * leak in a leader's state shows only in a calm soak, where a term lasts to the end.
  */
 public final class Soak {
   private static final int RETENTION_DAYS = 3;
-  public static final int LEAST_DAYS = 20 * RETENTION_DAYS;
+
+  /** With fewer days, means are too noisy; with fewer sales, bounded caches are still filling. */
+  static final int LEAST_DAYS = 20 * RETENTION_DAYS;
+
+  static final int LEAST_SALES = 360;
 
   private static final String ORDERS = "orders";
   private static final String CLICKS = "clicks";
   private static final String FORGOTTEN = "forgotten";
-  private static final int PRODUCERS = 3;
-  private static final int WORKERS = 3;
+  private static final int PRODUCERS = 2;
+  private static final int WORKERS = 2;
   private static final int MERCHANTS = 1_000;
-  private static final int SALE_MESSAGES = 200;
+  private static final int SALE_MESSAGES = 100;
   private static final long SALE_GAP_NANOS = 4 * SECOND;
   private static final long FAULT_NANOS = 8 * SECOND;
 
@@ -59,21 +65,25 @@ public final class Soak {
   private final World world;
   private final Dice dice;
   private final int salesPerDay;
+  private final boolean calm;
   private final Consumer<String> out;
   private final SimCluster cluster;
   private final SimGroup ledger;
   private final SimProducer clicks;
+  private final SimProducer oldProducer;
+  private final SimWorker oldWorker;
   private final ArrayDeque<SimProducer> producers = new ArrayDeque<>();
   private final ArrayDeque<SimWorker> workers = new ArrayDeque<>();
   private int sales;
   private int overtaken;
 
-  public Soak(World world, int salesPerDay, Consumer<String> out) {
+  public Soak(World world, int salesPerDay, boolean calm, Consumer<String> out) {
     this.world = world;
     this.dice = world.dice().fork();
     this.salesPerDay = salesPerDay;
+    this.calm = calm;
     this.out = out;
-    this.cluster = SimCluster.start(world, 3, LOG, TUNING);
+    this.cluster = SimCluster.startForLong(world, 3, LOG, TUNING);
     Duration retention =
         Duration.ofNanos(RETENTION_DAYS * (salesPerDay * SALE_GAP_NANOS + FAULT_NANOS));
     cluster.admin().createTopic(ORDERS, 3, TopicSettings.DEFAULT.withRetention(retention));
@@ -84,6 +94,8 @@ public final class Soak {
     order(new Operation.LimitGroup(ORDERS, FORGOTTEN, retention.toMillis() * 3 / 2));
     this.ledger = cluster.group(ORDERS, "ledger");
     this.clicks = cluster.producer(CLICKS);
+    this.oldProducer = cluster.producer(ORDERS);
+    this.oldWorker = cluster.worker(ledger);
     Stream.generate(() -> cluster.producer(ORDERS)).limit(PRODUCERS).forEach(producers::add);
     Stream.generate(() -> cluster.worker(ledger)).limit(WORKERS).forEach(workers::add);
   }
@@ -117,7 +129,9 @@ public final class Soak {
   private void liveOneDay() {
     long dayNanos = salesPerDay * SALE_GAP_NANOS + FAULT_NANOS;
     world.repeatUntil(world.now() + dayNanos, 100 * MILLISECOND, dice, this::trickle);
-    world.after(dice.between(0, dayNanos - FAULT_NANOS), this::strike);
+    if (!calm) {
+      world.after(dice.between(0, dayNanos - FAULT_NANOS), this::strike);
+    }
     for (int i = 0; i < salesPerDay; i++) {
       holdSale();
     }
@@ -127,7 +141,7 @@ public final class Soak {
     workers.add(cluster.worker(ledger));
     if (cluster.admin().view().groups().stream().anyMatch(GroupInfo::isOvertaken)) {
       overtaken++;
-      order(new Operation.SeekGroup(ORDERS, FORGOTTEN, GroupSettings.BEGINNING));
+      order(new Operation.SeekGroup(ORDERS, FORGOTTEN, GroupSettings.END));
     }
   }
 
@@ -143,7 +157,7 @@ public final class Soak {
     String hot = "merchant" + dice.nextInt(MERCHANTS);
     for (int i = 0; i < SALE_MESSAGES; i++) {
       send(hot);
-      world.runFor(MILLISECOND);
+      world.runFor(2 * MILLISECOND);
     }
     sales++;
     world.runFor(Math.max(0, end - world.now()));
@@ -151,7 +165,8 @@ public final class Soak {
   }
 
   private void send(String merchant) {
-    dice.pick(List.copyOf(producers)).send(merchant, "order" + dice.nextInt(100));
+    SimProducer producer = dice.nextBoolean() ? oldProducer : dice.pick(List.copyOf(producers));
+    producer.send(merchant, "order" + dice.nextInt(100));
   }
 
   /** One fault, which heals by itself within {@link #FAULT_NANOS}. */
@@ -187,14 +202,31 @@ public final class Soak {
     for (SimNode node : cluster.nodes()) {
       Footprint.of(node).forEach((measure, figure) -> figures.merge(measure, figure, Math::max));
     }
-    SimNode restarted = cluster.nodes().getLast();
-    long start = world.now();
-    restarted.machine().kill();
-    restarted.start();
-    cluster.await("the restarted node is ready", restarted::isReady);
-    figures.put(Measure.RESTART_MS, (world.now() - start) / MILLISECOND);
-    cluster.awaitWhole();
+    figures.put(
+        Measure.CLIENT_KB,
+        (Heap.bytesHeldBy(oldProducer.core()) + Heap.bytesHeldBy(oldWorker.core())) / 1_000);
+    restart(cluster.nodes().getLast(), figures);
     return figures;
+  }
+
+  /** Computing is free here, so what a restart reads says more than how long it takes. */
+  private void restart(SimNode node, Map<Measure, Long> figures) {
+    long start = world.now();
+    long read = node.machine().disk().bytesRead();
+    node.machine().kill();
+    node.start();
+    cluster.await("the restarted node has rejoined its logs", () -> hasRejoined(node));
+    figures.put(Measure.RESTART_MS, (world.now() - start) / MILLISECOND);
+    figures.put(Measure.RESTART_KB, (node.machine().disk().bytesRead() - read) / 1_000);
+    cluster.awaitWhole();
+  }
+
+  private static boolean hasRejoined(SimNode node) {
+    List<NodeReport.OfReplica> replicas = node.broker().report().replicas();
+    return !replicas.isEmpty()
+        && replicas.stream()
+            .allMatch(
+                it -> it.role() == NodeReport.Role.FOLLOWER || it.role() == NodeReport.Role.LEADER);
   }
 
   private void order(Operation operation) {

@@ -17,24 +17,28 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true)
 public final class SoakCommand implements Callable<Integer> {
   @Option(names = "--days", paramLabel = "N", description = "How many shortened days to run.")
-  private int days = 90;
+  private int days = 72;
 
   @Option(names = "--sales", paramLabel = "N", description = "How many sales each day has.")
-  private int sales = 2;
+  private int sales = 5;
 
   @Option(names = "--seed", paramLabel = "S", description = "Chooses the traffic and the faults.")
   private long seed = 1;
+
+  @Option(names = "--calm", description = "No faults, but for the restart that is measured.")
+  private boolean calm;
 
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() {
-    if (days < Soak.LEAST_DAYS || sales < 1) {
+    if (days < Soak.LEAST_DAYS || (long) days * sales < Soak.LEAST_SALES) {
       throw new CommandLine.ParameterException(
-          spec.commandLine(), "a soak needs " + Soak.LEAST_DAYS + " days, and a sale in each");
+          spec.commandLine(),
+          "a soak needs " + Soak.LEAST_DAYS + " days and " + Soak.LEAST_SALES + " sales at least");
     }
     Outcome outcome =
-        Outcome.of(world -> new Soak(world, sales, System.out::println).run(days), seed);
+        Outcome.of(world -> new Soak(world, sales, calm, System.out::println).run(days), seed);
     outcome.failure().ifPresent(failure -> failure.printStackTrace(System.out));
     System.out.println(outcome);
     return outcome.failure().isEmpty() ? 0 : 1;

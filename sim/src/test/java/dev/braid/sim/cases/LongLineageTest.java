@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.sim.cluster.Trap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/**
- * Only the front of a group's lineage costs anything. Cost is counted in the simulator's events.
- */
+/** Only the front of a group's lineage costs anything. Cost is counted in frames between nodes. */
 class LongLineageTest {
   private final Shop shop = Shop.byHand(3, 1);
   private LaneInfo open = shop.startingLanes.getFirst();
@@ -19,10 +18,10 @@ class LongLineageTest {
   void aForgottenGroupCostsNoMoreAsItFallsBehindAndCanStillCatchUp() {
     Crew forgotten = shop.crew("forgotten", GroupSettings.DEFAULT);
     holdSales(5);
-    long early = eventsIn(10);
+    long early = framesIn(10);
     holdSales(55);
 
-    assertThat(eventsIn(10)).isLessThan(early * 5 / 4);
+    assertThat(framesIn(10)).isLessThan(early * 5 / 4);
     long start = shop.world.now();
     forgotten.hire(1, 20_000).awaitCaughtUp();
     assertThat(shop.world.now() - start).isLessThan(15 * SECOND);
@@ -57,9 +56,10 @@ class LongLineageTest {
     shop.run(5);
   }
 
-  private long eventsIn(int seconds) {
-    long before = shop.world.steps();
+  private long framesIn(int seconds) {
+    Trap frames = shop.cluster.aim().atPeerFrame(_ -> true).always();
     shop.run(seconds);
-    return shop.world.steps() - before;
+    frames.disarm();
+    return frames.count();
   }
 }
