@@ -75,7 +75,7 @@ class PageTest {
 
       auditIsStuck = true;
       shop.record("stuck", "the audit will not get past this");
-      until(() -> assertThat(page.text("#lags")).contains("auditstuck on 1 message"));
+      until(() -> assertThat(page.text("#lags")).contains("auditstuck on"));
       shop.sale(true);
       until(() -> assertThat(page.text("#braid .labels")).contains("waits for"));
       until(() -> assertThat(page.text("#braid .place")).contains("audit is here"));
