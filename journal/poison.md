@@ -31,6 +31,15 @@ The price is that a poison message waits while nothing else is sent. We accept t
 
 Slices move only in answer to a failure report. A rule that evacuates failing workers on a timer would, at the end of an outage, pile every slice on the first worker to recover.
 
+**What the scripts missed.** Their handlers failed in a millisecond, one message at a time. Against real PostgreSQL a failing call waits 250 ms for a connection, and `PostgresLedgerIT` stood still for some 45 s around its outage.
+In the simulator, with batches of 500 and two calls at once on one broken worker, the longest delay was:
+
+| | |
+| --- | --- |
+| as first written | never delivered: a recalled slice kept retrying, its calls overlapped, and it was never out of a call to be returned |
+| a drain makes no retries | 34.6 s: each new failed batch was bisected first, so a slice's oldest message was hardly ever tried alone, and nothing was reported |
+| and the oldest message goes first while everything fails | 1.8 s |
+
 ## Holding up only one sub-key
 
 A worker's scheduler lets other sub-keys overtake a failing one, but progress is one offset for each slice. It stays at the poison message, so a crash repeats everything since, and the stuck sub-key's own messages fill the buffer.

@@ -280,3 +280,7 @@ Yet to be checked by someone else.
 | `LaggingGroupTest` and `ManyProducersIT` lost their controls | Each doubled a slow test. `ManyProducersIT` now also fails on any failed send |
 | `WideMergeIT` requires the merge of 4,000 lanes to be refused, and then merges the most that is allowed | It had accepted either outcome |
 | `SequencesTest`'s model has several lanes | One table now holds all of a topic's lanes |
+## Poison messages (not yet checked)
+
+- `PoisonTest.aSaleDoesNotTurnOneStuckOrderIntoAStuckLane` is the review's `aSplitDoesNotTurn…`, with the same load and timing. It asked that some later message be handled; now all must be, and the sale too. It passes because the stuck group's load no longer splits the lane. A lane that is sealed anyway does hold up its children, which `inASealedLane…` asserts.
+- `PageTest` expected the console to call a group with a throwing handler "behind". It now expects "stuck on", and the exception.

@@ -97,7 +97,7 @@ public final class PostgresLedger implements BatchHandler {
     pool.setJdbcUrl(url);
     pool.setMaximumPoolSize(connections);
     pool.setConnectionTimeout(250);
- pool.addDataSourceProperty("loginTimeout", "30"); // Or a cold JVM would get only 1 s.
+    pool.addDataSourceProperty("loginTimeout", "30"); // Or a cold JVM would get only 1 s.
     return pool;
   }
 

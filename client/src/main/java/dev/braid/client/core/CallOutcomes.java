@@ -55,8 +55,12 @@ final class CallOutcomes {
     return retry.latestSuccess > message.callsAtFailure;
   }
 
+  boolean isAllFailing() {
+    return streak == FAILING_STREAK;
+  }
+
   HandlerHealth health(long now) {
-    if (streak == FAILING_STREAK) {
+    if (isAllFailing()) {
       return now - lastFailureAt < REMEMBER_NANOS ? HandlerHealth.FAILING : HandlerHealth.UNKNOWN;
     }
     return latestSuccess > 0 && now - lastSuccessAt < REMEMBER_NANOS

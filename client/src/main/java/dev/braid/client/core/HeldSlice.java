@@ -105,8 +105,12 @@ final class HeldSlice {
     return drainingSince;
   }
 
+  /**
+   * A drain makes no retries: they could overlap for ever, and the slice never be out of a call.
+   */
   boolean mayCall(long now) {
-    return now < leaseUntil && (state == State.ACTIVE || state == State.DRAINING);
+    return now < leaseUntil
+        && (state == State.ACTIVE || (state == State.DRAINING && failingSubKeys == 0));
   }
 
   /** A drain does not wait for retries, nor for a lease: the next worker repeats what is left. */
@@ -114,7 +118,7 @@ final class HeldSlice {
     return state != State.ACTIVE
         && state != State.RETURNED
         && inCalls == 0
-        && (unfinished.first() == null || failingSubKeys > 0 || !mayCall(now));
+        && (unfinished.first() == null || !mayCall(now));
   }
 
   /** Everything below this offset has been handled. */

@@ -66,7 +66,8 @@ public final class Inbox {
    * caller must end it with {@link #succeed}, {@link #fail} or {@link #cancel}.
    */
   public synchronized HandlerCall begin() {
-    HandlerCall call = scheduler.mayBegin() ? scheduler.begin(clock.nanos()) : null;
+    HandlerCall call =
+        scheduler.mayBegin() ? scheduler.begin(clock.nanos(), outcomes.isAllFailing()) : null;
     if (call != null) {
       outcomes.onBegun(call);
     }

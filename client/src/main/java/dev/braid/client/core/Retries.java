@@ -35,11 +35,16 @@ final class Retries {
   }
 
   void onFailed(List<Pending> messages, long now) {
-    for (int i = messages.size() - 1; i >= 0; i--) {
-      Pending message = messages.get(i);
+    // A batch of new messages waits its turn. Otherwise, while all fail, no bisection would ever
+    // end.
+    boolean fresh = messages.get(0).batchLimit == 0;
+    for (int i = 0; i < messages.size(); i++) {
+      Pending message = messages.get(fresh ? i : messages.size() - 1 - i);
       message.batchLimit = (messages.size() + 1) / 2;
       if (messages.size() == 1) {
         onFailedAlone(message, now);
+      } else if (!message.isBlocked() && fresh) {
+        suspects.addLast(message);
       } else if (!message.isBlocked()) {
         suspects.addFirst(message);
       }
@@ -70,9 +75,12 @@ final class Retries {
   }
 
   /** Fills a call with what is due: one message that failed alone, or a part of a failed batch. */
-  void fill(List<Pending> call, long now) {
+  void fill(List<Pending> call, long now, boolean allFail) {
     while (!backingOff.isEmpty() && backingOff.peek().retryAt <= now) {
       suspects.addLast(backingOff.poll());
+    }
+    if (allFail && fillWithOldest(call, now)) {
+      return;
     }
     int limit = 0;
     for (Iterator<Pending> all = suspects.iterator(); all.hasNext(); ) {
@@ -90,6 +98,22 @@ final class Retries {
         message = message.successor;
       }
     }
+  }
+
+  /**
+   * While every call fails, bisecting finds nothing. A slice's oldest message goes first, alone,
+   * since its failures are what make the leader move the slice.
+   */
+  private boolean fillWithOldest(List<Pending> call, long now) {
+    for (Iterator<Pending> all = suspects.iterator(); all.hasNext(); ) {
+      Pending message = all.next();
+      if (message == message.slice.unfinished.first() && message.slice.mayCall(now)) {
+        all.remove();
+        message.join(call);
+        return true;
+      }
+    }
+    return false;
   }
 
   void forget(HeldSlice slice) {

@@ -104,7 +104,7 @@ final class Scheduler {
   }
 
   /** The next call, or null if there is no room for one, or nothing to put in it. */
-  HandlerCall begin(long now) {
+  HandlerCall begin(long now, boolean allFail) {
     if (!mayBegin()) {
       return null;
     }
@@ -118,7 +118,7 @@ final class Scheduler {
       if (retriesNext != (source == 0)) {
         fill(call.messages, now);
       } else if (!retries.isEmpty()) {
-        retries.fill(call.messages, now);
+        retries.fill(call.messages, now, allFail);
       }
     }
     if (call.messages.isEmpty()) {

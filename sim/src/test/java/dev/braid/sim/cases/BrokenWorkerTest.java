@@ -2,9 +2,11 @@ package dev.braid.sim.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimWorker;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,5 +46,23 @@ class BrokenWorkerTest {
             "unhandled: %d of the sale's %d, and %d of %d other merchants",
             ofSale, sale.count(), stuck.size(), merchants)
         .isZero();
+  }
+
+  /**
+   * Each call waits for a connection before it throws, so bisecting every batch would take minutes.
+   */
+  @Test
+  void oneWhoseBatchesFailSlowlyLosesItsSlicesWithinSeconds() {
+    Crew ledger =
+        shop.crew("ledger", GroupSettings.DEFAULT)
+            .hire(3, SimWorker.limits(500, 2), 3_000_000, 20_000);
+    Traffic traffic = shop.everyone().at(2_000);
+    shop.run(3);
+    ledger.readerOf(shop.startingLaneOf("hot")).accepting(_ -> false).costingPerCall(250_000_000);
+    shop.run(9);
+    traffic.stop();
+    shop.run(120);
+
+    assertThat(traffic.deliveriesTo(ledger).longest()).isLessThan(8_000);
   }
 }
