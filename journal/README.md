@@ -39,6 +39,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Cold nodes](cold-nodes.md): after an outage, and at a hand-back
 - [Narrow links](narrow-links.md): a retry adds no load to a full one
 - [Overload must not feed itself](overload.md)
+- [Merging](merging.md): one seal across logs, by two-phase commit
 - [A broker that is full, though no lane is](relief.md)
 
 **Evidence**

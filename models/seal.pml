@@ -3,10 +3,11 @@
  *
  * Two logs share a topic of two positions, and split, move and merge its lanes in any order. Any
  * message may be late, repeated or lost. A log may change leader at any step; a deposed leader
- * never finds out, and goes on answering from what it knew.
+ * never finds out, and goes on answering from what it knew. A merge may have a parent in the other
+ * log, which its reservation freezes.
  *
  * Always:     each position belongs to exactly one lane that is open or about to open.
- * In the end: every lane that a seal names has opened, and no reservation is left over.
+ * In the end: every lane that a seal names has opened, and no reservation or frozen lane is left.
  */
 #define ATTEMPTS 3
 #define EVENTS   4 /* Attempts to seal, failovers, lost Opens and repeated Reserves, together. */
@@ -15,7 +16,7 @@
 #define NONE 255
 #define BOTH 3 /* A range is a set of positions, one bit each. */
 
-mtype = { FREE, RESERVED, OPEN, SEALED, CANCELLED };
+mtype = { FREE, RESERVED, OPEN, FROZEN, SEALED, CANCELLED };
 mtype = { IDLE, RESERVING, PROPOSED, COMMITTED, DROPPED };
 
 typedef Lane {
@@ -23,6 +24,8 @@ typedef Lane {
   bit log;
   byte range;          /* Empty until a seal names the lane. */
   byte attempt = NONE; /* What it was reserved for. */
+  byte freezes = NONE; /* The lane that this reservation froze. */
+  bit merged;          /* The other log has committed a seal of it. */
   bit openSent, cancelSent
 }
 
@@ -31,6 +34,7 @@ typedef Attempt {
   bit log;
   byte term;
   byte parent, partner = NONE; /* Only a merge has a partner. */
+  byte far = NONE;             /* Or it has one in the other log. */
   byte leaving;                /* The part of the range that goes to a lane of its own. */
   byte remote = NONE;          /* That lane, if it is reserved in the other log. */
   byte reserves;               /* How often the other log has acted on the request. */
@@ -55,7 +59,8 @@ inline checkOwned() {
   owned = 0;
   for (i : 0 .. LANES - 1) {
     if
-    :: lane[i].state == OPEN || lane[i].state == RESERVED ->
+    :: lane[i].state == OPEN || lane[i].state == RESERVED ||
+       lane[i].state == FROZEN && !lane[i].merged ->
          assert((owned & lane[i].range) == 0);
          owned = owned | lane[i].range
     :: else
@@ -85,6 +90,9 @@ inline applySeal(a) {
        lane[a.partner].state = SEALED;
 #endif
        openLocally(a.log, BOTH)
+  :: a.far != NONE ->
+       lane[a.far].merged = 1;
+       openLocally(a.log, BOTH & ~a.leaving); lane[a.remote].range = a.leaving
   :: else ->
        openLocally(a.log, lane[a.parent].range & ~a.leaving);
        if
@@ -139,6 +147,46 @@ inline begin(l, how, positions) {
 #define mayOpen (me.state == RESERVED)
 #endif
 
+#ifdef BROKEN_MERGE_WITHOUT_FREEZE
+#define HELD OPEN
+#else
+#define HELD FROZEN
+#endif
+
+#ifdef BROKEN_FREEZE_A_SEALED_LANE
+#define mayFreeze(l) (lane[l].state != FROZEN)
+#else
+#define mayFreeze(l) (lane[l].state == OPEN)
+#endif
+
+#ifdef BROKEN_SEAL_A_FROZEN_LANE
+#define isOpen(l) true
+#else
+#define isOpen(l) ((l) == NONE || lane[l].state == OPEN)
+#endif
+
+#define parentsOpen(a) (isOpen(a.parent) && isOpen(a.partner))
+
+inline thaw(to) {
+  if
+  :: me.freezes != NONE -> lane[me.freezes].state = to
+  :: else
+  fi
+}
+
+/* With a lane of the other log, which was once reported as quiet. */
+inline beginAcrossLogs(childRange) {
+  for (i : 0 .. LANES - 1) {
+    if
+    :: mayAttempt && sealable(l) && lane[i].range == 2 && lane[i].log != me.log &&
+       (lane[i].state == OPEN || lane[i].state == FROZEN) ->
+         attempt[attempts].far = i; begin(l, RESERVING, childRange)
+    :: else
+    fi
+  }
+  skip
+}
+
 proctype OfLane(byte l) {
 end:
   do
@@ -154,6 +202,12 @@ end:
          fi
        }
        skip /* A d_step may not end in a loop. */ }
+  :: d_step { mayAttempt && sealable(l) && me.range == 1 -> beginAcrossLogs(0) }
+  :: d_step { mayAttempt && sealable(l) && me.range == 1 -> beginAcrossLogs(BOTH) }
+
+#ifdef BROKEN_THAW_ON_TIMEOUT
+  :: d_step { me.state == FROZEN -> me.state = OPEN; checkOwned() }
+#endif
 
   /* The parent's leader hears of this reservation, and proposes the seal. */
   :: d_step { me.attempt != NONE && mine.state == RESERVING ->
@@ -167,14 +221,14 @@ end:
   :: d_step { me.state == RESERVED && me.openSent && events < EVENTS -> me.openSent = 0; events++ }
   :: d_step { me.openSent && serving[me.log] && mayOpen ->
        printf("log %d opens lane %d\n", me.log, l);
-       me.state = OPEN; checkOwned() }
+       me.state = OPEN; thaw(SEALED); checkOwned() }
 
   /* The holder asks about it again, and reaches the leader of any term. That may cancel it. */
   :: d_step { me.state == RESERVED && !me.cancelSent && (cancels(0) || cancels(1) || cancels(2)) ->
        me.cancelSent = 1 }
   :: d_step { me.state == RESERVED && me.cancelSent && serving[me.log] ->
        printf("log %d cancels lane %d\n", me.log, l);
-       me.state = CANCELLED; checkOwned() }
+       me.state = CANCELLED; thaw(OPEN); checkOwned() }
   od
 }
 
@@ -184,20 +238,29 @@ proctype OfAttempt(byte a) {
 end:
   do
   /* The other log reserves a fresh lane each time that the request reaches it. */
-  :: d_step { it.leaving != 0 && serving[1 - it.log] && (it.reserves == 0 || events < EVENTS) ->
+  :: d_step { (it.far == NONE && it.leaving != 0 || it.far != NONE && mayFreeze(it.far)) &&
+              serving[1 - it.log] && (it.reserves == 0 || events < EVENTS) ->
        events = events + (it.reserves > 0); it.reserves++;
        printf("log %d reserves lane %d for attempt %d\n", 1 - it.log, lanes, a);
        lane[lanes].state = RESERVED; lane[lanes].log = 1 - it.log; lane[lanes].attempt = a;
+       if
+       :: it.far != NONE -> lane[lanes].freezes = it.far; lane[it.far].state = HELD
+       :: else
+       fi;
        lanes++ }
 
-  /* No answer in time: a split falls back on its own log, and a move gives up. */
-  :: d_step { it.state == RESERVING && it.leaving != lane[it.parent].range -> it.state = PROPOSED }
+  /* No answer in time: a split falls back on its own log, and a move or a merge gives up. */
+  :: d_step { it.state == RESERVING && it.far == NONE && it.leaving != lane[it.parent].range ->
+       it.state = PROPOSED }
   :: d_step { it.state == RESERVING -> it.state = DROPPED; it.underWay = 0 }
 
-  :: d_step { it.state == PROPOSED && it.term == term[it.log] -> it.underWay = 0; applySeal(it) }
+  :: d_step { it.state == PROPOSED && it.term == term[it.log] && parentsOpen(it) ->
+       it.underWay = 0; applySeal(it) }
+  :: d_step { it.state == PROPOSED && it.term == term[it.log] && !parentsOpen(it) ->
+       it.underWay = 0; it.state = DROPPED }
 
   /* The next leader finds the seal in its log, or does not. The old one stays in doubt. */
-  :: d_step { it.state == PROPOSED && it.term < term[it.log] -> applySeal(it) }
+  :: d_step { it.state == PROPOSED && it.term < term[it.log] && parentsOpen(it) -> applySeal(it) }
   :: d_step { pending(a) && it.term < term[it.log] -> it.state = DROPPED }
   od
 }
@@ -223,5 +286,5 @@ init {
     run OfLog(0); run OfLog(1)
   }
   timeout;
-  d_step { for (i : 0 .. LANES - 1) { assert(lane[i].state != RESERVED) } }
+  d_step { for (i : 0 .. LANES - 1) { assert(lane[i].state != RESERVED && lane[i].state != FROZEN) } }
 }

@@ -7,6 +7,7 @@ import dev.braid.log.Members;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
@@ -136,9 +137,30 @@ public sealed interface PeerMessage {
   /**
    * Answers {@link Reserve}. Sent again for as long as the reservation is neither opened nor
    * cancelled.
+   *
+   * @param heat that of the frozen lanes, at the last moment
    */
   @Tag(21)
-  record Reserved(int log, Command.Claim claim, long reservation, Load load) implements ToLeader {}
+  record Reserved(
+      int log, Command.Claim claim, long reservation, Load load, Command.Frozen frozen, double heat)
+      implements ToLeader {}
+
+  /** Answers a {@link Reserve} whose lanes cannot be frozen, so that the others are soon let go. */
+  @Tag(24)
+  record Declined(int log, Command.Claim claim) implements ToLeader {}
+
+  /**
+   * A lane that has been quiet for long enough to merge.
+   *
+   * @param idleFor how long it has been idle, as a multiple of that period
+   * @param parked the most sub-keys that any group has parked in it
+   */
+  record QuietLane(
+      LaneInfo lane, double heat, double messagesPerSecond, double idleFor, int parked) {}
+
+  /** To the lanes' home log, which plans their merges. Repeated for as long as it is true. */
+  @Tag(25)
+  record Mergeable(int log, List<QuietLane> lanes) implements ToLeader {}
 
   @Tag(22)
   record Open(int log, int fromLog, Command.Open command) implements ToLeader {}

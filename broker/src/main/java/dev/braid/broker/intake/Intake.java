@@ -46,7 +46,7 @@ public final class Intake {
   private static final long LOG_BYTES = 12 << 20;
   private static final long HELD_BYTES = 16 << 20;
 
-  /** How long an append waits for a lane that is about to open. */
+  /** How long an append waits for a lane that is about to open, or is frozen. */
   private static final long EARLY_NANOS = 200 * Clock.MILLISECOND;
 
   /** A producer is told of a save slower than this, or it would take the way here for crowded. */
@@ -194,7 +194,7 @@ public final class Intake {
   private void release(Lane lane, Queue queue) {
     if (queue.held.isEmpty()) {
       return;
-    } else if (lane == null && term.nanos() - queue.heldAt > EARLY_NANOS) {
+    } else if ((lane == null || lane.isFrozen()) && term.nanos() - queue.heldAt > EARLY_NANOS) {
       drain(queue).forEach(arrival -> arrival.refuseUnopened());
     } else if (lane != null
         && (lane.isSealed()
@@ -308,6 +308,7 @@ public final class Intake {
         }
         case ALREADY_SAVED -> acknowledgeDuplicate();
         case ENDED -> refuseEnded(this);
+        case FROZEN -> refuseUnopened();
         case OUT_OF_ORDER -> {
           term.mark("intake.out_of_order");
           refuse(new Refusal.OutOfOrder());
@@ -350,7 +351,7 @@ public final class Intake {
     }
 
     void refuseUnopened() {
-      refuse(new Refusal.Busy("lane " + append.lane() + " is not open yet"));
+      refuse(new Refusal.Busy("lane " + append.lane() + " is waiting for another log's seal"));
     }
 
     void pushBack(String reason) {

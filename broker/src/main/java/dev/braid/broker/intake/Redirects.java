@@ -5,6 +5,7 @@ import dev.braid.broker.intake.Successors.Companions;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
@@ -129,6 +130,8 @@ final class Redirects {
     Optional<Companions> companions = successors.companionsOf(lane);
     if (companions.isPresent()) {
       tellOf(companions.get(), round.producer, redirect.client);
+    } else if (lane.seal().orElseThrow().kind() == Seal.Kind.MERGE) {
+      redirect.client.send(successors.mergeOf(lane));
     }
     Refusal refusal =
         new Refusal.Sealed(

@@ -8,6 +8,7 @@ import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ final class Successors {
   private final Term term;
   private final Map<Long, Routes> recent = new HashMap<>();
   private final Map<Long, Optional<Companions>> companions = new HashMap<>();
+  private final Map<Long, Reply.Moved> merges = new HashMap<>();
   private long staleAt;
 
   Successors(Term term) {
@@ -48,6 +50,7 @@ final class Successors {
     if (term.nanos() >= staleAt) {
       recent.clear();
       companions.clear();
+      merges.clear();
       staleAt = term.nanos() + FRESH_NANOS;
     }
   }
@@ -61,6 +64,21 @@ final class Successors {
     return hasMoved(sealed)
         ? companions.computeIfAbsent(sealed.id(), _ -> findCompanions(sealed))
         : Optional.empty();
+  }
+
+  /** Names all the parents of this lane's merge, so that a producer need not try each in turn. */
+  Reply.Moved mergeOf(Lane sealed) {
+    expire();
+    Seal seal = sealed.seal().orElseThrow();
+    return merges.computeIfAbsent(
+        sealed.id(),
+        _ ->
+            new Reply.Moved(
+                seal.parents().stream()
+                    .map(lane -> new Reply.Moved.Ended(lane, Reply.Moved.Ended.UNSETTLED, 0))
+                    .toList(),
+                0,
+                routesTo(find(seal.children().getFirst()))));
   }
 
   private Optional<Companions> findCompanions(Lane moved) {

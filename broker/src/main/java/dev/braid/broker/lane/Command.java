@@ -1,14 +1,19 @@
 package dev.braid.broker.lane;
 
+import static dev.braid.protocol.Invariant.check;
+
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A change to a log's lanes, other than an append. Each is checked as it is applied, and does
@@ -52,30 +57,69 @@ public sealed interface Command {
     }
   }
 
-  /** Sets aside IDs for another log's children. Its result, the first ID, names the reservation. */
+  /**
+   * Sets aside IDs for another log's children. Its result, the first ID, names the reservation.
+   *
+   * @param freeze parents of a merge, which take no append or seal while the reservation lasts. If
+   *     one is frozen already, or not open, nothing is reserved and the result is 0
+   */
   @Tag(2)
-  record Reserve(Claim claim, int count) implements Command {}
+  record Reserve(Claim claim, int count, List<Long> freeze) implements Command {}
 
-  /** Uses up a reservation, so a replay revives nothing. With no children, it cancels it. */
+  /**
+   * Uses up a reservation, so a replay revives nothing. With no children or seal, it cancels it.
+   *
+   * @param seal ends the lanes that the reservation froze
+   */
   @Tag(3)
-  record Open(long reservation, List<Child> children, Lane.Birth birth) implements Command {
+  record Open(long reservation, List<Child> children, Lane.Birth birth, Optional<Seal> seal)
+      implements Command {
     public static Open cancel(long reservation) {
-      return new Open(reservation, List.of(), new Lane.Birth(Optional.empty(), 0, 0, 0));
+      return new Open(reservation, List.of(), Lane.Birth.NONE, Optional.empty());
     }
   }
 
   /**
+   * Parents of a merge that another log has frozen.
+   *
+   * @param after what a child must inherit from them
+   */
+  record Frozen(List<LaneInfo> lanes, Lane.Birth after) {}
+
+  /**
    * Ends lanes. Children with ID 0 open here and now; the rest are in the reservations' logs. Its
    * result is the first child's ID, or 0 if a parent was not open.
+   *
+   * @param parents those of this log
    */
   @Tag(4)
   record SealLanes(
       Seal.Kind kind,
       List<Long> parents,
+      List<Frozen> frozen,
       List<Child> children,
       List<Long> reservations,
       String reason)
-      implements Command {}
+      implements Command {
+    Lane.Birth birthAfter(Lane.Birth local) {
+      return frozen.stream().map(Frozen::after).reduce(local, Lane.Birth::after);
+    }
+
+    Seal toSeal(List<Lane> local, List<Child> numbered, long timeMillis) {
+      List<LaneInfo> all =
+          Stream.concat(
+                  local.stream().map(Lane::info), frozen.stream().flatMap(it -> it.lanes.stream()))
+              .sorted(Comparator.comparingLong(lane -> lane.range().start()))
+              .toList();
+      List<LaneInfo> born = numbered.stream().map(Child::lane).toList();
+      Range whole = new Range(all.getFirst().range().start(), all.getLast().range().end());
+      check(whole.isTiledBy(all.stream().map(LaneInfo::range).toList()), "parents are adjacent");
+      check(
+          whole.isTiledBy(born.stream().map(LaneInfo::range).toList()),
+          "children cover their parents");
+      return new Seal(kind, all.stream().map(LaneInfo::id).toList(), born, reason, timeMillis);
+    }
+  }
 
   /** The other log has opened the children in this reservation. */
   @Tag(5)

@@ -22,6 +22,17 @@ public final class Lane {
    * @param knownVersion its ancestors' logs had adopted this version of the catalog
    */
   public record Birth(Optional<Seal.Kind> cause, long timeMillis, int knownId, long knownVersion) {
+    static final Birth NONE = new Birth(Optional.empty(), 0, 0, 0);
+
+    /** No earlier than either, and knowing all that either knows. */
+    Birth after(Birth other) {
+      return new Birth(
+          cause,
+          Math.max(timeMillis, other.timeMillis),
+          Math.max(knownId, other.knownId),
+          Math.max(knownVersion, other.knownVersion));
+    }
+
     Birth at(long millis) {
       return new Birth(cause, millis, knownId, knownVersion);
     }
@@ -42,6 +53,7 @@ public final class Lane {
   private final Sequences sequences;
   final Map<Integer, Cursor> cursors = new TreeMap<>();
   private Seal seal;
+  private boolean frozen;
   private long sealedUptimeMillis;
   private long lastStampMillis;
 
@@ -107,6 +119,15 @@ public final class Lane {
   void seal(Seal by, LogClock clock) {
     seal = by;
     sealedUptimeMillis = clock.uptimeMillis();
+  }
+
+  void setFrozen(boolean frozen) {
+    this.frozen = frozen;
+  }
+
+  /** Whether it takes no appends, because another log is deciding whether to merge it. */
+  public boolean isFrozen() {
+    return frozen;
   }
 
   public long id() {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -15,7 +16,7 @@ import java.util.TreeMap;
  */
 public final class LaneIds {
   /** IDs set aside for the children of another log's seal. Its own ID is the first of them. */
-  public record Reservation(long id, int count, Command.Claim claim) {}
+  public record Reservation(long id, int count, Command.Claim claim, List<Long> frozen) {}
 
   private final int log;
   private final NavigableMap<Long, Reservation> reservations = new TreeMap<>();
@@ -45,14 +46,15 @@ public final class LaneIds {
 
   long reserve(Command.Reserve reserve) {
     long first = Ids.of(lastNumber + 2, log);
-    lastNumber += 2L * reserve.count();
-    reservations.put(first, new Reservation(first, reserve.count(), reserve.claim()));
+    int count = Math.max(1, reserve.count()); // One for its own name.
+    lastNumber += 2L * count;
+    reservations.put(first, new Reservation(first, count, reserve.claim(), reserve.freeze()));
     return first;
   }
 
-  /** False if it was used up before. */
-  boolean useUp(long reservation) {
-    return reservations.remove(reservation) != null;
+  /** Empty if it was used up before. */
+  Optional<Reservation> useUp(long reservation) {
+    return Optional.ofNullable(reservations.remove(reservation));
   }
 
   /** Whether the ID has been used, or can no longer be. */

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -100,6 +101,7 @@ public final class Lanes {
       long id = lane.info().id();
       lanes.put(id, new Lane(lane, seals.get(id), sequencesOf(lane.info().topic())));
     }
+    image.reservations.forEach(it -> present(it.frozen()).forEach(lane -> lane.setFrozen(true)));
     image.openings.forEach(open -> openings.put(open.reservation(), open));
   }
 
@@ -156,8 +158,8 @@ public final class Lanes {
               int at,
               int length) {
             Lane lane = lanes.get(id);
-            if (lane == null || lane.isSealed()) {
-              outcomes.onAppend(Verdict.ENDED);
+            if (!isWritable(lane)) {
+              outcomes.onAppend(lane != null && lane.isFrozen() ? Verdict.FROZEN : Verdict.ENDED);
               return;
             }
             long producer = Records.producer(frame, at);
@@ -191,7 +193,7 @@ public final class Lanes {
     shape += isProgress(command) ? 0 : 1;
     switch (command) {
       case Command.Reserve reserve -> {
-        return ids.reserve(reserve);
+        return reserve(reserve);
       }
       case Command.SealLanes seal -> {
         return seal(seal);
@@ -292,57 +294,73 @@ public final class Lanes {
     }
   }
 
-  private void open(Command.Open open) {
-    if (ids.useUp(open.reservation())) {
-      // Time runs on through lineage, so that a group that starts at a time meets no gap.
-      clock = clock.noEarlierThan(open.birth().timeMillis());
-      open.children().forEach(child -> openLane(child, open.birth().at(clock.timeMillis())));
+  private static boolean isWritable(Lane lane) {
+    return lane != null && !lane.isSealed() && !lane.isFrozen();
+  }
+
+  /** Leaves out those whose topic has been deleted. */
+  private List<Lane> present(List<Long> laneIds) {
+    return laneIds.stream().map(lanes::get).filter(Objects::nonNull).toList();
+  }
+
+  private long reserve(Command.Reserve reserve) {
+    if (!reserve.freeze().stream().map(lanes::get).allMatch(Lanes::isWritable)) {
+      return 0;
     }
+    present(reserve.freeze()).forEach(lane -> lane.setFrozen(true));
+    return ids.reserve(reserve);
+  }
+
+  private void open(Command.Open open) {
+    ids.useUp(open.reservation()).ifPresent(reserved -> open(open, present(reserved.frozen())));
+  }
+
+  private void open(Command.Open open, List<Lane> frozen) {
+    // Time runs on through lineage, so that a group that starts at a time meets no gap.
+    clock = clock.noEarlierThan(open.birth().timeMillis());
+    frozen.forEach(lane -> lane.setFrozen(false));
+    open.seal().ifPresent(seal -> end(frozen, seal));
+    open.children().forEach(child -> openLane(child, open.birth().at(clock.timeMillis())));
   }
 
   private long seal(Command.SealLanes command) {
     List<Lane> parents = command.parents().stream().map(lanes::get).toList();
-    if (parents.stream().anyMatch(parent -> parent == null || parent.isSealed())) {
+    if (!parents.stream().allMatch(Lanes::isWritable)) {
       return 0;
     }
-    checkTiling(parents, command.children());
+    Lane.Birth birth = command.birthAfter(birthAfter(parents, command.kind()));
+    clock = clock.noEarlierThan(birth.timeMillis());
     List<Command.Child> children = command.children().stream().map(this::numbered).toList();
-    Seal seal =
-        new Seal(
-            command.kind(),
-            command.parents(),
-            children.stream().map(Command.Child::lane).toList(),
-            command.reason(),
-            clock.timeMillis());
-    Lane.Birth birth = birthAfter(parents, seal.kind());
-    parents.forEach(parent -> parent.seal(seal, clock));
-    changedLanes.addAll(command.parents());
+    Seal seal = command.toSeal(parents, children, clock.timeMillis());
+    end(parents, seal);
     inLog(children, log).forEach(child -> openLane(child, birth));
+    Optional<Seal> ofFrozen = Optional.of(seal).filter(_ -> !command.frozen().isEmpty());
     for (long reservation : command.reservations()) {
-      openings.put(
-          reservation,
-          new Command.Open(reservation, inLog(children, Ids.logOf(reservation)), birth));
+      List<Command.Child> theirs = inLog(children, Ids.logOf(reservation));
+      openings.put(reservation, new Command.Open(reservation, theirs, birth, ofFrozen));
     }
     return seal.children().getFirst().id();
   }
 
-  private Lane.Birth birthAfter(List<Lane> parents, Seal.Kind cause) {
-    int knownId = catalog.lastId();
-    long knownVersion = catalog.version();
+  private void end(List<Lane> parents, Seal seal) {
     for (Lane parent : parents) {
-      knownId = Math.max(knownId, parent.birth().knownId());
-      knownVersion = Math.max(knownVersion, parent.birth().knownVersion());
+      check(seal.parents().contains(parent.id()), "a lane's seal names it");
+      parent.seal(seal, clock);
+      changedLanes.add(parent.id());
     }
-    return new Lane.Birth(Optional.of(cause), clock.timeMillis(), knownId, knownVersion);
   }
 
-  private static void checkTiling(List<Lane> parents, List<Command.Child> children) {
-    List<Range> ranges = parents.stream().map(parent -> parent.info().range()).toList();
-    Range whole = new Range(ranges.getFirst().start(), ranges.getLast().end());
-    check(whole.isTiledBy(ranges), "parents are adjacent");
-    check(
-        whole.isTiledBy(children.stream().map(child -> child.lane().range()).toList()),
-        "children cover their parents");
+  private Lane.Birth birthAfter(List<Lane> parents, Seal.Kind cause) {
+    Lane.Birth now =
+        new Lane.Birth(Optional.of(cause), clock.timeMillis(), catalog.lastId(), catalog.version());
+    return parents.stream().map(Lane::birth).reduce(now, Lane.Birth::after);
+  }
+
+  /** What the log that decides a merge must know of the lanes that are frozen for it. */
+  public Command.Frozen frozen(List<Long> laneIds) {
+    List<Lane> frozen = present(laneIds);
+    return new Command.Frozen(
+        frozen.stream().map(Lane::info).toList(), birthAfter(frozen, Seal.Kind.MERGE));
   }
 
   private static List<Command.Child> inLog(List<Command.Child> children, int log) {

@@ -6,6 +6,8 @@ public enum Verdict {
   ALREADY_SAVED,
   /** Its lane is sealed, or gone. */
   ENDED,
+  /** Its lane is waiting for another log to commit a merge, or call it off. */
+  FROZEN,
   OUT_OF_ORDER,
   TOO_OLD
 }

@@ -72,11 +72,12 @@ public final class Housekeeper {
     }
   }
 
-  /** Whether the directory has heard of every seal in this log. */
+  /** Whether the directory has heard of every seal in this log. A frozen lane may have one. */
   public boolean areSealsKnown() {
     Lineage lineage = term.directory().lineage();
     return term.lanes().all().stream()
-        .allMatch(lane -> !lane.isSealed() || lineage.sealOf(lane.id()).isPresent());
+        .allMatch(
+            lane -> !(lane.isSealed() || lane.isFrozen()) || lineage.sealOf(lane.id()).isPresent());
   }
 
   /** What this log knows that the directory does not. */

@@ -123,6 +123,8 @@ final class Leader {
     switch (message) {
       case PeerMessage.Reserve reserve -> planner.reservations().onReserve(reserve);
       case PeerMessage.Reserved reserved -> planner.sealer().onReserved(reserved);
+      case PeerMessage.Declined declined -> planner.sealer().onDeclined(declined);
+      case PeerMessage.Mergeable mergeable -> planner.onMergeable(mergeable);
       case PeerMessage.Open open -> planner.reservations().onOpen(from, open);
       case PeerMessage.Opened opened -> planner.sealer().onOpened(opened);
       case PeerMessage.Rehome rehome -> planner.rehome(rehome.lane(), rehome.toLog());

@@ -47,6 +47,8 @@ record Heat(Meter meter, double perMessage, double perByte) {
   private static final double CLIFF_LIMIT = 2.5;
   private static final int CLIFF_MESSAGES = 1_000;
 
+  static final int LATELY_STEPS = 200;
+
   private static final int SLOPE_STEPS = 5;
 
   /** A slow lane has too few messages in the shorter span to show a ramp. */
@@ -251,7 +253,11 @@ record Heat(Meter meter, double perMessage, double perByte) {
 
   /** Over the last two seconds. */
   double lately() {
-    int steps = Math.clamp(meter.age(), 1, 200);
+    return latest(LATELY_STEPS);
+  }
+
+  double latest(int mostSteps) {
+    int steps = Math.clamp(meter.age(), 1, mostSteps);
     return Math.max(over(0, steps), meter.savedInFact(steps) * perMessage / seconds(steps));
   }
 

@@ -68,8 +68,8 @@ public final class ManualSeals {
           when lanes.size() > 1
               && lanes.size() <= Limits.MERGE_LANES
               && IntStream.range(1, lanes.size())
-                  .allMatch(i -> Merges.adjoins(lanes.get(i - 1), lanes.get(i))) ->
-          Optional.of(merges.merge(lanes, reason));
+                  .allMatch(i -> MergeRows.adjoins(lanes.get(i - 1).info(), lanes.get(i).info())) ->
+          Optional.of(merges.mergeByHand(lanes, reason));
       default -> Optional.empty();
     };
   }

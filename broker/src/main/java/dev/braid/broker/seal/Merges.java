@@ -1,44 +1,50 @@
 package dev.braid.broker.seal;
 
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.PeerMessage.QuietLane;
 import dev.braid.broker.group.Feeds;
 import dev.braid.broker.lane.Lane;
-import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lead.Term;
-import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.function.DoublePredicate;
 import java.util.stream.Collectors;
 
 /**
- * Decides when lanes merge back. The quiet descendants of a starting lane first move to its home
- * log; there, adjacent ones are sealed together. So no step needs two logs to agree, and no merge
- * goes beyond the starting lanes.
+ * Decides when lanes merge back. Every log tells a lane's home log once it has been quiet for long
+ * enough, and the home log merges adjacent ones in one seal, wherever they are ({@link MergeRows}).
+ *
+ * <p>That freezes the other logs' lanes for two commits. So a lane of several keys, whose latency
+ * is promised, moves home instead.
  */
 final class Merges {
   private static final double IDLE = 0.1;
 
   /** The most heat that a merged lane may start with: well short of a split. */
-  private static final double MERGED = 0.35;
+  static final double MERGED = 0.35;
 
   /** A lane that was quiet enough to move or merge need not prove it at length again. */
   private static final int SHORT_WAIT_SHARE = 10;
 
   private static final int FEW_LANES = 8;
 
+  /** A merge looks back this far at the last moment, in case a sale has just begun. */
+  private static final int NOW_STEPS = 10;
+
   /** When a lane was last above each of the two heats. */
   private static final class Calm {
     long idleSince;
     long calmSince;
     double heat;
+    long costNanos;
     boolean stirred;
     boolean waitsForGroup;
     long moveAt = Long.MIN_VALUE;
@@ -48,6 +54,7 @@ final class Merges {
   private final Meters meters;
   private final Feeds feeds;
   private final Map<Long, Calm> calms = new HashMap<>();
+  private final MergeRows rows = new MergeRows();
 
   Merges(Term term, Meters meters, Feeds feeds) {
     this.term = term;
@@ -55,39 +62,76 @@ final class Merges {
     this.feeds = feeds;
   }
 
-  /** The moves and merges that are due among these open lanes. */
-  List<Plan> due(List<Lane> open) {
-    List<Lane> fragments =
-        open.stream()
-            .filter(lane -> !isWhole(lane) || !isHome(lane))
-            .sorted(
-                Comparator.<Lane>comparingInt(lane -> lane.info().topic())
-                    .thenComparingLong(lane -> lane.info().range().start()))
-            .toList();
+  /**
+   * The moves and merges that are due.
+   *
+   * @param hasRoom asks this log to take so many more messages a second
+   */
+  List<Plan> due(List<Lane> open, DoublePredicate hasRoom) {
+    List<Lane> fragments = open.stream().filter(lane -> !isWhole(lane) || !isHome(lane)).toList();
     calms.keySet().retainAll(fragments.stream().map(Lane::id).collect(Collectors.toSet()));
     fragments.forEach(this::observe);
     List<Plan> plans = new ArrayList<>();
+    List<QuietLane> here = new ArrayList<>();
+    Map<Integer, List<QuietLane>> byHome = new TreeMap<>();
     for (Lane lane : fragments) {
       Calm calm = calms.get(lane.id());
-      if (!isHome(lane)
-          && term.nanos() >= calm.moveAt
-          && (isReady(lane, calm.idleSince)
-              || (isReady(lane, calm.calmSince) && isLeftOver(lane)))) {
-        // Its home may have no room.
-        calm.moveAt = term.nanos() + quietNanos(lane) / SHORT_WAIT_SHARE;
-        plans.add(move(lane, lane.info().origin().homeLog(), "quiet, so going home to merge"));
+      int home = lane.info().origin().homeLog();
+      if (!isReady(lane, calm.calmSince)) {
+        continue;
+      } else if (isHome(lane)) {
+        here.add(describe(lane));
+      } else if (lane.info().range().isWithinOneKey()) {
+        byHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(describe(lane));
+      } else if (term.nanos() >= calm.moveAt
+          && (isReady(lane, calm.idleSince) || isLeftOver(lane))) {
+        calm.moveAt = term.nanos() + retryNanos(); // Its home may have no room.
+        plans.add(move(lane, home, "quiet, so going home to merge"));
       }
     }
-    List<List<Lane>> whole =
-        rows(fragments, lane -> isReady(lane, calms.get(lane.id()).calmSince)).stream()
-            .filter(row -> rangeOf(row).equals(row.getFirst().info().origin().root()))
-            .toList();
-    List<List<Lane>> rows =
-        whole.isEmpty()
-            ? rows(fragments, lane -> isReady(lane, calms.get(lane.id()).idleSince))
-            : whole;
-    rows.forEach(row -> plans.add(merge(row, "quiet")));
+    byHome.forEach(
+        (home, lanes) -> term.node().peers().sendToLeader(new PeerMessage.Mergeable(home, lanes)));
+    for (List<QuietLane> row : rows.due(here, term.nanos(), retryNanos())) {
+      double arriving =
+          row.stream()
+              .filter(it -> it.lane().log() != term.log())
+              .mapToDouble(QuietLane::messagesPerSecond)
+              .sum();
+      double rate = row.stream().mapToDouble(QuietLane::messagesPerSecond).sum();
+      Plan plan =
+          merge(row.stream().map(QuietLane::lane).toList(), rate, Plan.Urgency.IF_QUIET, "quiet");
+      if (plan.leaving() > 0 || plan.remoteParents().isEmpty() || hasRoom.test(arriving)) {
+        plans.add(plan);
+      }
+    }
     return plans;
+  }
+
+  void onMergeable(PeerMessage.Mergeable mergeable) {
+    rows.onReported(mergeable.lanes(), term.nanos());
+  }
+
+  private QuietLane describe(Lane lane) {
+    Calm calm = calms.get(lane.id());
+    return new QuietLane(
+        lane.info(),
+        calm.heat,
+        meters.messagesPerSecond(lane),
+        (double) (term.nanos() - calm.idleSince) / waitNanos(lane),
+        lane.cursors().stream().mapToInt(it -> it.parking().subKeys().size()).max().orElse(0));
+  }
+
+  /** Whether what was reported of it still holds. */
+  boolean mayFreeze(long id) {
+    Lane lane = term.lanes().get(id);
+    return lane != null && calms.containsKey(id) && isReady(lane, calms.get(id).calmSince);
+  }
+
+  double heatNow(List<Lane> lanes) {
+    return lanes.stream()
+        .filter(lane -> calms.containsKey(lane.id()))
+        .mapToDouble(lane -> heatOf(lane, calms.get(lane.id()).costNanos, NOW_STEPS))
+        .sum();
   }
 
   private void observe(Lane lane) {
@@ -96,25 +140,33 @@ final class Merges {
     Calm calm = calms.computeIfAbsent(lane.id(), id -> new Calm());
     OptionalLong costNanos = feeds.mergeCostNanos(lane, Splits.MAX_EXTRA_LANES);
     calm.waitsForGroup = costNanos.isEmpty();
-    calm.heat =
-        Heat.of(
-                meters.of(lane),
-                costNanos.orElseGet(() -> feeds.readersOf(lane, false).costNanos()),
-                term.tuning())
-            .lately();
+    calm.costNanos = costNanos.orElseGet(() -> feeds.readersOf(lane, false).costNanos());
+    calm.heat = heatOf(lane, calm.costNanos, Heat.LATELY_STEPS);
     calm.idleSince = fresh || calm.heat > IDLE ? now : calm.idleSince;
     calm.calmSince = fresh || calm.heat > MERGED ? now : calm.calmSince;
     calm.stirred |= calm.heat > MERGED;
   }
 
+  private double heatOf(Lane lane, long costNanos, int steps) {
+    return Heat.of(meters.of(lane), costNanos, term.tuning()).latest(steps);
+  }
+
   private boolean isReady(Lane lane, long quietSince) {
-    boolean proven =
-        isHome(lane)
-            && !calms.get(lane.id()).stirred
-            && lane.birth().cause().filter(cause -> cause != Seal.Kind.SPLIT).isPresent();
-    return term.nanos() - quietSince >= quietNanos(lane) / (proven ? SHORT_WAIT_SHARE : 1)
+    return term.nanos() - quietSince >= waitNanos(lane)
         && !calms.get(lane.id()).waitsForGroup
         && isAutomatic(lane);
+  }
+
+  private long waitNanos(Lane lane) {
+    Seal.Kind cause = lane.birth().cause().orElse(Seal.Kind.SPLIT);
+    boolean proven =
+        !calms.get(lane.id()).stirred
+            && (cause == Seal.Kind.MERGE || (cause == Seal.Kind.MOVE && isHome(lane)));
+    return quietNanos(lane) / (proven ? SHORT_WAIT_SHARE : 1);
+  }
+
+  private long retryNanos() {
+    return term.tuning().mergeQuietMillis() * Clock.MILLISECOND / SHORT_WAIT_SHARE;
   }
 
   private long quietNanos(Lane lane) {
@@ -136,9 +188,6 @@ final class Merges {
    */
   private boolean isLeftOver(Lane lane) {
     LaneInfo info = lane.info();
-    if (info.range().isWithinOneKey()) {
-      return false;
-    }
     List<LaneInfo> family =
         term.directory().lineage().openLanes(info.topic()).stream()
             .filter(other -> other.origin().root().equals(info.origin().root()))
@@ -153,50 +202,6 @@ final class Merges {
 
   private boolean isHome(Lane lane) {
     return lane.info().origin().homeLog() == term.log();
-  }
-
-  /**
-   * The rows of two or more adjacent lanes at home that pass the test, each as long as its heat
-   * allows.
-   */
-  private List<List<Lane>> rows(List<Lane> fragments, Predicate<Lane> test) {
-    List<List<Lane>> rows = new ArrayList<>();
-    double heat = 0;
-    int parked = 0;
-    for (Lane lane : fragments) {
-      if (isHome(lane) && test.test(lane)) {
-        heat += calms.get(lane.id()).heat;
-        parked += mostParked(lane);
-        if (rows.isEmpty()
-            || heat > MERGED
-            || rows.getLast().size() == Limits.MERGE_LANES
-            || parked > Parking.MAX_SUB_KEYS
-            || !adjoins(rows.getLast().getLast(), lane)) {
-          rows.add(new ArrayList<>());
-          parked = mostParked(lane);
-          heat = calms.get(lane.id()).heat;
-        }
-        rows.getLast().add(lane);
-      }
-    }
-    rows.removeIf(row -> row.size() < 2);
-    return rows;
-  }
-
-  private static int mostParked(Lane lane) {
-    return lane.cursors().stream().mapToInt(it -> it.parking().subKeys().size()).max().orElse(0);
-  }
-
-  static boolean adjoins(Lane left, Lane right) {
-    LaneInfo a = left.info();
-    LaneInfo b = right.info();
-    return a.topic() == b.topic()
-        && a.range().end() == b.range().start()
-        && a.origin().root().equals(b.origin().root());
-  }
-
-  private static Range rangeOf(List<Lane> row) {
-    return new Range(row.getFirst().info().range().start(), row.getLast().info().range().end());
   }
 
   /** A whole starting lane that moves takes its home with it. */
@@ -215,6 +220,7 @@ final class Merges {
     return new Plan(
         Seal.Kind.MOVE,
         List.of(lane),
+        List.of(),
         List.of(piece),
         new LaneInfo.Origin(origin.root(), home, origin.depth(), origin.quietMillis()),
         List.of(log),
@@ -222,27 +228,34 @@ final class Merges {
         reason);
   }
 
-  Plan merge(List<Lane> row, String reason) {
-    LaneInfo.Origin first = row.getFirst().info().origin();
-    boolean whole = rangeOf(row).equals(first.root());
-    int depth =
-        whole
-            ? 0
-            : Math.max(
-                1,
-                row.stream().mapToInt(lane -> lane.info().origin().depth()).max().orElseThrow()
-                    - 1);
+  Plan mergeByHand(List<Lane> row, String reason) {
+    return merge(row.stream().map(Lane::info).toList(), 0, Plan.Urgency.URGENT, reason);
+  }
+
+  /**
+   * A whole starting lane is born at home. Any other takes the place of one of its parents, so a
+   * key that is still busy stays spread over its brokers.
+   */
+  private Plan merge(List<LaneInfo> row, double rate, Plan.Urgency urgency, String reason) {
+    LaneInfo.Origin first = row.getFirst().origin();
+    Range range = new Range(row.getFirst().range().start(), row.getLast().range().end());
+    boolean whole = range.equals(first.root());
+    int deepest = row.stream().mapToInt(lane -> lane.origin().depth()).max().orElseThrow();
     long quietMillis =
-        row.stream().mapToLong(lane -> lane.info().origin().quietMillis()).max().orElseThrow();
-    LaneInfo.Origin origin =
-        new LaneInfo.Origin(first.root(), whole ? term.log() : first.homeLog(), depth, quietMillis);
+        row.stream().mapToLong(lane -> lane.origin().quietMillis()).max().orElseThrow();
+    List<Lane> local = row.stream().flatMap(lane -> term.lanes().find(lane.id()).stream()).toList();
+    List<LaneInfo> remote = row.stream().filter(lane -> lane.log() != term.log()).toList();
     return new Plan(
         Seal.Kind.MERGE,
-        row,
-        List.of(new Plan.Piece(rangeOf(row), 0, true)),
-        origin,
-        List.of(),
-        Plan.Urgency.URGENT,
+        local,
+        remote,
+        List.of(new Plan.Piece(range, rate, whole || !local.isEmpty())),
+        whole
+            ? new LaneInfo.Origin(first.root(), term.log(), 0, quietMillis)
+            : new LaneInfo.Origin(
+                first.root(), first.homeLog(), Math.max(1, deepest - 1), quietMillis),
+        remote.stream().map(LaneInfo::log).distinct().toList(),
+        urgency,
         reason);
   }
 }

@@ -4,12 +4,21 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** A seal that has been decided on, before its children have logs or IDs. */
+/**
+ * A seal that has been decided on, before its children have logs or IDs.
+ *
+ * @param parents those of this log
+ * @param remoteParents those of other logs, which must freeze them first. Only a merge has any
+ * @param candidates the logs to ask for reservations
+ */
 record Plan(
     Seal.Kind kind,
     List<Lane> parents,
+    List<LaneInfo> remoteParents,
     List<Plan.Piece> pieces,
     LaneInfo.Origin origin,
     List<Integer> candidates,
@@ -21,7 +30,9 @@ record Plan(
     URGENT,
     EARLY,
     /** It is called off unless a log that is keeping up answers. */
-    IF_ROOM
+    IF_ROOM,
+    /** It is called off unless every log answers, and the parents are still quiet. */
+    IF_QUIET
   }
 
   /**
@@ -35,8 +46,22 @@ record Plan(
     return new Range(pieces.getFirst().range().start(), pieces.getLast().range().end());
   }
 
+  private Stream<LaneInfo> allParents() {
+    return Stream.concat(parents.stream().map(Lane::info), remoteParents.stream())
+        .sorted(Comparator.comparingLong(lane -> lane.range().start()));
+  }
+
   List<Long> parentIds() {
-    return parents.stream().map(Lane::id).toList();
+    return allParents().map(LaneInfo::id).toList();
+  }
+
+  List<Long> parentsIn(int log) {
+    return allParents().filter(lane -> lane.log() == log).map(LaneInfo::id).toList();
+  }
+
+  /** How many children that log may be given. A merged lane can only go to the first. */
+  int childrenFor(int log) {
+    return kind == Seal.Kind.MERGE && log != candidates.getFirst() ? 0 : leaving();
   }
 
   int leaving() {
@@ -48,8 +73,8 @@ record Plan(
   }
 
   LaneInfo child(long id, Piece piece) {
-    int epoch = parents.stream().mapToInt(parent -> parent.info().epoch()).max().orElseThrow() + 1;
-    return new LaneInfo(
-        id, parents.getFirst().info().topic(), piece.range(), epoch, parentIds(), origin);
+    int epoch = allParents().mapToInt(LaneInfo::epoch).max().orElseThrow() + 1;
+    int topic = allParents().findFirst().orElseThrow().topic();
+    return new LaneInfo(id, topic, piece.range(), epoch, parentIds(), origin);
   }
 }

@@ -2,41 +2,65 @@ package dev.braid.broker.seal;
 
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.LaneIds;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.port.Clock;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
  * The other side of a {@link Sealer}: it reserves IDs in this log for another's children, and then
- * opens them.
+ * opens them. For a merge it also freezes the parents that are here.
  */
 public final class Reservations {
   /** A reservation whose claimant has lost the lead ends only when the next leader hears of it. */
   private static final long REMIND_NANOS = Clock.SECOND;
 
+  /** Sooner for frozen lanes, since sends are waiting. */
+  private static final long REMIND_FROZEN_NANOS = 100 * Clock.MILLISECOND;
+
   private final Term term;
+  private final Merges merges;
   private final MoveAdmission moveAdmission;
   private final Supplier<PeerMessage.Load> load;
-  private long remindAt;
+  private long remindedAt;
 
-  Reservations(Term term, MoveAdmission moveAdmission, Supplier<PeerMessage.Load> load) {
+  Reservations(
+      Term term, Merges merges, MoveAdmission moveAdmission, Supplier<PeerMessage.Load> load) {
     this.term = term;
+    this.merges = merges;
     this.moveAdmission = moveAdmission;
     this.load = load;
+    this.remindedAt = term.nanos() - REMIND_NANOS;
   }
 
   public void onReserve(PeerMessage.Reserve reserve) {
     // Until the controller knows that a log has formed, it may found it afresh.
     boolean known = term.directory().log(term.log()).filter(log -> log.term() > 0).isPresent();
+    Command.Reserve command = reserve.command();
+    boolean optional = reserve.kind() != Seal.Kind.SPLIT && command.count() > 0;
     if (known
         && !term.node().isDiskFull()
-        && (reserve.kind() != Seal.Kind.MOVE || moveAdmission.admit(reserve.messagesPerSecond()))) {
-      term.proposals()
-          .hurry(
-              reserve.command(),
-              reservation -> tellClaimant(reserve.command().claim(), reservation));
+        && command.freeze().stream().allMatch(merges::mayFreeze)
+        && (!optional || moveAdmission.admit(reserve.messagesPerSecond()))) {
+      term.proposals().hurry(command, reservation -> onReserved(command, reservation));
+    } else if (reserve.kind() == Seal.Kind.MERGE) {
+      decline(command.claim());
     }
+  }
+
+  private void onReserved(Command.Reserve command, long reservation) {
+    if (reservation == 0) {
+      decline(command.claim());
+    } else {
+      tellClaimant(command.claim(), reservation, command.freeze());
+    }
+  }
+
+  private void decline(Command.Claim claim) {
+    term.node().peers().sendToLeader(new PeerMessage.Declined(claim.log(), claim));
   }
 
   public void onOpen(int from, PeerMessage.Open open) {
@@ -51,18 +75,24 @@ public final class Reservations {
                         new PeerMessage.Opened(open.fromLog(), open.command().reservation())));
   }
 
-  private void tellClaimant(Command.Claim claim, long reservation) {
+  private void tellClaimant(Command.Claim claim, long reservation, List<Long> frozen) {
+    double heat =
+        merges.heatNow(frozen.stream().flatMap(id -> term.lanes().find(id).stream()).toList());
     term.node()
         .peers()
-        .sendToLeader(new PeerMessage.Reserved(claim.log(), claim, reservation, load.get()));
+        .sendToLeader(
+            new PeerMessage.Reserved(
+                claim.log(), claim, reservation, load.get(), term.lanes().frozen(frozen), heat));
   }
 
   void tick(long now) {
-    if (now >= remindAt) {
-      remindAt = now + REMIND_NANOS;
-      term.lanes()
-          .reservations()
-          .forEach(reservation -> tellClaimant(reservation.claim(), reservation.id()));
+    Collection<LaneIds.Reservation> reservations = term.lanes().reservations();
+    boolean anyFrozen = reservations.stream().anyMatch(it -> !it.frozen().isEmpty());
+    if (reservations.isEmpty()) {
+      remindedAt = now;
+    } else if (now - remindedAt >= (anyFrozen ? REMIND_FROZEN_NANOS : REMIND_NANOS)) {
+      remindedAt = now;
+      reservations.forEach(it -> tellClaimant(it.claim(), it.id(), it.frozen()));
     }
   }
 }

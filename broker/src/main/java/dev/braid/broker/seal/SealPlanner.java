@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /** Watches a log's open lanes, and seals those that should split, move or merge. */
 public final class SealPlanner {
-  private static final long BEAT_NANOS = Strain.BEAT_STEPS * Meter.STEP_NANOS;
+  static final long BEAT_NANOS = Strain.BEAT_STEPS * Meter.STEP_NANOS;
 
   /**
    * The unread work that a flooded lane admits. Its lane-mates' children will wait for all of it.
@@ -46,8 +46,8 @@ public final class SealPlanner {
     this.merges = new Merges(term, meters, feeds);
     this.shedder = new LoadShedder(term, meters, splits, merges, quietestLogs);
     this.moveAdmission = new MoveAdmission(term, meters.strain(), this::messagesPerSecond);
-    this.sealer = new Sealer(term, feeds, meters, this::messagesPerSecond, onSealed);
-    this.reservations = new Reservations(term, moveAdmission, this::load);
+    this.sealer = new Sealer(term, feeds, meters, merges, this::messagesPerSecond, onSealed);
+    this.reservations = new Reservations(term, merges, moveAdmission, this::load);
     this.manualSeals = new ManualSeals(term, splits, merges, sealer);
   }
 
@@ -99,8 +99,12 @@ public final class SealPlanner {
       if (meters.strain().isStrained()) {
         relieve();
       }
-      begin(merges.due(open()));
+      begin(merges.due(open(), moveAdmission::admit));
     }
+  }
+
+  public void onMergeable(PeerMessage.Mergeable mergeable) {
+    merges.onMergeable(mergeable);
   }
 
   private void relieve() {

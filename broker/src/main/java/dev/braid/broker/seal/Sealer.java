@@ -11,6 +11,7 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Only the seal decides anything. Whoever leads this log later resends the opens that the seal
  * recorded; and a reservation that no seal recorded is cancelled when its holder asks again.
+ *
+ * <p>For a merge across logs this is two-phase commit with presumed abort. A reservation also
+ * freezes its log's parents, and opening it seals them.
  */
 public final class Sealer {
   private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
@@ -65,6 +69,7 @@ public final class Sealer {
   private final Term term;
   private final Feeds feeds;
   private final Meters meters;
+  private final Merges merges;
   private final DoubleSupplier logMessagesPerSecond;
   private final Runnable onSealed;
   private final Map<Long, Attempt> attempts = new TreeMap<>();
@@ -76,23 +81,25 @@ public final class Sealer {
       Term term,
       Feeds feeds,
       Meters meters,
+      Merges merges,
       DoubleSupplier logMessagesPerSecond,
       Runnable onSealed) {
     this.term = term;
     this.feeds = feeds;
     this.meters = meters;
+    this.merges = merges;
     this.logMessagesPerSecond = logMessagesPerSecond;
     this.onSealed = onSealed;
   }
 
   public boolean isSealing(Lane lane) {
-    return byParent.containsKey(lane.id());
+    return lane.isFrozen() || byParent.containsKey(lane.id());
   }
 
-  /** Whether the lane's seal is on its way through the log, so that nothing more can get in. */
+  /** Whether the lane is frozen, or its seal is in the log, so that nothing more can get in. */
   public boolean isClosing(Lane lane) {
     Attempt attempt = byParent.get(lane.id());
-    return attempt != null && attempt.proposed;
+    return lane.isFrozen() || (attempt != null && attempt.proposed);
   }
 
   /**
@@ -104,8 +111,8 @@ public final class Sealer {
         new Attempt(plan, new Command.Claim(term.log(), term.number(), ++lastAttempt), done);
     attempts.put(lastAttempt, attempt);
     plan.parents().forEach(parent -> byParent.put(parent.id(), attempt));
-    Command.Reserve reserve = new Command.Reserve(attempt.claim, plan.leaving());
     for (int log : plan.candidates()) {
+      var reserve = new Command.Reserve(attempt.claim, plan.childrenFor(log), plan.parentsIn(log));
       term.node()
           .peers()
           .sendToLeader(
@@ -117,12 +124,16 @@ public final class Sealer {
         plan.parentIds(),
         plan.range(),
         plan.reason());
-    // A split that is early can wait: a sale that lands on half the brokers stays there.
-    int half =
-        plan.urgency() == Plan.Urgency.URGENT ? (plan.candidates().size() + 1) / 2 : attempt.enough;
-    int oneEach = plan.candidates().size() > plan.leaving() ? plan.leaving() : half;
-    term.schedule(PROMPT_NANOS, () -> settleFor(attempt, oneEach));
-    term.schedule(DIALLED_NANOS, () -> settleFor(attempt, half));
+    if (plan.kind() != Seal.Kind.MERGE) {
+      // A split that is early can wait: a sale that lands on half the brokers stays there.
+      int half =
+          plan.urgency() == Plan.Urgency.URGENT
+              ? (plan.candidates().size() + 1) / 2
+              : attempt.enough;
+      int oneEach = plan.candidates().size() > plan.leaving() ? plan.leaving() : half;
+      term.schedule(PROMPT_NANOS, () -> settleFor(attempt, oneEach));
+      term.schedule(DIALLED_NANOS, () -> settleFor(attempt, half));
+    }
     term.schedule(patienceNanos(plan), () -> settleFor(attempt, 0));
     settleFor(attempt, attempt.enough);
   }
@@ -142,6 +153,10 @@ public final class Sealer {
     Plan plan = attempt.plan;
     if (attempt.answers.size() < plan.candidates().size()) {
       term.mark("seal.reservation_late");
+    }
+    if (plan.kind() == Seal.Kind.MERGE) {
+      decideMerge(attempt);
+      return;
     }
     Map<Integer, Double> loads = new TreeMap<>();
     boolean optional = plan.urgency() == Plan.Urgency.IF_ROOM;
@@ -165,6 +180,37 @@ public final class Sealer {
                   .sum());
     }
     term.proposals().hurry(place(attempt, loads), child -> finish(attempt, child));
+  }
+
+  private void decideMerge(Attempt attempt) {
+    Plan plan = attempt.plan;
+    Collection<PeerMessage.Reserved> votes = attempt.answers.values();
+    double heat =
+        merges.heatNow(plan.parents())
+            + votes.stream().mapToDouble(PeerMessage.Reserved::heat).sum();
+    boolean allFrozen =
+        votes.stream().mapToInt(it -> it.frozen().lanes().size()).sum()
+            == plan.remoteParents().size();
+    if (!allFrozen || (plan.urgency() == Plan.Urgency.IF_QUIET && heat > Merges.MERGED)) {
+      term.mark("seal.merge_called_off");
+      finish(attempt, 0);
+      return;
+    }
+    Plan.Piece piece = plan.pieces().getFirst();
+    long id = piece.stays() ? 0 : attempt.answers.get(plan.candidates().getFirst()).reservation();
+    List<Command.Reader> readers =
+        plan.parents().isEmpty()
+            ? List.of()
+            : feeds.readersFor(plan.parents().getFirst(), true, 0, 0);
+    var seal =
+        new Command.SealLanes(
+            plan.kind(),
+            plan.parentsIn(term.log()),
+            votes.stream().map(PeerMessage.Reserved::frozen).toList(),
+            List.of(new Command.Child(plan.child(id, piece), readers)),
+            votes.stream().map(PeerMessage.Reserved::reservation).toList(),
+            plan.reason());
+    term.proposals().hurry(seal, child -> finish(attempt, child));
   }
 
   /** Each child that leaves goes to the log that has least so far. */
@@ -194,7 +240,12 @@ public final class Sealer {
                   piece.range().start() + term.log())));
     }
     return new Command.SealLanes(
-        plan.kind(), plan.parentIds(), children, List.copyOf(used.keySet()), plan.reason());
+        plan.kind(),
+        plan.parentIds(),
+        List.of(),
+        children,
+        List.copyOf(used.keySet()),
+        plan.reason());
   }
 
   private void finish(Attempt attempt, long firstChild) {
@@ -204,9 +255,11 @@ public final class Sealer {
     if (firstChild != 0) {
       term.mark("seal." + attempt.plan.kind().name().toLowerCase(Locale.ROOT));
       List<Long> children =
-          attempt.plan.parents().getFirst().seal().orElseThrow().children().stream()
-              .map(LaneInfo::id)
-              .toList();
+          attempt.plan.pieces().size() == 1
+              ? List.of(firstChild)
+              : attempt.plan.parents().getFirst().seal().orElseThrow().children().stream()
+                  .map(LaneInfo::id)
+                  .toList();
       LOG.info(
           "sealed: kind={} lanes={} children={}",
           attempt.plan.kind(),
@@ -234,8 +287,7 @@ public final class Sealer {
     if (reserved.claim().term() > term.number()) {
       return;
     }
-    Attempt attempt =
-        reserved.claim().term() == term.number() ? attempts.get(reserved.claim().attempt()) : null;
+    Attempt attempt = attemptOf(reserved.claim());
     if (attempt == null) {
       term.mark("seal.reservation_resolved_late");
       resolve(reserved.reservation());
@@ -243,6 +295,18 @@ public final class Sealer {
       attempt.answers.putIfAbsent(Ids.logOf(reserved.reservation()), reserved);
       settleFor(attempt, attempt.enough);
     }
+  }
+
+  public void onDeclined(PeerMessage.Declined declined) {
+    Attempt attempt = attemptOf(declined.claim());
+    if (attempt != null) {
+      settleFor(attempt, 0);
+    }
+  }
+
+  /** Null unless it is under way. */
+  private Attempt attemptOf(Command.Claim claim) {
+    return claim.term() == term.number() ? attempts.get(claim.attempt()) : null;
   }
 
   public void onOpened(PeerMessage.Opened opened) {

@@ -182,6 +182,7 @@ final class Splits {
         new Plan(
             Seal.Kind.SPLIT,
             List.of(lane),
+            List.of(),
             children,
             inherited,
             candidates(pieces.size() - staying.size()),

@@ -372,7 +372,8 @@ public final class ProducerCore implements Link.Listener {
       Outbox outbox = outboxes.get(ended.lane());
       if (outbox == null) {
         map.replace(ended.lane(), moved.successors().lanes());
-      } else if (!stopIfCloned(outbox, ended.next(), ended.digest())
+      } else if (ended.next() != Reply.Moved.Ended.UNSETTLED
+          && !stopIfCloned(outbox, ended.next(), ended.digest())
           && !outbox.isInDoubtBefore(moved.forgottenBeforeMillis())
           && map.replace(ended.lane(), moved.successors().lanes())) {
         outbox.saveBelow(ended.next());

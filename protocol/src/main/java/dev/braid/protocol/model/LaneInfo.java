@@ -9,7 +9,7 @@ public record LaneInfo(
    * What a lane inherits, and needs in order to merge back.
    *
    * @param root the range of the starting lane that it descends from
-   * @param homeLog where the lanes of that root gather to merge
+   * @param homeLog the log that merges the lanes of that root
    * @param depth the splits between that root and this lane
    * @param quietMillis how long it must be quiet before it merges
    */

@@ -96,6 +96,9 @@ public sealed interface Reply {
   @Tag(15)
   record Moved(List<Ended> lanes, long forgottenBeforeMillis, Routes successors) implements Reply {
     /** The producer's appends below {@code next} are saved, and no other will be. */
-    public record Ended(long lane, long next, int digest) {}
+    public record Ended(long lane, long next, int digest) {
+      /** As {@code next}: only the lane's own log can settle sends that are waiting for it. */
+      public static final long UNSETTLED = -1;
+    }
   }
 }

@@ -78,6 +78,13 @@ final class Loads {
     loads.put(
         "sale-during-merge",
         dice -> Load.of(MEDIUM, 600, 64, first, Sale.of(dice.nextDouble(30, 56), 2, 5_000, 3)));
+    loads.put("first-cliff", _ -> Load.of(MEDIUM, 600, 7, Sale.of(1, 0, 5_000, 2)));
+    loads.put(
+        "cliff-at-merge",
+        dice -> Load.of(MEDIUM, 600, 44, first, Sale.of(dice.nextDouble(36.5, 38.5), 0, 5_000, 2)));
+    loads.put(
+        "ramp-at-merge",
+        dice -> Load.of(MEDIUM, 600, 44, first, Sale.of(dice.nextDouble(36.5, 38.5), 1, 5_000, 2)));
     loads.put(
         "neighbour-during-merge",
         dice ->
