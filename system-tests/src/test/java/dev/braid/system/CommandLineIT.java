@@ -44,6 +44,7 @@ class CommandLineIT {
     braid.succeed("produce pay --key merchant-1", NUMBERS);
     lanesAreSplitAndMerged();
     groupsReadAndSeek();
+    aGroupPastItsLimitIsStopped();
     hotKeysAreSeen();
 
     assertThat(braid.json("cluster up --nodes 4").get("nodes").asInt()).isEqualTo(4);
@@ -62,8 +63,8 @@ class CommandLineIT {
 
   private void topicsAreCreatedAndChanged() {
     braid.text("topic create pay --lanes 1 --retention 7d");
-    braid.text("topic alter pay --splitting off --retention-bytes 2GiB");
-    assertThat(braid.text("topic list")).containsPattern("pay .* 7d or 2.0 GiB +off");
+    braid.text("topic alter pay --splitting off --retention-bytes 2GiB --quota 3GiB");
+    assertThat(braid.text("topic list")).containsPattern("pay .* 7d or 2.0 GiB +3.0 GiB +off");
   }
 
   private void lanesAreSplitAndMerged() {
@@ -94,6 +95,18 @@ class CommandLineIT {
     assertThat(braid.text("consume pay --group ledger --idle 1s")).isEmpty();
     braid.text("group delete pay ledger");
     assertThat(braid.fail(1, "group describe pay ledger", "")).contains("no group 'ledger'");
+  }
+
+  private void aGroupPastItsLimitIsStopped() {
+    braid.text("topic create brief --lanes 1 --retention 1s");
+    braid.text("consume brief --group reports --idle 1s");
+    braid.text("group limit brief reports --max-lag 2s");
+    braid.succeed("produce brief --key merchant-1", NUMBERS);
+    Wait.until(() -> assertThat(braid.text("group list brief")).containsPattern("overtaken +2s"));
+    assertThat(braid.fail(1, "consume brief --group reports --idle 1s", "")).contains("seek it");
+    braid.text("group seek brief reports --to end");
+    assertThat(braid.text("consume brief --group reports --idle 1s")).isEmpty();
+    braid.text("topic delete brief");
   }
 
   private void hotKeysAreSeen() throws Exception {
