@@ -41,6 +41,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Overload must not feed itself](overload.md)
 - [Merging](merging.md): one seal across logs, by two-phase commit
 - [A broker that is full, though no lane is](relief.md)
+- [Tenants](tenants.md): limits at the decoder, and a fair share of the loop
 
 **Evidence**
 - [Bugs](bugs.md), and how each was found

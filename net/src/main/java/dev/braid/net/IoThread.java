@@ -23,7 +23,10 @@ final class IoThread {
   private static final long MOST_OUTSTANDING_BYTES = 8 * OUTSTANDING_BYTES;
 
   /** What a frame costs beyond its bytes, so that tiny ones are bounded too. */
-  private static final int EVENT_BYTES = 96;
+  static final int EVENT_BYTES = 96;
+
+  /** With this much on the heap for this thread to write, none of its connections is writable. */
+  private static final long UNWRITTEN_BYTES = 16 << 20;
 
   private static final AttributeKey<Client> CLIENT = AttributeKey.valueOf("braid-client");
 
@@ -42,7 +45,11 @@ final class IoThread {
   private List<Runnable> events = new ArrayList<>();
   private long eventBytes;
 
+  /** Written only by this thread: the bytes of replies that it has taken off the heap. */
+  private final AtomicLong takenBytes = new AtomicLong();
+
   // Owned by the loop.
+  private long chargedBytes;
   private final Consumer<DirectWriter> resume = unused -> resume();
   private List<Consumer<DirectWriter>> posted = new ArrayList<>();
 
@@ -67,6 +74,36 @@ final class IoThread {
       loop.atEndOfTurn(this::sendPosted);
     }
     posted.add(task);
+  }
+
+  /**
+   * From the loop. Counts replies that are queued for this thread; negative if they are dropped.
+   */
+  void charge(long bytes) {
+    chargedBytes += bytes;
+  }
+
+  void onTaken(long bytes) {
+    takenBytes.setRelease(takenBytes.getPlain() + bytes);
+  }
+
+  /** From the loop. Once replies are off the heap, {@link SlowClients} bounds them. */
+  boolean hasRoom() {
+    return chargedBytes - takenBytes.get() < UNWRITTEN_BYTES;
+  }
+
+  PrincipalQueues.Queue queueOf(String principal) {
+    return inbox.principals.of(principal);
+  }
+
+  /** From the loop. Stops reading a socket, or starts again. */
+  void setThrottled(Channel socket, boolean throttled) {
+    post(
+        unused -> {
+          Client client = socket.attr(CLIENT).get();
+          client.isThrottled = throttled;
+          client.readIfAllowed();
+        });
   }
 
   /** From the loop. Passes the socket to the loop's thread, behind the frames already read. */
@@ -133,9 +170,7 @@ final class IoThread {
   private void resume() {
     for (Client client : paused) {
       client.isPaused = false;
-      if (!client.isHalted) {
-        client.socket.config().setAutoRead(true);
-      }
+      client.readIfAllowed();
     }
     paused.clear();
   }
@@ -153,6 +188,7 @@ final class IoThread {
     final NettyConnection connection;
     final FrameReader reader = new FrameReader(this);
     boolean isPaused;
+    boolean isThrottled;
     boolean isHalted;
     volatile boolean hasLeft;
 
@@ -167,7 +203,7 @@ final class IoThread {
           .addListener(
               closed -> {
                 if (!hasLeft) {
-                  hand(connection::onClosed, 0);
+                  hand(connection::onSocketClosed, 0);
                 }
               });
     }
@@ -224,6 +260,10 @@ final class IoThread {
                 connection.attach(socket);
                 socket.config().setAutoRead(true);
               });
+    }
+
+    void readIfAllowed() {
+      socket.config().setAutoRead(!isPaused && !isThrottled && !isHalted);
     }
 
     private void halt() {

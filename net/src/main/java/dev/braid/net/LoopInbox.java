@@ -14,11 +14,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>Waking a thread costs more than handling a frame, so only the first batch after a lull wakes
  * the loop. From then on the loop comes back by its own timer, until it finds nothing. Each such
  * visit is brief, so that a flood of frames cannot hold up peers, timers or the disk.
+ *
+ * <p>A frame from a known principal only joins that principal's queue here.
  */
 final class LoopInbox {
   private static final long BETWEEN_VISITS_NANOS = Clock.MILLISECOND / 2;
   private static final long VISIT_NANOS = Clock.MILLISECOND / 2;
   private static final int EVENTS_PER_CLOCK_READING = 16;
+
+  final PrincipalQueues principals;
 
   private final NettyLoop loop;
 
@@ -31,6 +35,7 @@ final class LoopInbox {
 
   LoopInbox(NettyLoop loop) {
     this.loop = loop;
+    this.principals = new PrincipalQueues(loop);
   }
 
   /** From any thread. One thread's events run in order. */
@@ -47,13 +52,17 @@ final class LoopInbox {
 
   private void visit() {
     long began = loop.nanos();
-    int handled = 0;
-    while (hasEvent()) {
+    int handled = principals.isEmpty() ? 0 : 1;
+    while (hasEvent() && !principals.isFull()) {
       loop.run(inHand.next());
       if (++handled % EVENTS_PER_CLOCK_READING == 0 && loop.nanos() - began > VISIT_NANOS) {
-        loop.schedule(0, visit); // Unlike a task, a timer waits for the sockets to be polled.
-        return;
+        break;
       }
+    }
+    principals.serveFor(VISIT_NANOS);
+    if (inHand.hasNext() || !principals.isEmpty()) {
+      loop.schedule(0, visit); // Unlike a task, a timer waits for the sockets to be polled.
+      return;
     }
     if (handled > 0) {
       loop.schedule(Math.max(0, began + BETWEEN_VISITS_NANOS - loop.nanos()), visit);

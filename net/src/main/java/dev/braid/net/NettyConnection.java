@@ -41,6 +41,11 @@ final class NettyConnection implements Connection, FrameReader.Sink {
   private DirectWriter.Target directTarget;
   private IoThread ioThread;
 
+  /** Null until its principal is known, and for a node. */
+  private PrincipalQueues.Queue queue;
+
+  private boolean throttled;
+
   /** Null unless it is dialled by TLS, and its handshake is still to end. */
   private CompletableFuture<Boolean> handshake;
 
@@ -92,7 +97,22 @@ final class NettyConnection implements Connection, FrameReader.Sink {
 
   @Override
   public boolean isWritable() {
-    return !closing && queuedBytes() < WRITABLE_BYTES;
+    return !closing && queuedBytes() < WRITABLE_BYTES && (ioThread == null || ioThread.hasRoom());
+  }
+
+  @Override
+  public void chargeTo(String principal) {
+    queue = ioThread.queueOf(principal);
+  }
+
+  /** Returns whether that changes anything. */
+  boolean setThrottled(boolean value) {
+    if (throttled == value) {
+      return false;
+    }
+    throttled = value;
+    ioThread.setThrottled(socket, value);
+    return true;
   }
 
   @Override
@@ -160,8 +180,21 @@ final class NettyConnection implements Connection, FrameReader.Sink {
   public void onFrame(byte[] frame) {
     if (!deaf) {
       known = true;
-      loop.run(new Heard(listener, this, frame));
+      dispatch(new Heard(this, frame));
     }
+  }
+
+  private void dispatch(PrincipalQueues.Event event) {
+    if (queue == null) {
+      loop.run(event);
+    } else {
+      queue.add(this, event);
+    }
+  }
+
+  /** The frames that came before the close are handled first. */
+  void onSocketClosed() {
+    dispatch(new Closed(this));
   }
 
   @Override
@@ -180,6 +213,9 @@ final class NettyConnection implements Connection, FrameReader.Sink {
     closed = true;
     closing = true;
     deaf = true;
+    if (unsent != null) {
+      unsent.drop();
+    }
     unsent = null;
     endHandshake(false);
     if (known) {
@@ -204,11 +240,29 @@ final class NettyConnection implements Connection, FrameReader.Sink {
     return unsent;
   }
 
-  private record Heard(Listener listener, NettyConnection connection, byte[] frame)
-      implements Runnable {
+  private record Heard(NettyConnection connection, byte[] frame) implements PrincipalQueues.Event {
     @Override
     public void run() {
-      listener.onFrame(connection, frame);
+      if (!connection.deaf) {
+        connection.listener.onFrame(connection, frame);
+      }
+    }
+
+    @Override
+    public int bytes() {
+      return IoThread.EVENT_BYTES + frame.length;
+    }
+  }
+
+  private record Closed(NettyConnection connection) implements PrincipalQueues.Event {
+    @Override
+    public void run() {
+      connection.onClosed();
+    }
+
+    @Override
+    public int bytes() {
+      return IoThread.EVENT_BYTES;
     }
   }
 
@@ -216,6 +270,7 @@ final class NettyConnection implements Connection, FrameReader.Sink {
   private final class Parcel implements Runnable, Consumer<DirectWriter> {
     private final long bytesBefore;
     private final List<byte[]> frames = new ArrayList<>(2);
+    private IoThread chargedTo = ioThread;
     private int size;
     private boolean last;
     private Channel to;
@@ -228,6 +283,17 @@ final class NettyConnection implements Connection, FrameReader.Sink {
     void add(byte[] frame) {
       frames.add(frame);
       size += Integer.BYTES + frame.length;
+      if (chargedTo != null) {
+        chargedTo.charge(Integer.BYTES + frame.length);
+      }
+    }
+
+    /** Takes back the charge for frames that will not pass through that I/O thread after all. */
+    void drop() {
+      if (chargedTo != null) {
+        chargedTo.charge(-size);
+        chargedTo = null;
+      }
     }
 
     /** At the end of the loop's turn. With no socket, it waits for {@link #attach}. */
@@ -240,6 +306,7 @@ final class NettyConnection implements Connection, FrameReader.Sink {
       to = socket;
       by = directTarget;
       if (ioThread == null) {
+        drop();
         accept(loop.directWriter);
       } else {
         ioThread.post(this);
@@ -249,6 +316,9 @@ final class NettyConnection implements Connection, FrameReader.Sink {
     /** Writes it, on the socket's thread. */
     @Override
     public void accept(DirectWriter directWriter) {
+      if (chargedTo != null) {
+        chargedTo.onTaken(size);
+      }
       // The first goes through the pipeline, since a HelloGate waits to see it pass.
       boolean mayBeDirect =
           by != null && size > 0 && bytesBefore > 0 && writtenBytes == bytesBefore;

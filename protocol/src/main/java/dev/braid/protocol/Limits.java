@@ -13,6 +13,12 @@ public final class Limits {
   public static final int KEY_BYTES = 1024;
   public static final int HEADERS = 128;
 
+  /** Any string in a request. A key fits even if each of its bytes decodes to U+FFFD. */
+  public static final int STRING_BYTES = 3 * KEY_BYTES;
+
+  /** Any list in a request. An operation may allow fewer, and then says so in its answer. */
+  public static final int LIST_ITEMS = 4096;
+
   /** The largest frame that a client may send. */
   public static final int REQUEST_BYTES = RECORD_BYTES + 1024;
 

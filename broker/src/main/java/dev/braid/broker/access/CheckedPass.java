@@ -76,6 +76,7 @@ final class CheckedPass implements Pass {
     } else if (!rules.knows(principal)) {
       return audit(deny("no rule names " + principal));
     }
+    connection.chargeTo(principal);
     share = access.seat(principal).orElse(null);
     return share != null
         ? ALLOWED

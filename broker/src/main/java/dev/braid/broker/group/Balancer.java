@@ -86,9 +86,9 @@ final class Balancer {
   private static long workOf(Flow flow) {
     Member member = flow.member();
     long typical = flow.feed.team().costNanos();
-    return member == null || typical == 0 || member.status().costNanos() <= typical
+    return member == null || typical == 0 || member.costNanos() <= typical
         ? flow.workNanos()
-        : (long) ((double) flow.workNanos() * member.status().costNanos() / typical);
+        : (long) ((double) flow.workNanos() * member.costNanos() / typical);
   }
 
   private void cut(Feed feed) {

@@ -33,6 +33,9 @@ import java.util.function.Function;
  * whole lease; so a deposed leader cannot keep a second worker going.
  */
 sealed class Flow permits ReplayFlow {
+  /** A day. More makes no difference to any decision, and sums of it cannot overflow. */
+  private static final long MOST_WORK_NANOS = 86_400 * Clock.SECOND;
+
   private enum State {
     ACTIVE,
 
@@ -215,7 +218,8 @@ sealed class Flow permits ReplayFlow {
 
   /** How long one worker would take over what it has yet to consume. */
   long workNanos() {
-    return (long) ((feed.lane.end() - consumed) * share * feed.team().costNanos());
+    return (long)
+        Math.min(MOST_WORK_NANOS, (feed.lane.end() - consumed) * share * feed.team().costNanos());
   }
 
   /**

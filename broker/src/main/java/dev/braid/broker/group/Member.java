@@ -16,6 +16,8 @@ public final class Member {
   /** What an idle slice counts for, so that workers get equal numbers of them. */
   private static final double SLICE_LOAD = 0.02;
 
+  private static final long MOST_COST_NANOS = 60 * Clock.SECOND;
+
   /** A status, and when it came. */
   record Heard(Request.Status status, long at) {}
 
@@ -69,6 +71,11 @@ public final class Member {
 
   boolean isConnected(long now) {
     return client.isOpen() && now - latest.at < SILENT_NANOS;
+  }
+
+  /** Capped, so that no report can make a sum of work overflow. */
+  long costNanos() {
+    return Math.clamp(status().costNanos(), 0, MOST_COST_NANOS);
   }
 
   HandlerHealth health() {

@@ -154,7 +154,7 @@ public final class Team {
       spareWorkers = (int) live.stream().filter(member -> member.busy() < SPARE_BELOW).count();
       long[] costs =
           live.stream()
-              .mapToLong(member -> member.status().costNanos())
+              .mapToLong(member -> member.costNanos())
               .filter(cost -> cost > 0)
               .sorted()
               .toArray();

@@ -231,7 +231,10 @@ public final class Intake {
   private void refuseEnded(Arrival arrival) {
     Lane lane = term.lanes().get(arrival.append.lane());
     if (lane == null) {
-      arrival.refuse(gone(arrival.append));
+      arrival.refuse(
+          arrival.client.isWritable()
+              ? gone(arrival.append)
+              : new Refusal.Busy("earlier replies are still unread"));
     } else {
       redirects.add(arrival.client, lane, arrival.producer, arrival.position, arrival.append);
     }

@@ -10,6 +10,8 @@ public final class ByteReader {
   private final byte[] bytes;
   private final int end;
   private int at;
+  private int mostStringBytes = Integer.MAX_VALUE;
+  private int mostItems = Integer.MAX_VALUE;
 
   public ByteReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -19,6 +21,13 @@ public final class ByteReader {
     this.bytes = bytes;
     this.at = from;
     this.end = from + length;
+  }
+
+  /** Makes it refuse longer strings and lists, before anything is allocated for them. */
+  public ByteReader limitedTo(int stringBytes, int items) {
+    mostStringBytes = stringBytes;
+    mostItems = items;
+    return this;
   }
 
   /** The index in the array of the next byte. */
@@ -77,13 +86,27 @@ public final class ByteReader {
     return (int) length;
   }
 
+  /** A length that may be no more than a limit. */
+  public int length(int most, String unit) {
+    int length = length();
+    if (length > most) {
+      throw new MalformedException(length + " " + unit + "; the limit is " + most);
+    }
+    return length;
+  }
+
+  /** The length of a list. */
+  public int items() {
+    return length(mostItems, "items in a list");
+  }
+
   public byte[] bytes() {
     int from = skip(length());
     return Arrays.copyOfRange(bytes, from, at);
   }
 
   public String string() {
-    int from = skip(length());
+    int from = skip(length(mostStringBytes, "bytes in a string"));
     return new String(bytes, from, at - from, StandardCharsets.UTF_8);
   }
 

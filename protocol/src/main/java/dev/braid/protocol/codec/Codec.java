@@ -32,13 +32,23 @@ public final class Codec<T> {
   private final Class<T> type;
   private final Form form;
 
-  private Codec(Class<T> type) {
+  private final int mostStringBytes;
+  private final int mostItems;
+
+  private Codec(Class<T> type, int mostStringBytes, int mostItems) {
+    this.mostStringBytes = mostStringBytes;
+    this.mostItems = mostItems;
     this.type = type;
     this.form = formOf(type);
   }
 
   public static <T> Codec<T> of(Class<T> type) {
-    return new Codec<>(type);
+    return bounded(type, Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  /** For input that is not trusted: it decodes no longer string or list, at any depth. */
+  public static <T> Codec<T> bounded(Class<T> type, int stringBytes, int items) {
+    return new Codec<>(type, stringBytes, items);
   }
 
   public byte[] encode(T value) {
@@ -48,7 +58,7 @@ public final class Codec<T> {
   }
 
   public T decode(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
+    ByteReader in = new ByteReader(bytes).limitedTo(mostStringBytes, mostItems);
     T value = read(in);
     in.expectEnd();
     return value;
@@ -99,7 +109,7 @@ public final class Codec<T> {
         },
         in -> {
           List<Object> list = new ArrayList<>();
-          for (int left = in.length(); left > 0; left--) {
+          for (int left = in.items(); left > 0; left--) {
             list.add(element.read.apply(in));
           }
           return Collections.unmodifiableList(list);

@@ -53,9 +53,9 @@ public final class Records {
       throw new MalformedException("the record's checksum is wrong");
     }
     ByteReader in = atKey(record, 0, record.length);
-    in.skip(in.length());
-    in.skip(in.length());
-    for (long fields = 2L * in.length() + 1; fields > 0; fields--) {
+    in.skip(in.length(Limits.KEY_BYTES, "bytes in a key"));
+    in.skip(in.length(Limits.KEY_BYTES, "bytes in a sub-key"));
+    for (int fields = 2 * in.length(Limits.HEADERS, "headers") + 1; fields > 0; fields--) {
       in.skip(in.length());
     }
     in.expectEnd();

@@ -7,11 +7,17 @@ public interface Connection {
   /** Queues a frame, which must not be changed afterwards. Does nothing once closed. */
   void send(byte[] frame);
 
-  /** False while much is queued. A connection whose queue grows far past that is closed. */
+  /**
+   * False while much is queued, for it or for all clients. A connection whose queue grows far past
+   * that is closed.
+   */
   boolean isWritable();
 
   /** Declares that a node is at the other end: its frames may be large, and must not wait. */
   void expedite();
+
+  /** Names the client, so that its frames share the loop fairly with other principals' frames. */
+  default void chargeTo(String principal) {}
 
   /** On an accepted connection, the name in the certificate that the other end has shown. */
   default Optional<String> certifiedName() {

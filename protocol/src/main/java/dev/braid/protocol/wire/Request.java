@@ -1,5 +1,6 @@
 package dev.braid.protocol.wire;
 
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Failure;
@@ -8,7 +9,7 @@ import java.util.Optional;
 
 /** What a client sends to a node. The first frame of a connection must be {@link Hello}. */
 public sealed interface Request {
-  Codec<Request> CODEC = Codec.of(Request.class);
+  Codec<Request> CODEC = Codec.bounded(Request.class, Limits.STRING_BYTES, Limits.LIST_ITEMS);
 
   /**
    * Opens a connection.

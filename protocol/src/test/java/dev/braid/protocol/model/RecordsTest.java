@@ -34,6 +34,14 @@ class RecordsTest {
   }
 
   @Test
+  void theBrokerRefusesAKeyThatTheClientWouldNotHaveEncoded() {
+    ByteWriter out =
+        new ByteWriter().int32(0).int64(1).varint(0).bytes(new byte[Limits.KEY_BYTES + 1]);
+    byte[] record = Checksum.stamp(out.bytes(new byte[0]).varint(0).bytes(new byte[0]).finish());
+    assertThatThrownBy(() -> Records.validate(record)).hasMessageContaining("1025 bytes in a key");
+  }
+
+  @Test
   void theFormIsPinned() {
     String hex = "c61697db 0102030405060708 0a 026b 0273 02 0268 0201 046869";
     assertThat(HexFormat.of().formatHex(Records.encode(ID, MESSAGE)))

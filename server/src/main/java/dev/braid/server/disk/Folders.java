@@ -5,17 +5,23 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** System calls on a folder as a whole. */
 final class Folders {
+  /** Messages are stored in the clear, so other users may not enter their folders. */
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
   private Folders() {}
 
   static void createDurably(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createDurably(folder.getParent());
-      Shortage.waitOut(folder, () -> Files.createDirectories(folder));
+      Shortage.waitOut(folder, () -> Files.createDirectories(folder, OWNER_ONLY));
       sync(folder.getParent());
     }
   }

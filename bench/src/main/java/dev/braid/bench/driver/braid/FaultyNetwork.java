@@ -117,6 +117,11 @@ final class FaultyNetwork {
     }
 
     @Override
+    public void chargeTo(String principal) {
+      real.chargeTo(principal);
+    }
+
+    @Override
     public void expedite() {
       real.expedite();
     }
