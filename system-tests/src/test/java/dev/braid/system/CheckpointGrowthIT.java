@@ -1,5 +1,7 @@
 package dev.braid.system;
 
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Braid;
@@ -41,6 +43,7 @@ class CheckpointGrowthIT {
   @TempDir Path folder;
 
   @Test
+  @Timeout(value = 15, unit = TimeUnit.MINUTES)
   void nodesOutliveTheirIndexAndAReplacedDiskIsRefilled() throws Exception {
     Map<String, String> settings = Map.of("segment-bytes", "512KiB", "http", "off");
     try (LocalCluster cluster =
