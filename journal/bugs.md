@@ -151,3 +151,4 @@
 | Short-lived producers filled every node's heap with deduplication state. | A review, on real processes. | `QuotaTest`, `ManyProducersIT` |
 | A merge's seal was stored once for each parent, so a node could not restart after a wide one. | A review, on real processes. | `WideMergeTest`, `WideMergeIT` |
 | A broken worker with concurrent calls never returned a recalled slice, since its retries overlapped; and with slow, failing batches it took 35 s to report a failure ([poison.md](poison.md)). | `PostgresLedgerIT` was slow; then a script with its timings. | `BrokenWorkerTest.oneWhoseBatchesFailSlowly…` |
+| With compaction, a full follower that lacked only trims, and no checkpoint, never freed its disk. Nor could one whose open segment was what filled it. | Seed 3413. | `CompactionTest.aFullFollowerDrops…`, `aFullFollowerReplaces…` |

@@ -39,6 +39,7 @@ These options were reasoned about, and only the last was built.
 
 A follower that was left behind cannot apply the trims that would free it. So the leader points it at the latest checkpoint, and a refill begins by deleting the segments
 that this checkpoint no longer lists, which is a committed fact. That also ends the need for twice the space in a refill.
+Once trims [closed no segment](compaction.md), there might be no later checkpoint (seed 3413), so a full replica also asks a peer for its list of segments each second.
 A refill starts only if all of it fits: half a replica is of no use, and would fill the node for its other logs.
 
 **Limit.** If one follower is full and far behind, and the other fails, the log stops until either recovers.

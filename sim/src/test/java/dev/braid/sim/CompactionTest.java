@@ -124,6 +124,41 @@ class CompactionTest {
     assertThatOnlyTheTrickleIsLeft();
   }
 
+  /** Seed 3413. No segment closes after the follower is left behind, so it lacks no checkpoint. */
+  @Test
+  void aFullFollowerDropsWhatItsPeersHaveTrimmed() {
+    cluster.admin().createTopic("clicks", 6, FIXED.withRetention(Duration.ofSeconds(20)));
+    SimProducer clicks = cluster.producer("clicks");
+    for (int i = 0; i < 30; i++) {
+      clicks.send("c" + i, "", 200_000);
+      world.runFor(50 * MILLISECOND);
+    }
+    world.runFor(SECOND);
+    fillTheLastDiskAndAwaitItsRecovery();
+  }
+
+  /** Nothing has closed, and what fills the disk is replaced by the little that is still kept. */
+  @Test
+  void aFullFollowerReplacesItsOpenSegment() {
+    cluster.admin().createTopic("audit", 6, FIXED);
+    cluster.admin().createTopic("clicks", 6, FIXED.withRetention(Duration.ofSeconds(20)));
+    SimProducer audit = cluster.producer("audit");
+    SimProducer clicks = cluster.producer("clicks");
+    for (int i = 0; i < 40; i++) {
+      audit.send("a" + i, "");
+      clicks.send("c" + i, "", 4_000);
+    }
+    world.runFor(SECOND);
+    fillTheLastDiskAndAwaitItsRecovery();
+  }
+
+  private void fillTheLastDiskAndAwaitItsRecovery() {
+    last.machine().disk().leaveFree(Tuning.DEFAULT.diskReserveBytes() - 50 * KIB);
+    world.runFor(40 * SECOND);
+    cluster.awaitWhole();
+    assertThat(last.machine().disk().usedBytes()).isLessThan(100 * KIB);
+  }
+
   private void writeBoth(TopicSettings flood) {
     cluster.admin().createTopic("audit", 6, FIXED);
     writeBesideAudit(flood);

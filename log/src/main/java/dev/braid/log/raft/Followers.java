@@ -75,7 +75,7 @@ final class Followers {
     Entry first = tail.entry(previous.index() + 1);
     follower.noRoom = count > 0 && lacksRoom(follower.space, request);
     if (follower.noRoom && previous.index() < archive.latest().point().index()) {
-      // It cannot apply the trims that would free its disk, but a checkpoint shows their result.
+      // Its open segment may be what fills its disk, and only a refill can replace that.
       sendGap(to, request.getTerm(), archive.latest().point(), flow);
     } else if (count == 0
         || follower.loading

@@ -146,7 +146,7 @@ final class OpenLog implements Raft.Owner {
       join();
     }
     lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
-    scrubber.tick(applier.members().all());
+    scrubber.tick(applier.members().all(), space().isFull());
     server.tick();
     machine.compact(space());
     if (leadership != null) {

@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
@@ -55,6 +56,7 @@ final class Refill {
   private int ownBelow;
 
   private Download download;
+  private long plannedBytes;
   private long lackingBytes;
   private boolean outOfSpace;
   private long giveUpAt;
@@ -106,7 +108,7 @@ final class Refill {
       return;
     }
     giveUpAt = Long.MAX_VALUE;
-    open.ifPresent(it -> it.archive.retainOnly(checkpoint));
+    open.ifPresent(it -> it.archive.retainOnly(checkpoint.segments(), checkpoint.nextSegment()));
     int closedBelow = open.map(it -> it.archive.latest().nextSegment()).orElse(0);
     ownBelow =
         Segment.find(checkpoint.segments(), closedBelow).map(Segment::number).orElse(closedBelow);
@@ -137,6 +139,7 @@ final class Refill {
         lackingBytes += lacking.getLast().bytes;
       }
     }
+    plannedBytes = lackingBytes;
     // Earlier attempts fetched for earlier checkpoints; with no log, nothing else is of use either.
     sizes.keySet().stream()
         .filter(name -> name.contains(Recovery.FETCHED) || (open.isEmpty() && Segment.isPart(name)))
@@ -160,12 +163,15 @@ final class Refill {
       outOfSpace = true;
       download = null;
       giveUpAt = context.nanos() + Download.PATIENCE_NANOS;
-      open.ifPresent(it -> it.scrubber.shrinkTo(checkpoint));
     }
   }
 
+  /** It may borrow from the reserve if the open segment, which it replaces, repays that. */
   private boolean fits() {
-    return lackingBytes <= folder.space().availableBytes();
+    DiskSpace space = folder.space();
+    long repaid = open.map(it -> it.tail.openBytes()).orElse(0);
+    return lackingBytes <= space.availableBytes()
+        || (plannedBytes <= repaid && lackingBytes <= space.freeBytes() / 4);
   }
 
   /** It may be in this replica's tail, or have outlived a damaged checkpoint. */

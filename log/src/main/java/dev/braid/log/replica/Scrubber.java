@@ -4,7 +4,6 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
 import dev.braid.log.store.Archive;
-import dev.braid.log.store.Checkpoint;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
@@ -32,6 +31,7 @@ final class Scrubber {
   private SegmentRepair repair;
   private long repairAt;
   private int attempts;
+  private long askAt;
 
   /** What is left of the segment that is being reread. */
   private final ArrayDeque<Segment.Part> unscrubbed = new ArrayDeque<>();
@@ -67,14 +67,22 @@ final class Scrubber {
   }
 
   /**
-   * Replaces the segments that a peer has compacted to much less. A replica with a full disk may be
-   * too far behind to know what it could compact itself.
+   * A replica with a full disk may be sent no entries, and so not know what has been trimmed. So it
+   * asks a peer, drops what that has dropped, and replaces what that has compacted to much less.
    */
-  void shrinkTo(Checkpoint peers) {
-    for (Segment ours : archive.durable().segments()) {
+  private void askWhatIsLeft(List<ReplicaId> peers) {
+    askAt = context.nanos() + Clock.SECOND;
+    ReplicaId peer = peers.get(context.host().random().nextInt(peers.size()));
+    context.send(peer, new LogMessage.ListSegments(0, archive.durable().nextSegment()));
+  }
+
+  private void shrinkTo(LogMessage.Segments peers) {
+    archive.retainOnly(peers.segments(), peers.end());
+    for (Segment ours : archive.latest().segments()) {
       List<Segment> theirs = Segment.overlapping(peers.segments(), ours.number(), ours.end());
-      if (Segment.bytesOf(theirs) < ours.bytes() * 3 / 4
-          && theirs.stream().allMatch(it -> it.end() <= archive.durable().nextSegment())) {
+      if (ours.end() <= peers.end()
+          && Segment.bytesOf(theirs) < ours.bytes() * 3 / 4
+          && theirs.stream().allMatch(it -> it.end() <= peers.end())) {
         toReplace.putIfAbsent(ours, new HashSet<>());
       }
     }
@@ -84,22 +92,27 @@ final class Scrubber {
     return toReplace.values().stream().mapToInt(Set::size).sum();
   }
 
-  void tick(List<ReplicaId> members) {
+  void tick(List<ReplicaId> members, boolean diskFull) {
     toReplace.keySet().removeIf(segment -> !archive.holds(segment));
+    boolean hasPeers = !members.equals(List.of(context.self()));
     if (repair != null) {
       repair.tick();
-    } else if (!toReplace.isEmpty() && context.nanos() >= repairAt) {
-      repair(members.stream().filter(member -> !member.equals(context.self())).toList());
+    } else if (hasPeers && !toReplace.isEmpty() && context.nanos() >= repairAt) {
+      repair(peersAmong(members));
+    }
+    if (hasPeers && diskFull && context.nanos() >= askAt) {
+      askWhatIsLeft(peersAmong(members));
     }
     if (context.nanos() >= scrubAt) {
       scrub();
     }
   }
 
+  private List<ReplicaId> peersAmong(List<ReplicaId> members) {
+    return members.stream().filter(member -> !member.equals(context.self())).toList();
+  }
+
   private void repair(List<ReplicaId> peers) {
-    if (peers.isEmpty()) {
-      return;
-    }
     // At random, so that a file that nobody has does not hold up the rest.
     Segment segment =
         List.copyOf(toReplace.keySet()).get(context.host().random().nextInt(toReplace.size()));
@@ -172,6 +185,9 @@ final class Scrubber {
   void receive(ReplicaId from, LogMessage.Fetched answer) {
     if (repair != null) {
       repair.receive(from, answer);
+    }
+    if (answer instanceof LogMessage.Segments list && list.from() == 0 && context.nanos() < askAt) {
+      shrinkTo(list);
     }
   }
 

@@ -152,11 +152,12 @@ public final class Archive {
     save(checkpoint, byNeed.get(false), onDurable);
   }
 
-  /** Deletes the segments that a later, committed checkpoint no longer needs. */
-  public void retainOnly(Checkpoint later) {
+  /** Deletes the segments below a number that a peer, which has closed them too, no longer has. */
+  public void retainOnly(List<Segment> peers, int below) {
     List<Segment> unneeded =
         latest.segments().stream()
-            .filter(it -> Segment.overlapping(later.segments(), it.number(), it.end()).isEmpty())
+            .filter(it -> it.end() <= below)
+            .filter(it -> Segment.overlapping(peers, it.number(), it.end()).isEmpty())
             .toList();
     if (!unneeded.isEmpty()) {
       replace(unneeded, List.of());
