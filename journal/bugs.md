@@ -152,3 +152,6 @@
 | A merge's seal was stored once for each parent, so a node could not restart after a wide one. | A review, on real processes. | `WideMergeTest`, `WideMergeIT` |
 | A broken worker with concurrent calls never returned a recalled slice, since its retries overlapped; and with slow, failing batches it took 35 s to report a failure ([poison.md](poison.md)). | `PostgresLedgerIT` was slow; then a script with its timings. | `BrokenWorkerTest.oneWhoseBatchesFailSlowly…` |
 | With compaction, a full follower that lacked only trims, and no checkpoint, never freed its disk. Nor could one whose open segment was what filled it. | Seed 3413. | `CompactionTest.aFullFollowerDrops…`, `aFullFollowerReplaces…` |
+| Two deleted replicas cleared a disk restored from a backup, and a fenced disk cleared a wiped one. Each lost 20 of 20 acknowledged messages ([review-logs.md](review-logs.md)). | Review. | `StaleWitnessTest` |
+| A leader of four voters that heard only one led on, and committed nothing. | Review. | `MembershipTest.aLeaderOfFourVoters…` |
+| A repair waited for ever on a new replica that was full or cut off, or on a leader that the controller could not hear. No node of a full cluster could be drained. | Review. | `StalledRepairTest` |

@@ -25,7 +25,7 @@ Both keep their majorities, so no election helps, and the children of a seal wer
 These were weighed, and only the last was built. Its price is time: a silent connection is dialled again only after 2 s, so writes to such a child wait a little over 2 s.
 Raft's own messages and heartbeats are not forwarded. Elections deal with the first. A node that is cut off from the controller's leader counts as down, and is replaced after 30 s.
 
-Not solved: a new replica that the controller can reach, and its log's leader cannot, keeps that repair waiting until the link is back.
+A new replica that the controller can reach, and its log's leader cannot, was left for [a later review](review-logs.md).
 
 ## Logs with no leader held every repair slot
 

@@ -87,6 +87,22 @@ class MembershipTest {
     assertThat(durable).filteredOn(write -> write.length == Node.FRAME_BYTES).hasSize(1);
   }
 
+  /** Node 2 still hears node 1, and so refuses its vote to the two that do not. */
+  @Test
+  void aLeaderOfFourVotersThatHearsOnlyOneGivesWay() {
+    stayAtFourVoters();
+    Node leader = cluster.node(1);
+    Node loyal = cluster.node(2);
+    cluster.lose =
+        letter ->
+            (letter.from() == leader && letter.to() != loyal)
+                || (letter.to() == leader && letter.from() != loyal);
+
+    cluster.write(3);
+
+    assertThat(cluster.longestStallNanos).isLessThan(3 * SECOND);
+  }
+
   /** The directory says nothing once the promotion is written, so nobody is removed. */
   private void stayAtFourVoters() {
     beginReplacement();

@@ -74,6 +74,11 @@ public sealed interface LogMessage {
     public static Testimony ofEmpty(long nonce, int term) {
       return new Testimony(nonce, term, Point.START, List.of(), true);
     }
+
+    /** It names the voters that remain, of whom an asker with an old disk may know nothing. */
+    public static Testimony ofDeleted(long nonce, Members reported) {
+      return new Testimony(nonce, 0, Point.START, List.of(reported), true);
+    }
   }
 
   /**

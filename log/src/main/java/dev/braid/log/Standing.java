@@ -3,11 +3,13 @@ package dev.braid.log;
 /**
  * How good a leader a replica would make.
  *
- * @param fit if not, it hands over the lead, and declines it
+ * @param willing if not, it hands over the lead, and declines it
+ * @param hasRoom if not, it hands over the lead, and gets it only from a leader that is being
+ *     replaced
  */
-public record Standing(boolean fit, Reach reach) {
-  public static final Standing GOOD = new Standing(true, Reach.CLEAR);
-  public static final Standing UNFIT = new Standing(false, Reach.CLEAR);
+public record Standing(boolean willing, boolean hasRoom, Reach reach) {
+  public static final Standing GOOD = new Standing(true, true, Reach.CLEAR);
+  public static final Standing UNFIT = new Standing(false, true, Reach.CLEAR);
 
   /** How well its node reaches the others. */
   public enum Reach {
@@ -16,5 +18,9 @@ public record Standing(boolean fit, Reach reach) {
     DOUBTFUL,
     /** It also gives the lead to any replica in good standing. */
     POOR
+  }
+
+  public boolean fit() {
+    return willing && hasRoom;
   }
 }

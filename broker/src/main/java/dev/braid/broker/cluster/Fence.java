@@ -20,9 +20,9 @@ import java.util.random.RandomGenerator;
  * until the log's other replicas have testified, and they testify only once they have durably
  * fenced the earlier incarnation. So two disks never act as one replica at the same time.
  *
- * <p>The controller's own log may need a disk before it can admit one. So a witness of that log
- * promises the incarnation by itself, as a Paxos acceptor would a ballot, and the controller later
- * commits the promise.
+ * <p>The controller's own log may need a disk before it can admit one. So while the controller is
+ * silent, a replica of that log promises the incarnation by itself, as a Paxos acceptor would a
+ * ballot, and the controller later commits the promise.
  */
 public final class Fence {
   private final Directory directory;
@@ -30,6 +30,7 @@ public final class Fence {
   private long seedsClusterId;
   private long incarnation;
   private long savedFenceVersion;
+  private boolean controllerAnswers;
 
   /** Incarnations that this node has admitted ahead of the controller, by node. */
   private final Map<Integer, Change.NodeAdmitted> promises = new TreeMap<>();
@@ -96,11 +97,18 @@ public final class Fence {
     return promise == null || admitted == 0 ? admitted : Math.max(admitted, promise.incarnation());
   }
 
-  /** Whether the message is from a new disk that wants to rejoin the controller's log. */
+  /** While it does, it alone admits disks: only it knows whether the last one is still alive. */
+  public void setControllerAnswers(boolean answers) {
+    controllerAnswers = answers;
+  }
+
+  /** Whether the message is from a new disk that the controller's log may need in order to open. */
   boolean asksForPromise(PeerMessage.Introduce sender, PeerMessage message) {
-    return message instanceof PeerMessage.OfLog it
+    return !controllerAnswers
+        && message instanceof PeerMessage.OfLog it
         && it.log() == Ids.CONTROLLER_LOG
-        && it.message() instanceof LogMessage.Inquire
+        && (it.message() instanceof LogMessage.Inquire
+            || it.message() instanceof LogMessage.Testimony)
         && sender.clusterId() == clusterId()
         && sender.incarnation() > incarnationOf(sender.node().id());
   }
@@ -114,19 +122,25 @@ public final class Fence {
     if (!isSameCluster(sender)) {
       return sender.clusterId() == 0 && isJoining(message);
     }
-    LogMessage ofLog = message instanceof PeerMessage.OfLog it ? it.message() : null;
-    if (ofLog instanceof LogMessage.Testimony) {
-      // A disk that waits for admission may testify, since the controller's own log may need that.
-      // And this node may have been rolled back, and have forgotten whom the witness has fenced.
-      return sender.incarnation() >= incarnationOf(sender.node().id())
-          && sender.fenceVersion() <= directory.fenceVersion();
-    } else if (ofLog instanceof LogMessage.Inquire) {
+    if (message instanceof PeerMessage.OfLog it && it.message() instanceof LogMessage.Testimony) {
+      return mayTestify(sender, it.log());
+    } else if (message instanceof PeerMessage.OfLog it
+        && it.message() instanceof LogMessage.Inquire) {
       return isAdmitted(sender) && !hasUnsavedFence();
     }
     return isAdmitted(sender)
         || isJoining(message)
         || message instanceof PeerMessage.Update
         || message instanceof PeerMessage.Fenced;
+  }
+
+  /** A disk that waits for admission may be the stale twin of one that has acknowledged entries. */
+  private boolean mayTestify(PeerMessage.Introduce sender, int log) {
+    int node = sender.node().id();
+    return isAdmitted(sender)
+        && (log == Ids.CONTROLLER_LOG || incarnationOf(node) == directory.incarnationOf(node))
+        // This node may have been rolled back, and have forgotten whom the witness has fenced.
+        && sender.fenceVersion() <= directory.fenceVersion();
   }
 
   /** The founders are seeds, and do not all learn the new cluster's ID at the same moment. */

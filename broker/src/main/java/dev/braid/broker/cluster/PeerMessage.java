@@ -69,6 +69,7 @@ public sealed interface PeerMessage {
    * Update}.
    *
    * @param answered whether the controller has lately answered one, which shows a round trip
+   * @param stalled the logs whose new replicas on the sender have long made no progress
    */
   @Tag(10)
   record Heartbeat(
@@ -77,6 +78,7 @@ public sealed interface PeerMessage {
       long version,
       boolean answered,
       List<Change> news,
+      List<Integer> stalled,
       List<Load> loads,
       List<Adopted> adopted)
       implements PeerMessage {}

@@ -45,6 +45,7 @@ final class ControllerLeader {
   private final Adoptions adoptions;
   private final Liveness liveness;
   private final Hints hints;
+  private final StalledRepairs stalled = new StalledRepairs();
   private final CommandOrder order = new CommandOrder();
   private final Set<Change> news = new LinkedHashSet<>();
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
@@ -81,6 +82,7 @@ final class ControllerLeader {
       return;
     }
     liveness.observe(heartbeat, node.nanos());
+    stalled.hear(from, heartbeat.stalled(), node.nanos());
     if (heartbeat.answered() && directory.node(heartbeat.node().id()).isEmpty()) {
       reviewAt = node.nanos(); // A node that joins would otherwise wait for its next heartbeat.
     }
@@ -249,7 +251,8 @@ final class ControllerLeader {
     Set<Integer> leaderless = liveness.leaderless(node.nanos());
     List<Change> changes =
         new ArrayList<>(
-            new Placement(directory, node.tuning().logsPerNode(), lost, leaderless).decide());
+            new Placement(directory, node.tuning().logsPerNode(), lost, leaderless, stalled)
+                .decide());
     boolean moving = !directory.logs().stream().allMatch(LogInfo::isSettled);
     tidyVersion =
         move.isEmpty() && changes.isEmpty() && lost.isEmpty() && !moving ? directory.version() : 0;

@@ -33,6 +33,7 @@ final class Placement {
   private final int logsPerNode;
   private final Set<Integer> lost;
   private final Set<Integer> leaderless;
+  private final StalledRepairs stalled;
   private final List<NodeStatus> available;
   private final boolean zoned;
   private final boolean founding;
@@ -43,11 +44,17 @@ final class Placement {
   private final List<Change> changes = new ArrayList<>();
 
   /** The {@code lost} nodes have been down so long that they are not expected back. */
-  Placement(Directory directory, int logsPerNode, Set<Integer> lost, Set<Integer> leaderless) {
+  Placement(
+      Directory directory,
+      int logsPerNode,
+      Set<Integer> lost,
+      Set<Integer> leaderless,
+      StalledRepairs stalled) {
     this.directory = directory;
     this.logsPerNode = logsPerNode;
     this.lost = lost;
     this.leaderless = leaderless;
+    this.stalled = stalled;
     this.founding = directory.logsOfLanes().isEmpty();
     this.available = directory.nodes().stream().filter(NodeStatus::isAvailable).toList();
     this.zoned =
@@ -135,7 +142,9 @@ final class Placement {
     for (ReplicaId replica : log.wanted().reversed()) {
       boolean changeable = log.isSettled() || (log.term() > 0 && !log.voters().contains(replica));
       if (changeable
-          && (isLeaving(replica.node()) || !fits(replica.node(), others(log, replica)))) {
+          && (isLeaving(replica.node())
+              || isStalled(log, replica)
+              || !fits(replica.node(), others(log, replica)))) {
         Optional<Integer> node = bestBeside(others(log, replica), it -> mayFill(log, it));
         if (node.isPresent()) {
           replace(log, replica, node.get());
@@ -143,6 +152,13 @@ final class Placement {
         }
       }
     }
+  }
+
+  /** With no leader, a new replica would stall anywhere. */
+  private boolean isStalled(LogInfo log, ReplicaId replica) {
+    return !log.voters().contains(replica)
+        && !leaderless.contains(log.id())
+        && stalled.isStalled(log.id(), replica.node());
   }
 
   private boolean evenLeads(LogInfo log) {
@@ -231,6 +247,7 @@ final class Placement {
 
   private boolean mayFill(LogInfo log, int node) {
     return fillsLike(log).getOrDefault(node, 0) < FILLS_PER_NODE
+        && !stalled.hasStalledLately(log.id(), node)
         && log.replicas().stream().noneMatch(replica -> replica.node() == node);
   }
 

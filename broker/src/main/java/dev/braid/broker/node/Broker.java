@@ -174,13 +174,17 @@ public final class Broker implements Connection.Listener {
   }
 
   private void tick() {
-    boolean willing = !stopping && !node.isDiskFull();
+    // The controller cannot hear this node, so it could neither repair its logs nor learn of seals.
+    boolean listedAsDown = node.directory().node(node.id()).filter(it -> !it.up()).isPresent();
+
     Standing.Reach reach =
         networkProbe.tick(
             replicas.all().mapToLong(Replica::appliedIndex).sum(),
             replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
     boolean cold = (warmingUp || node.nanos() < warmAt) && reach == Standing.Reach.CLEAR;
-    Standing standing = new Standing(willing, cold ? Standing.Reach.DOUBTFUL : reach);
+    Standing standing =
+        new Standing(
+            !stopping && !listedAsDown, !node.isDiskFull(), cold ? Standing.Reach.DOUBTFUL : reach);
     replicas.all().forEach(replica -> replica.setStanding(standing));
     directoryCopy.tick();
     roster.prune();

@@ -112,6 +112,7 @@ public final class DirectoryCopy {
 
   public void tick() {
     long now = node.nanos();
+    fence.setControllerAnswers(isAnswered());
     replicas
         .controller()
         .map(Controller::directory)
@@ -197,6 +198,7 @@ public final class DirectoryCopy {
             directory.version(),
             isAnswered(),
             Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
+            replicas.stalled(),
             replicas.leaders().map(Leader::load).toList(),
             replicas.leaders().map(Leader::adopted).toList());
     Set<Integer> targets = new TreeSet<>(List.of(controller()));

@@ -15,6 +15,7 @@ import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
   private static final String FOLDER = "log-\\d{1,4}-\\d{1,18}";
+
+  private static final long STALL_NANOS = 30 * Clock.SECOND;
 
   private record Hosted(ReplicaId id, Replica replica) {}
 
@@ -160,12 +163,15 @@ public final class Replicas {
       here.replica.receive(new ReplicaId(from, message.fromGeneration()), message.message());
     } else if (message.message() instanceof LogMessage.Inquire inquire && wasDeleted(message)) {
       // A learner may be deleted while it is still a member, and so a witness.
-      var empty = LogMessage.Testimony.ofEmpty(inquire.nonce(), 0);
+      LogInfo log = node.directory().log(message.log()).orElseThrow();
+      var gone =
+          LogMessage.Testimony.ofDeleted(
+              inquire.nonce(), new Members(log.membersIndex(), log.voters(), List.of()));
       node.peers()
           .send(
               from,
               new PeerMessage.OfLog(
-                  message.log(), message.toGeneration(), message.fromGeneration(), empty));
+                  message.log(), message.toGeneration(), message.fromGeneration(), gone));
     }
   }
 
@@ -231,6 +237,17 @@ public final class Replicas {
     return Stream.concat(led, leaders().flatMap(Leader::news))
         .filter(node.directory()::isNews)
         .toList();
+  }
+
+  /** The logs whose new replicas here are getting nowhere, and had better be placed elsewhere. */
+  List<Integer> stalled() {
+    return hosted.keySet().stream().filter(this::isStalled).toList();
+  }
+
+  private boolean isStalled(int log) {
+    Hosted here = hosted.get(log);
+    return here.replica.stalledNanos() > STALL_NANOS
+        && node.directory().log(log).filter(it -> !it.voters().contains(here.id)).isPresent();
   }
 
   /** Four voters last for one commit, which is not worth a change to every node's directory. */

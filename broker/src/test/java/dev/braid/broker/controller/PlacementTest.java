@@ -32,12 +32,15 @@ class PlacementTest {
 
   @Test
   void aNodeFillsOneReplicaAtATime() {
-    assertThat(new Placement(directory, 0, LOST, Set.of()).decide()).isEmpty();
+    assertThat(new Placement(directory, 0, LOST, Set.of(), new StalledRepairs()).decide())
+        .isEmpty();
   }
 
   @Test
   void aLogWithNoLeaderHoldsUpNoOtherRepair() {
-    new Placement(directory, 0, LOST, Set.of(1)).decide().forEach(directory::apply);
+    new Placement(directory, 0, LOST, Set.of(1), new StalledRepairs())
+        .decide()
+        .forEach(directory::apply);
 
     assertThat(directory.log(2).orElseThrow().wanted())
         .extracting(ReplicaId::node)

@@ -287,7 +287,7 @@ public final class Raft {
       case LogMessage.Vote vote when vote.preVote() && vote.term() > state.term() + 1 ->
           catchUpWith(vote.term());
       case LogMessage.Vote vote -> tail.whenDurable(() -> onVote(from, vote));
-      case LogMessage.TakeOver _ when !owner.standing().fit() ->
+      case LogMessage.TakeOver _ when !owner.standing().willing() ->
           context.marks().hit("log.lead_declined");
       default -> hand(from, message, List.of());
     }
@@ -371,6 +371,16 @@ public final class Raft {
     return state.logReplicationQuorumSize() < state.leaderElectionQuorumSize();
   }
 
+  /**
+   * Guard: and it would lead on with one follower, whose loyalty keeps the others from electing.
+   */
+  private boolean lacksMajority() {
+    long now = timekeeper.millis();
+    long heardAt =
+        state.leaderState().quorumResponseTimestamp(state.leaderElectionQuorumSize(), now);
+    return !isAtRest() && now - heardAt > Timekeeper.LEADER_TIMEOUT_SECONDS * 1_000L;
+  }
+
   private void countCopy(ReplicaId from, LogMessage.Appended appended) {
     hand(from, appended, List.of());
     if (isLeader()
@@ -410,6 +420,8 @@ public final class Raft {
     } else if (isRingFull()) {
       context.marks().hit("log.ring_grown");
       stopForRestart();
+    } else if (isLeader() && wouldCommitOnAMinority() && lacksMajority()) {
+      timekeeper.execute(() -> node.toFollower(state.term()));
     }
     timekeeper.observe(state.term(), state.leader() != null, isLeader());
     if (isLeader()

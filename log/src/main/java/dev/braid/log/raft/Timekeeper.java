@@ -28,7 +28,7 @@ final class Timekeeper extends java.time.Clock implements RaftNodeExecutor {
   private static final int SPEED = 10;
   private static final long JITTER_SHARE = 4;
   private static final long ELECTION_MILLIS = 200;
-  private static final int LEADER_TIMEOUT_SECONDS = 7;
+  static final int LEADER_TIMEOUT_SECONDS = 7;
   private static final int MAX_DOUBLINGS = 3;
 
   /** Longer than the heartbeat's period, so a task is due in any such time. */

@@ -87,10 +87,15 @@ final class HandOver {
       return false;
     }
     boolean slow = own.reach() != Standing.Reach.CLEAR;
-    successor =
+    Stream<ReplicaId> fit =
         candidates(members, wanted, own, slowDisk)
+            .filter(peer -> raft.follower(peer).hasBeenFitSince(context.nanos() - FIT_FOR_NANOS));
+    // Only another leader can remove this one, so in a full cluster a full replica must do.
+    Stream<ReplicaId> full =
+        isOutgoing(wanted) ? wanted.stream().filter(this::isMerelyFull) : Stream.empty();
+    successor =
+        Stream.concat(fit, full)
             .filter(members.voters()::contains)
-            .filter(peer -> raft.follower(peer).hasBeenFitSince(context.nanos() - FIT_FOR_NANOS))
             .filter(peer -> followers.hasKeptUp(peer, 0) || (slow && isOneBehindAtMost(peer)))
             .findFirst()
             .orElse(null);
@@ -125,9 +130,9 @@ final class HandOver {
   private Stream<ReplicaId> candidates(
       Members members, List<ReplicaId> wanted, Standing own, boolean slowDisk) {
     Stream<ReplicaId> anyone = Stream.concat(wanted.stream(), members.voters().stream());
-    if (!own.fit()) {
+    if (!own.willing() || (!own.hasRoom() && wanted.isEmpty())) {
       return byReach(anyone);
-    } else if (!wanted.isEmpty() && !wanted.contains(context.self())) {
+    } else if (!own.hasRoom() || isOutgoing(wanted)) {
       return byReach(wanted.stream());
     } else if (own.reach() == Standing.Reach.POOR && context.nanos() < usedUntil) {
       return anyone.filter(this::isInGoodStanding);
@@ -138,6 +143,15 @@ final class HandOver {
         .limit(1)
         .filter(preferred -> followers.hasKeptUp(preferred, steadyNanos()))
         .filter(this::isInGoodStanding);
+  }
+
+  private boolean isOutgoing(List<ReplicaId> wanted) {
+    return !wanted.isEmpty() && !wanted.contains(context.self());
+  }
+
+  private boolean isMerelyFull(ReplicaId peer) {
+    Standing standing = raft.follower(peer).standing();
+    return standing.willing() && !standing.hasRoom();
   }
 
   private Stream<ReplicaId> byReach(Stream<ReplicaId> peers) {

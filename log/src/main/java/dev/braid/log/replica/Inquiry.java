@@ -162,8 +162,10 @@ final class Inquiry {
     return views.stream().anyMatch(members -> members.voters().contains(replica));
   }
 
+  /** Whether it has a log in which it is a member. An empty or a deleted replica has none. */
   private boolean knows(ReplicaId peer) {
-    return testimonies.containsKey(peer) && !testimonies.get(peer).members().isEmpty();
+    return testimonies.containsKey(peer)
+        && testimonies.get(peer).members().stream().anyMatch(it -> it.all().contains(peer));
   }
 
   /** The latest committed membership that anyone knows of, and every one that might follow it. */

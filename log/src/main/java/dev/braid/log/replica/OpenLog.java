@@ -135,6 +135,14 @@ final class OpenLog implements Raft.Owner {
     }
   }
 
+  /** Whether it is an append that follows on from this log, and the disk has room for entries. */
+  boolean canTake(LogMessage message) {
+    return message instanceof LogMessage.Append append
+        && hasJoined()
+        && tail.holds(append.previous())
+        && !space().isFull();
+  }
+
   void onRefused(int peer) {
     if (raft != null) {
       raft.onRefused(peer);
@@ -295,7 +303,8 @@ final class OpenLog implements Raft.Owner {
 
   @Override
   public Standing standing() {
-    return isDiskSlow() ? new Standing(false, owner.standing().reach()) : owner.standing();
+    Standing node = owner.standing();
+    return isDiskSlow() ? new Standing(false, node.hasRoom(), node.reach()) : node;
   }
 
   @Override

@@ -51,6 +51,7 @@ public final class Replica {
 
   private boolean recovering;
   private boolean closed;
+  private long progressedAt;
 
   /** Null while recovering, and on an empty disk. */
   private OpenLog open;
@@ -134,7 +135,15 @@ public final class Replica {
     inquiry.forget(node);
   }
 
+  /** For how long it has neither copied anything, nor followed a leader with room to do so. */
+  public long stalledNanos() {
+    return recovering ? 0 : context.nanos() - progressedAt;
+  }
+
   public void receive(ReplicaId from, LogMessage message) {
+    if (message instanceof LogMessage.Chunk || (open != null && open.canTake(message))) {
+      progressedAt = context.nanos();
+    }
     switch (message) {
       case LogMessage.OfRaft raft when open != null -> open.receive(from, raft);
       case LogMessage.Inquire inquire when !recovering -> {
@@ -222,6 +231,7 @@ public final class Replica {
       return;
     }
     recovering = false;
+    progressedAt = context.nanos();
     termWhileEmpty = recovery.term();
     if (recovery.isDamaged()) {
       LOG.warn(
