@@ -50,6 +50,12 @@ class PlantedBugsTest {
   }
 
   @Test
+  void aSliceThatIsReturnedDuringACall() throws ReflectiveOperationException {
+    Consumer<CodeBuilder> never = code -> code.iconst_0().ireturn();
+    assertCaught(new Mutant().replace("client.core.HeldSlice", "isInUse", never), "ONE_CALL");
+  }
+
+  @Test
   void sequencesThatARestartForgets() throws ReflectiveOperationException {
     Mutant forgetful =
         new Mutant().replace("broker.lane.Sequences", "restore", CodeBuilder::return_);

@@ -265,6 +265,8 @@ class BadInputIT {
                   HandlerHealth.FAILING,
                   odd,
                   Double.NaN,
+                  Double.NaN,
+                  (int) odd,
                   (int) odd,
                   (int) odd),
               new Request.Call(odd, new Operation.SplitLane(odd, (int) odd)),

@@ -1,25 +1,29 @@
 package dev.braid.broker.group;
 
+import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Cuts;
 import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Decides who reads what, for one log: it finds workers for slices that have none, cuts a slice
- * that is behind among workers that can help, rejoins slices that have caught up, and evens out the
- * load. Each leader decides alone from what workers say of themselves, and moves as little as it
- * can.
+ * Decides how many workers read each of a log's lanes: it finds workers for slices that have none,
+ * cuts a slice that is behind or too heavy among workers that can help, and rejoins slices that one
+ * worker can take. Each leader decides alone, from what workers say of themselves.
+ *
+ * <p>A slice's load is the utilisation that its arrivals alone would cause in one worker. Its work is
+ * its queueing delay: the time that one worker would take over its backlog.
  */
 final class Balancer {
   private static final long BEHIND_NANOS = 300 * Clock.MILLISECOND;
@@ -31,9 +35,12 @@ final class Balancer {
   private static final long CAUGHT_UP_NANOS = 5 * Clock.MILLISECOND;
   private static final long SETTLE_NANOS = 500 * Clock.MILLISECOND;
   private static final int MAX_SLICES = 256;
-  private static final double IDLE = 0.5;
-  private static final double STRAINED = 0.65;
-  private static final double WORTH_MOVING = 0.15;
+  static final double IDLE = 0.5;
+
+  /** A slice with more load than this is cut into pieces of {@link #PIECE_LOAD}. */
+  private static final double HEAVY = 0.6;
+
+  private static final double PIECE_LOAD = 0.25;
 
   private final Term term;
   private final ToDoubleFunction<Lane> messagesPerSecond;
@@ -82,6 +89,51 @@ final class Balancer {
     return messagesPerSecond.applyAsDouble(feed.lane) * feed.team().costNanos() / Clock.SECOND;
   }
 
+  double rateOf(Flow flow) {
+    return messagesPerSecond.applyAsDouble(flow.feed.lane) * flow.share;
+  }
+
+  double loadOf(Flow flow) {
+    return loadOf(flow.feed) * flow.share;
+  }
+
+  private static int piecesFor(double load) {
+    return load > HEAVY ? (int) Math.ceil(load / PIECE_LOAD) : 1;
+  }
+
+  /** How many slices it would best be. */
+  private int piecesFor(Flow flow) {
+    long work = workOf(flow);
+    long forWork = work > BEHIND_NANOS ? Math.min(MAX_SLICES, work / PIECE_NANOS) : 1;
+    return Math.max((int) forWork, piecesFor(loadOf(flow)));
+  }
+
+  /** The first slices of a new lane, for the workers with the least to do. */
+  List<Command.Reader> allot(Feed parent, Range range, double messagesPerSecond) {
+    Team team = parent.team();
+    double load = messagesPerSecond * team.costNanos() / Clock.SECOND;
+    int most = range.isWithinOneKey() ? Math.clamp(team.spareWorkers(), 1, MAX_SLICES) : 1;
+    return Cuts.evenly(range, Math.min(piecesFor(load), most)).stream()
+        .map(
+            piece ->
+                new Command.Reader(
+                    parent.group.id(),
+                    piece.range(),
+                    team.give(load * piece.share(), piece.range().start() + term.log())))
+        .toList();
+  }
+
+  /** The first slices of a lane that takes over from these flows, with the same workers. */
+  List<Command.Reader> inherit(List<Flow> flows, Range range) {
+    int group = flows.getFirst().feed.group.id();
+    if (flows.stream().mapToDouble(this::loadOf).sum() < IDLE || flows.size() > MAX_SLICES) {
+      return List.of(new Command.Reader(group, range, flows.getFirst().worker));
+    }
+    return flows.stream()
+        .map(flow -> new Command.Reader(group, flow.range.intersect(range), flow.worker))
+        .toList();
+  }
+
   /** How long its own worker will take over a flow, if that is slower than the typical one. */
   private static long workOf(Flow flow) {
     Member member = flow.member();
@@ -92,24 +144,49 @@ final class Balancer {
   }
 
   private void cut(Feed feed) {
-    List<Flow> behind =
-        feed.flows().stream()
-            .filter(flow -> flow.isActive() && workOf(flow) > BEHIND_NANOS)
-            .filter(flow -> term.nanos() >= flow.cutAgainAt)
-            .toList();
-    if (behind.isEmpty() || feed.flows().size() >= MAX_SLICES || helpers(feed, behind).isEmpty()) {
-      return;
+    List<Flow> heavy =
+        feed.flows().stream().filter(flow -> mayCut(flow) && piecesFor(flow) > 1).toList();
+    if (!heavy.isEmpty() && !helpers(feed, heavy).isEmpty()) {
+      sample(feed, heavy, sample -> cut(feed, heavy.stream().filter(Flow::isActive).toList(), sample));
     }
-    behind.forEach(flow -> flow.cutAgainAt = Long.MAX_VALUE);
+  }
+
+  /** Begins to give half of a slice to another worker, and says whether it did. */
+  boolean halve(Flow flow, Member helper) {
+    if (!mayCut(flow)) {
+      return false;
+    }
+    flow.member().promise(-loadOf(flow) / 2, 0, term.nanos());
+    sample(
+        flow.feed,
+        List.of(flow),
+        sample -> {
+          if (flow.isActive()) {
+            cut(flow, sample, List.of(helper));
+          }
+        });
+    return true;
+  }
+
+  private boolean mayCut(Flow flow) {
+    return flow.isActive()
+        && !flow.hasStraggler()
+        && term.nanos() >= flow.cutAgainAt
+        && flow.feed.flows().size() < MAX_SLICES;
+  }
+
+  /** Reads the positions of what these flows have yet to consume, or of the latest messages. */
+  private void sample(Feed feed, List<Flow> flows, Consumer<long[]> then) {
+    flows.forEach(flow -> flow.cutAgainAt = Long.MAX_VALUE);
     feed.reader()
         .sample(
             feed.lane,
-            behind.stream().mapToLong(Flow::consumed).min().orElseThrow(),
+            flows.stream().mapToLong(Flow::consumed).min().orElseThrow(),
             sample -> {
               long again = sample.length > 0 ? 0 : term.nanos() + SETTLE_NANOS;
-              behind.forEach(flow -> flow.cutAgainAt = again);
+              flows.forEach(flow -> flow.cutAgainAt = again);
               if (!term.isOver() && sample.length > 0) {
-                cut(feed, behind.stream().filter(Flow::isActive).toList(), sample);
+                then.accept(sample);
               }
             });
   }
@@ -117,29 +194,34 @@ final class Balancer {
   /** The helpers are shared out evenly, so that the pieces keep one pace and can share reads. */
   private void cut(Feed feed, List<Flow> behind, long[] sample) {
     for (Flow flow : behind) {
-      flow.share =
-          (double) Arrays.stream(sample).filter(flow.range::contains).count() / sample.length;
+      if (flow.needsDisk()) {
+        flow.share =
+            (double) Arrays.stream(sample).filter(flow.range::contains).count() / sample.length;
+      }
     }
     List<Member> helpers = helpers(feed, behind);
     helpers = helpers.subList(0, Math.clamp(MAX_SLICES - feed.flows().size(), 0, helpers.size()));
-    long work = behind.stream().mapToLong(Balancer::workOf).sum();
+    long wanted = behind.stream().mapToLong(this::piecesFor).sum();
     for (Flow flow :
-        behind.stream().sorted(Comparator.comparingLong(Balancer::workOf).reversed()).toList()) {
+        behind.stream().sorted(Comparator.<Flow>comparingInt(this::piecesFor).reversed()).toList()) {
       if (helpers.isEmpty()) {
         return; // The rest are first in line for the next to come.
       }
-      flow.cutAgainAt = term.nanos() + SETTLE_NANOS;
       int due =
-          (int) Math.max(1, Math.round((double) workOf(flow) / Math.max(1, work) * helpers.size()));
-      work -= workOf(flow);
-      int taken = cut(feed, flow, sample, helpers.subList(0, Math.min(due, helpers.size())));
-      helpers = helpers.subList(taken, helpers.size());
+          (int) Math.max(1, Math.round((double) piecesFor(flow) / Math.max(1, wanted) * helpers.size()));
+      wanted -= piecesFor(flow);
+      int taken = Math.min(Math.min(due, piecesFor(flow) - 1), helpers.size());
+      if (cut(flow, sample, helpers.subList(0, taken))) {
+        helpers = helpers.subList(taken, helpers.size());
+      }
     }
   }
 
-  /** Returns how many of the helpers it took. */
-  private int cut(Feed feed, Flow flow, long[] sample, List<Member> helpers) {
-    int ways = (int) Math.min(helpers.size() + 1, workOf(flow) / PIECE_NANOS);
+  /** Shares a slice between its worker and all these others. False if it cannot be divided. */
+  private boolean cut(Flow flow, long[] sample, List<Member> helpers) {
+    Feed feed = flow.feed;
+    int ways = helpers.size() + 1;
+    flow.cutAgainAt = term.nanos() + SETTLE_NANOS;
     // A group that has opted out of strict order frees each child as soon as its range is done.
     List<Long> children =
         feed.group.settings().strict()
@@ -148,18 +230,19 @@ final class Balancer {
                 .flatMap(seal -> seal.children().stream())
                 .map(child -> child.range().start())
                 .toList();
-    List<Cuts.Piece> pieces = ways < 2 ? List.of() : Cuts.of(flow.range, sample, ways, children);
-    if (pieces.stream().filter(piece -> piece.share() > 0).count() < 2) {
-      return 0;
+    List<Cuts.Piece> sampled = ways < 2 ? List.of() : Cuts.of(flow.range, sample, ways, children);
+    if (sampled.stream().filter(piece -> piece.share() > 0).count() < 2) {
+      return false;
     }
+    List<Cuts.Piece> pieces = flow.needsDisk() ? sampled : Cuts.levelled(sampled);
     // The heaviest pieces go one to a worker, its own first; the crumbs go round again.
     List<Long> takers =
         Stream.concat(Stream.of(flow.worker), helpers.stream().map(Member::id))
-            .limit(ways)
             .toList();
     List<Cuts.Piece> byWeight =
         pieces.stream().sorted(Comparator.comparingDouble(Cuts.Piece::share).reversed()).toList();
-    helpers.stream().limit(ways - 1).forEach(helper -> helper.promise(1, 1, term.nanos()));
+    double load = workOf(flow) > BEHIND_NANOS ? 1 : loadOf(flow) / ways;
+    helpers.forEach(helper -> helper.promise(load, 1, term.nanos()));
     term.mark("group.sliced");
     feed.replace(
         flow,
@@ -167,14 +250,14 @@ final class Balancer {
             .map(piece -> new Cuts.Piece(piece.range(), piece.share() * flow.share))
             .toList(),
         pieces.stream().map(piece -> takers.get(byWeight.indexOf(piece) % takers.size())).toList());
-    return ways - 1;
+    return true;
   }
 
   /** The workers that could take part of these flows, the lightest first. */
   private List<Member> helpers(Feed feed, List<Flow> behind) {
     Set<Long> occupied =
         feed.flows().stream()
-            .filter(other -> workOf(other) > PIECE_NANOS)
+            .filter(other -> workOf(other) > PIECE_NANOS || behind.contains(other))
             .map(other -> other.worker)
             .collect(Collectors.toSet());
     boolean anyone = behind.stream().anyMatch(flow -> flow.workNanos() > FAR_BEHIND_NANOS);
@@ -184,63 +267,7 @@ final class Balancer {
             .collect(Collectors.toCollection(ArrayList::new));
     // Other leaders are choosing too, and must not all choose the same.
     Collections.shuffle(helpers, term.node().host().random());
-    helpers.sort(Comparator.comparingInt(member -> (int) (5 * member.busy())));
+    helpers.sort(Comparator.comparingInt(member -> (int) (3 * member.busy())));
     return helpers;
-  }
-
-  /** Whether several workers share its backlog. They look idle while they wait for each other. */
-  private static boolean isShared(Feed feed) {
-    return feed.flows().size() > 1
-        && feed.flows().stream().anyMatch(flow -> flow.workNanos() > BEHIND_NANOS);
-  }
-
-  /**
-   * Makes one move at most, so a strained worker's slices come before those that are only uneven.
-   */
-  void moveOne(List<Feed> feeds) {
-    List<Feed> order = new ArrayList<>(feeds);
-    Collections.shuffle(order, term.node().host().random());
-    order.sort(Comparator.comparing(feed -> feed.flows().stream().noneMatch(Balancer::isStrained)));
-    var _ = order.stream().anyMatch(this::rebalance);
-  }
-
-  private static boolean isStrained(Flow flow) {
-    return flow.member() != null && flow.member().busy() > STRAINED;
-  }
-
-  /**
-   * Moves one of the feed's slices to a worker that is clearly better placed, and says whether it
-   * did.
-   */
-  private boolean rebalance(Feed feed) {
-    if (feed.lane.isSealed() || isShared(feed) || term.nanos() - feed.reslicedAt < SETTLE_NANOS) {
-      return false;
-    }
-    Random random = term.node().host().random();
-    for (Flow flow : feed.flows()) {
-      Member from = flow.member();
-      Member to =
-          from == null || from.slices() < 2 || !flow.isActive() || flow.hasStraggler()
-              ? null
-              : feed.team().light(term.directory().logs().size(), random).orElse(null);
-      if (to == null) {
-        continue;
-      }
-      double load = loadOf(feed) * flow.share;
-      boolean relieves =
-          isStrained(flow) && load > 0 && to.busy() + load < from.busy() - WORTH_MOVING;
-      // The leaders of its other slices see the same excess, so each sheds only by chance.
-      boolean evens =
-          random.nextInt(from.slices()) < (from.slices() - to.slices()) / 2
-              && to.busy() < Math.min(IDLE, from.busy() - load + WORTH_MOVING / 3);
-      if (relieves || evens) {
-        from.promise(-load, -1, term.nanos());
-        to.promise(load, 1, term.nanos());
-        term.mark("group.moved");
-        feed.move(flow, to.id());
-        return true;
-      }
-    }
-    return false;
   }
 }

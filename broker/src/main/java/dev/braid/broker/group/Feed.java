@@ -104,7 +104,11 @@ final class Feed {
   }
 
   Flow flowAt(long position) {
-    return flows.stream().filter(flow -> flow.range.contains(position)).findAny().orElseThrow();
+    int index = 0;
+    while (flows.get(index).range.end() <= position) {
+      index++;
+    }
+    return flows.get(index);
   }
 
   /** How many slices have a single position. */
@@ -124,9 +128,9 @@ final class Feed {
     return waitingFor.isEmpty() && (parkedInParents.isEmpty() || cursor().released());
   }
 
-  /** Not before its parents are finished, nor while a group that it replaces may hold leases. */
+  /** Not before its parents are finished, nor while a group that it replaces may hold leases or have calls under way. */
   boolean maySend() {
-    started = started || term.directory().mayStart(group);
+    started = started || (term.directory().mayStart(group) && !team().isAtWorkBefore(group.id()));
     return started && isReleased();
   }
 
@@ -149,14 +153,14 @@ final class Feed {
   }
 
   /** Brings the flows into line with the cursor. */
-  void sync(Map<Long, Flow> byGrant, boolean inherited) {
+  void sync(Map<Long, Flow> byGrant, Recalls recalls, boolean inherited) {
     List<Flow> next =
         cursor().slices().stream()
             .map(
                 slice -> byGrant.computeIfAbsent(slice.grant(), grant -> newFlow(slice, inherited)))
             .toList();
     if (!next.equals(flows)) {
-      end(flows.stream().filter(flow -> !next.contains(flow)).toList(), byGrant);
+      end(flows.stream().filter(flow -> !next.contains(flow)).toList(), byGrant, recalls);
       flows = next;
       stopAt = NO_STOP;
       reslicedAt = term.nanos();
@@ -171,8 +175,9 @@ final class Feed {
         .orElseGet(() -> new Flow(term, this, slice, share, inherited));
   }
 
-  static void end(List<Flow> ended, Map<Long, Flow> byGrant) {
+  static void end(List<Flow> ended, Map<Long, Flow> byGrant, Recalls recalls) {
     for (Flow flow : ended) {
+      recalls.add(flow);
       flow.onReplaced();
       flow.revoke();
       byGrant.remove(flow.grant);

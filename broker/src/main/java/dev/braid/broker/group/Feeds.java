@@ -7,6 +7,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
@@ -33,7 +34,6 @@ import java.util.stream.Stream;
 /** All the reading of one log's lanes, for one term. */
 public final class Feeds {
   private static final long COMMIT_NANOS = 200 * Clock.MILLISECOND;
-  private static final long REBALANCE_NANOS = 200 * Clock.MILLISECOND;
 
   /** A group that is further behind than this is not keeping up. */
   private static final long KEEPING_UP_NANOS = 100 * Clock.MILLISECOND;
@@ -51,6 +51,7 @@ public final class Feeds {
   private final Roster roster;
   private final ParentGate gate;
   private final Balancer balancer;
+  private final Rebalancer rebalancer;
   private final Recalls recalls;
   private final BacklogThrottle throttle;
   private final DeadLetterTopics deadLetterTopics;
@@ -63,7 +64,6 @@ public final class Feeds {
   private final Set<Feed> parking = new LinkedHashSet<>();
 
   private long commitAt;
-  private long rebalanceAt;
   private boolean leasesDue;
 
   public Feeds(Term term, Roster roster, ToDoubleFunction<Lane> messagesPerSecond) {
@@ -74,6 +74,7 @@ public final class Feeds {
     this.throttle = new BacklogThrottle(term);
     this.deadLetterTopics = new DeadLetterTopics(term);
     this.balancer = new Balancer(term, messagesPerSecond);
+    this.rebalancer = new Rebalancer(term, balancer);
   }
 
   private Feed feedOf(long lane, int group) {
@@ -136,8 +137,7 @@ public final class Feeds {
   private void endFeedsOf(long lane) {
     for (Feed feed : List.copyOf(feedsOf(lane))) {
       if (term.lanes().get(lane) == null || feed.cursor() == null) {
-        recalls.add(feed.flows());
-        Feed.end(feed.flows(), byGrant);
+        Feed.end(feed.flows(), byGrant, recalls);
         frontier.remove(feed);
         parking.remove(feed);
         byLane.get(lane).remove(feed);
@@ -155,7 +155,7 @@ public final class Feeds {
       }
     }
     for (Feed feed : feedsOf(lane.id())) {
-      feed.sync(byGrant, inherited);
+      feed.sync(byGrant, recalls, inherited);
       frontier.update(feed);
       if (feed.cursor().parking().awaitsChildren()) {
         parking.add(feed);
@@ -181,10 +181,11 @@ public final class Feeds {
       for (Flow flow : feed.flows()) {
         long stamp = flow.renew();
         if (stamp != 0) {
-          leases
-              .computeIfAbsent(flow.member(), member -> new Reply.Lease(stamp, new ArrayList<>()))
-              .grants()
-              .add(flow.grant);
+          Reply.Lease lease =
+              leases.computeIfAbsent(
+                  flow.member(), _ -> new Reply.Lease(stamp, new ArrayList<>(), new ArrayList<>()));
+          lease.grants().add(flow.grant);
+          lease.rates().add((int) Math.round(balancer.rateOf(flow)));
         }
         leasesDue |= flow.awaitsFirstLease();
       }
@@ -214,6 +215,7 @@ public final class Feeds {
       feed.pump();
       for (Flow flow : feed.flows()) {
         if (commit) {
+          flow.flushIfIdle();
           feed.commit(flow);
         }
         leasesDue |=
@@ -224,11 +226,7 @@ public final class Feeds {
     if (leasesDue) {
       term.proposals().want(); // A commit shows that this node still leads.
     }
-    if (now >= rebalanceAt && !frontier.active().isEmpty()) {
-      // At random moments, so that leaders see each other's moves before making their own.
-      rebalanceAt = now + REBALANCE_NANOS + term.node().host().random().nextLong(REBALANCE_NANOS);
-      balancer.moveOne(frontier.active());
-    }
+    rebalancer.tick(frontier.active());
   }
 
   public void onProgress(long worker, Request.Progress progress) {
@@ -345,18 +343,20 @@ public final class Feeds {
   }
 
   /**
-   * The most work that a group that is keeping up would have in the lane, with {@code more}
-   * messages.
+   * Whether a group that is keeping up would have more than this much work queued ahead of a
+   * position, with {@code more} messages. One message in hand is no queue.
    */
-  public long unreadNanos(Lane lane, long more) {
-    long most = 0;
+  public boolean hasQueue(Lane lane, long position, long more, long nanos) {
     for (Feed feed : feedsOf(lane.id())) {
-      long work = feed.flows().getFirst().workNanos();
-      if (feed.flows().size() == 1 && work < KEEPING_UP_NANOS) {
-        most = Math.max(most, work + more * feed.team().costNanos());
+      long costNanos = feed.team().costNanos();
+      long work = feed.flowAt(position).workNanos();
+      if (work < KEEPING_UP_NANOS
+          && costNanos < KEEPING_UP_NANOS / 4
+          && work + more * costNanos > Math.max(nanos, costNanos)) {
+        return true;
       }
     }
-    return most;
+    return false;
   }
 
   /** Whether every live group is at the lane's end, or nearly. */
@@ -395,21 +395,27 @@ public final class Feeds {
             .allMatch(flow -> flow.workNanos() < KEEPING_UP_NANOS / 4 && !flow.hasStraggler());
   }
 
-  /**
-   * Who should read a child first: the parent's own workers, or others that can take this many
-   * messages a second.
-   */
-  public List<Command.Reader> readersFor(
-      Lane parent, boolean same, double messagesPerSecond, long salt) {
+  /** A child's first slices, for the workers that read its range of its parents. */
+  public List<Command.Reader> sameReaders(List<Lane> parents, Range range) {
     List<Command.Reader> readers = new ArrayList<>();
-    for (Feed feed : feedsOf(parent.id())) {
-      double load = messagesPerSecond * feed.team().costNanos() / Clock.SECOND;
-      readers.add(
-          new Command.Reader(
-              feed.group.id(),
-              same ? feed.flows().getFirst().worker : feed.team().give(load, salt)));
+    for (Feed first : feedsOf(parents.getFirst().id())) {
+      List<Flow> flows =
+          parents.stream()
+              .flatMap(parent -> feedsOf(parent.id()).stream())
+              .filter(feed -> feed.group.id() == first.group.id())
+              .flatMap(feed -> feed.flows().stream())
+              .filter(flow -> flow.range.overlaps(range))
+              .toList();
+      readers.addAll(balancer.inherit(flows, range));
     }
     return readers;
+  }
+
+  /** A child's first slices, for workers that can take this many messages a second. */
+  public List<Command.Reader> newReaders(Lane parent, Range range, double messagesPerSecond) {
+    return feedsOf(parent.id()).stream()
+        .flatMap(feed -> balancer.allot(feed, range, messagesPerSecond).stream())
+        .toList();
   }
 
   public List<NodeReport.OfCursor> report(Lane lane) {

@@ -6,6 +6,7 @@ import dev.braid.broker.cluster.Client;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.PageReader;
 import dev.braid.broker.lane.PageRequest;
+import dev.braid.broker.lane.Pages;
 import dev.braid.broker.lane.Slice;
 import dev.braid.broker.lane.Stretch;
 import dev.braid.broker.lead.Term;
@@ -62,6 +63,9 @@ sealed class Flow permits ReplayFlow {
   private static final long PAUSING_NANOS = 60 * Clock.MILLISECOND;
   private static final long STUCK_NANOS = 100 * Clock.MILLISECOND;
 
+  private static final int MESSAGES_TO_MEASURE = 32;
+  private static final int MEASUREMENTS = 8;
+
   /** Turns the reslice that ends a flow into a command that does more, and hears of its commit. */
   record Amendment(Function<Command.Reslice, Command> command, Runnable committed) {}
 
@@ -70,9 +74,10 @@ sealed class Flow permits ReplayFlow {
   final long worker;
   private final Term term;
   final Feed feed;
+  final long createdAt;
   final Credit credit = new Credit();
 
-  /** The share of its lane's messages that it is thought to have. */
+  /** The share of its lane's messages that it has: estimated at first, and then measured. */
   double share;
 
   private State state = State.ACTIVE;
@@ -103,6 +108,13 @@ sealed class Flow permits ReplayFlow {
   private long consumed;
   private long received;
   private long sent;
+
+  /** If above {@link #sent}, the offsets between hold nothing in its range. That is not worth a packet. */
+  private long emptyTo;
+
+  private long countedMessages;
+  private long countedOffsets;
+  private int measurements = 1;
 
   private long receivedAt;
   private int resends;
@@ -136,6 +148,7 @@ sealed class Flow permits ReplayFlow {
     this.range = slice.range();
     this.worker = slice.worker();
     this.share = share;
+    this.createdAt = term.nanos();
     this.handled = slice.offset();
     this.committed = handled;
     this.consumed = handled;
@@ -218,8 +231,9 @@ sealed class Flow permits ReplayFlow {
 
   /** How long one worker would take over what it has yet to consume. */
   long workNanos() {
+    long from = consumed == sent ? scanned() : consumed;
     return (long)
-        Math.min(MOST_WORK_NANOS, (feed.lane.end() - consumed) * share * feed.team().costNanos());
+        Math.min(MOST_WORK_NANOS, (feed.lane.end() - from) * share * feed.team().costNanos());
   }
 
   /**
@@ -255,6 +269,7 @@ sealed class Flow permits ReplayFlow {
   Reply.Assign assignment() {
     return new Reply.Assign(
         grant,
+        feed.group.id(),
         feed.lane.id(),
         range,
         handled,
@@ -351,6 +366,7 @@ sealed class Flow permits ReplayFlow {
 
   private void rewindTo(long offset) {
     sent = Math.max(offset, Math.max(consumed, received));
+    emptyTo = 0;
     receivedAt = term.nanos();
     credit.repayBeyond(sent);
     urgedAt = -1;
@@ -365,18 +381,54 @@ sealed class Flow permits ReplayFlow {
     long limit = feed.limit();
     credit.setLimit(member().status().creditBytes());
     PageReader reader = feed.reader();
-    while (sent < limit && reader.isInMemory(feed.lane, sent)) {
+    while (scanned() < limit && reader.isInMemory(feed.lane, scanned())) {
       if (reads > 0 || !hasRoom()) {
         return;
       }
       var request =
-          new PageRequest(
-              feed.lane.id(), List.of(range), sent, limit, feed.sinceMillis, pageBytes());
-      deliver(reader.fromMemory(feed.lane, request).first());
+          new PageRequest(feed.lane.id(), List.of(range), sent, limit, feed.sinceMillis, pageBytes());
+      Pages pages = reader.fromMemory(feed.lane, request, scanned());
+      measureShare(pages.messages(), pages.to() - scanned());
+      if (pages.messages() > 0) {
+        deliver(pages.first());
+      } else {
+        emptyTo = pages.to();
+      }
     }
-    behind = sent < limit;
+    behind = scanned() < limit;
+    if (behind || feed.isWaitedOn()) {
+      flush();
+    }
     if (feed.isWaitedOn() && sent == limit && handled < limit && urgedAt != limit) {
       deliver(new Page(feed.lane.id(), limit, limit, new byte[0]));
+    }
+  }
+
+  private long scanned() {
+    return Math.max(sent, emptyTo);
+  }
+
+  /** Tells the worker of offsets that held nothing for it, so that its progress can pass them. */
+  private void flush() {
+    if (emptyTo > sent && announce()) {
+      deliver(new Page(feed.lane.id(), sent, emptyTo, new byte[0]));
+    }
+  }
+
+  void flushIfIdle() {
+    if (consumed == sent && term.nanos() - consumedAt > STUCK_NANOS) {
+      flush();
+    }
+  }
+
+  private void measureShare(int messages, long offsets) {
+    countedMessages += messages;
+    countedOffsets += offsets;
+    if (Math.max(countedMessages, share * countedOffsets) >= MESSAGES_TO_MEASURE) {
+      measurements = Math.min(measurements + 1, MEASUREMENTS);
+      share += ((double) countedMessages / countedOffsets - share) / measurements;
+      countedMessages = 0;
+      countedOffsets = 0;
     }
   }
 

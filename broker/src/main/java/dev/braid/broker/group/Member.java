@@ -17,6 +17,7 @@ public final class Member {
   private static final double SLICE_LOAD = 0.02;
 
   private static final long MOST_COST_NANOS = 60 * Clock.SECOND;
+  private static final double SATURATED = 0.97;
 
   /** A status, and when it came. */
   record Heard(Request.Status status, long at) {}
@@ -24,7 +25,12 @@ public final class Member {
   private Client client;
   private Heard latest;
   private Heard earlier;
-  private double promisedLoad;
+  private long unsaturatedAt;
+
+  // Kept apart, since a status may already show them: each may only make a move less likely.
+  private double promisedGain;
+  private double promisedLoss;
+
   private int promisedSlices;
   private long promisedAt;
 
@@ -35,8 +41,10 @@ public final class Member {
     client = from;
     earlier = latest;
     latest = new Heard(status, now);
+    unsaturatedAt = earlier == null || status.busy() < SATURATED ? now : unsaturatedAt;
     if (now - promisedAt > PROMISE_NANOS) {
-      promisedLoad = 0;
+      promisedGain = 0;
+      promisedLoss = 0;
       promisedSlices = 0;
     }
   }
@@ -82,8 +90,18 @@ public final class Member {
     return status().health();
   }
 
+  /** How full it may be, going by the higher of its two figures. It has room only below this. */
   double busy() {
-    return status().busy() + promisedLoad;
+    return Math.max(status().busy(), status().load()) + promisedGain;
+  }
+
+  /**
+   * How full it surely is. Utilisation is too noisy to move slices by, unless it stays at its limit,
+   * as with a backlog or a call that hangs.
+   */
+  double load() {
+    boolean saturated = latest.at - unsaturatedAt > PROMISE_NANOS;
+    return Math.max(saturated ? 1 : 0, status().load()) - promisedLoss;
   }
 
   /** Whether it has twice running been less busy than this. Once may be one late page. */
@@ -101,7 +119,8 @@ public final class Member {
 
   /** Counts a slice that it is about to gain, or lose, until its statuses show it. */
   void promise(double load, int slices, long now) {
-    promisedLoad += load;
+    promisedGain += Math.max(0, load);
+    promisedLoss -= Math.min(0, load);
     promisedSlices += slices;
     promisedAt = now;
   }

@@ -3,11 +3,10 @@ package dev.braid.broker.group;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.Limits;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
- * The slices of groups that a log has dropped, until their workers have let go. When no log has
+ * The slices that a log has rejoined, or dropped with their groups, until their workers have let go. When no log has
  * any, a group that was sought or re-created can start without waiting out a lease.
  */
 final class Recalls {
@@ -22,8 +21,10 @@ final class Recalls {
     this.inheritedUntil = term.nanos() + Limits.LEASE_WAIT_NANOS;
   }
 
-  void add(List<Flow> flows) {
-    flows.forEach(flow -> byGrant.put(flow.grant, flow));
+  void add(Flow flow) {
+    if (!flow.isVacant()) {
+      byGrant.put(flow.grant, flow);
+    }
   }
 
   void onReturn(long worker, long grant) {

@@ -61,6 +61,17 @@ public final class Team {
     return !live().isEmpty();
   }
 
+  /** Whether a worker that has not failed is still at work for an earlier group of this name. */
+  boolean isAtWorkBefore(int group) {
+    for (Member member : members()) {
+      int oldest = member.status().oldestGroup();
+      if (oldest != 0 && oldest < group && clock.nanos() - member.heardAt() < Limits.LEASE_WAIT_NANOS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** What a message costs its typical worker; 0 if none knows yet. */
   long costNanos() {
     refresh();

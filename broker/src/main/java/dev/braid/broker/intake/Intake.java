@@ -147,8 +147,7 @@ public final class Intake {
     }
     if (planner.sealer().isClosing(lane)
         || queue.heldProducers.contains(arrival.producer)
-        || (planner.isHoldingBack(lane, meter, queue.messages)
-            && meter.isHeaviest(arrival.position))) {
+        || planner.isHoldingBack(lane, meter, arrival.position, queue.messages)) {
       hold(arrival);
     } else if (term.replica().availableBytes() == 0) {
       arrival.pushBack("the disks of log " + term.log() + " are full");
@@ -182,6 +181,10 @@ public final class Intake {
     heldBytes += arrival.heldBytes();
   }
 
+  public boolean isHolding() {
+    return heldBytes > 0;
+  }
+
   /** Looks again at whatever is held: after an entry that changed lanes, and as time passes. */
   public void release() {
     if (heldBytes > 0) {
@@ -199,7 +202,7 @@ public final class Intake {
     } else if (lane != null
         && (lane.isSealed()
             || !(planner.sealer().isClosing(lane)
-                || planner.isHoldingBack(lane, meters.of(lane), queue.messages)))) {
+                || planner.isHoldingBack(lane, meters.of(lane), queue.held.peek().position, queue.messages)))) {
       term.mark("intake.released");
       drain(queue).forEach(this::admit);
     }

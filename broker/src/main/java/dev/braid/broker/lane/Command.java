@@ -34,7 +34,8 @@ public sealed interface Command {
     }
   }
 
-  record Reader(int group, long worker) {}
+  /** One of a group's first slices of a lane. Together they cover it, in order. */
+  record Reader(int group, Range range, long worker) {}
 
   /**
    * Catches up with the directory's topics and groups.

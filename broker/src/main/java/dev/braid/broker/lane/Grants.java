@@ -3,10 +3,11 @@ package dev.braid.broker.lane;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Range;
 import java.util.List;
 
 /**
- * Gives each group its first slice of a lane, and every slice a grant that was never used before.
+ * Gives each group its first slices of a lane, and every slice a grant that was never used before.
  */
 final class Grants {
   private final int log;
@@ -25,26 +26,28 @@ final class Grants {
     return last;
   }
 
-  /** A cursor of one slice, for each of the topic's groups that has none. */
+  /** A cursor for each of the topic's groups that has none. */
   void addCursors(Lane lane, List<GroupInfo> groups, List<Command.Reader> readers, long nowMillis) {
     boolean released = lane.info().parents().isEmpty();
     for (GroupInfo group : groups) {
       if (group.topic() == lane.info().topic() && lane.cursor(group.id()) == null) {
         long since = sinceMillis(lane, group, nowMillis);
         long offset = since == GroupSettings.END ? lane.end() : lane.index().offsetBefore(since);
-        Slice whole = new Slice(next(), lane.info().range(), offset, workerOf(group, readers));
-        lane.cursors.put(
-            group.id(), new Cursor(group.id(), released, since, List.of(whole), Parking.NONE));
+        List<Slice> slices =
+            readersOf(lane, group, readers).stream()
+                .map(reader -> new Slice(next(), reader.range(), offset, reader.worker()))
+                .toList();
+        lane.cursors.put(group.id(), new Cursor(group.id(), released, since, slices, Parking.NONE));
       }
     }
   }
 
-  private static long workerOf(GroupInfo group, List<Command.Reader> readers) {
-    return readers.stream()
-        .filter(reader -> reader.group() == group.id())
-        .mapToLong(Command.Reader::worker)
-        .findAny()
-        .orElse(0);
+  private static List<Command.Reader> readersOf(Lane lane, GroupInfo group, List<Command.Reader> all) {
+    Range whole = lane.info().range();
+    List<Command.Reader> own = all.stream().filter(it -> it.group() == group.id()).toList();
+    return whole.isTiledBy(own.stream().map(Command.Reader::range).toList())
+        ? own
+        : List.of(new Command.Reader(group.id(), whole, 0));
   }
 
   /**

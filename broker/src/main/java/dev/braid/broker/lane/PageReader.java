@@ -36,9 +36,12 @@ public final class PageReader {
     return run != null && replica.cached(run.segment(), run.field(offset, Run.AT)) != null;
   }
 
-  /** Reads at least one offset, at once. */
-  public Pages fromMemory(Lane lane, PageRequest request) {
-    long from = request.from();
+  /**
+   * Reads at least one offset, at once.
+   *
+   * @param from where to start looking, if the offsets before it are known to hold nothing wanted
+   */
+  public Pages fromMemory(Lane lane, PageRequest request, long from) {
     long to = Math.min(request.limit(), from + MEMORY_ITEMS);
     return new Scan(lane.index().recentRun(from), from, to).fromMemory(request, replica);
   }
@@ -50,9 +53,9 @@ public final class PageReader {
       Page empty = new Page(lane.id(), from, request.limit(), new byte[0]);
       done.accept(
           Optional.of(
-              new Pages(empty.to(), Collections.nCopies(request.ranges().size(), List.of(empty)))));
+              new Pages(empty.to(), 0, Collections.nCopies(request.ranges().size(), List.of(empty)))));
     } else if (isInMemory(lane, from)) {
-      done.accept(Optional.of(fromMemory(lane, request)));
+      done.accept(Optional.of(fromMemory(lane, request, from)));
     } else {
       long to = firstCached(lane, from, Math.min(request.limit(), from + Stretch.MOST_ITEMS));
       Function<Files, StoredRun> search = searchFor(lane, from);
@@ -107,9 +110,10 @@ public final class PageReader {
     return low;
   }
 
-  /** Samples the positions of the messages from an offset on. */
-  public void sample(Lane lane, long from, Consumer<long[]> done) {
+  /** Samples the positions of the messages from an offset on, or of the latest if those are few. */
+  public void sample(Lane lane, long since, Consumer<long[]> done) {
     long end = lane.index().end();
+    long from = Math.max(lane.index().start(), Math.min(since, end - Run.BLOCK_ITEMS));
     long step = Math.max(Run.BLOCK_ITEMS, (end - from) / SAMPLE_BLOCKS);
     List<Function<Files, Scan>> scans = new ArrayList<>();
     for (long offset = from; offset < end; offset += step) {

@@ -99,7 +99,7 @@ final class Scan {
   private Pages finish(PageRequest request, long end) {
     List<List<Page>> pages = new ArrayList<>(builders.size());
     builders.forEach(builder -> pages.add(builder.finish(request.lane(), end)));
-    return new Pages(end, pages);
+    return new Pages(end, items.size(), pages);
   }
 
   /** The positions of its first block. */

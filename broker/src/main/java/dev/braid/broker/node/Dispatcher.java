@@ -121,6 +121,7 @@ public final class Dispatcher {
   private void onStatus(Session session, Request.Status status) {
     if (status.worker() <= 0
         || !(status.busy() >= 0 && status.busy() <= 1)
+        || !(status.load() >= 0 && status.load() < Double.POSITIVE_INFINITY)
         || status.creditBytes() < 1
         || status.creditBytes() > MAX_CREDIT_BYTES
         || status.name().length() > Limits.KEY_BYTES
@@ -136,7 +137,7 @@ public final class Dispatcher {
     } else if (node.nanos() - session.answeredAt > Limits.LEASE_NANOS) {
       // So that a worker with nothing to do here can tell a live connection from a dead one.
       session.answeredAt = node.nanos();
-      session.send(new Reply.Lease(status.stampNanos(), List.of()));
+      session.send(new Reply.Lease(status.stampNanos(), List.of(), List.of()));
     }
   }
 

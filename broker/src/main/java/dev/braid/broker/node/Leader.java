@@ -106,7 +106,7 @@ final class Leader {
    * node sleeps.
    */
   private void watch() {
-    watching = offered;
+    watching = offered || intake.isHolding();
     offered = false;
     if (watching) {
       planner.watch();

@@ -4,19 +4,17 @@ import dev.braid.broker.Tuning;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * Reads a lane's meter against what the lane can take. A heat of 1 is all of it: one worker never
  * idle, or the most that one lane may ask of its broker.
  *
- * <p>The hotter a lane, the sooner it is believed. Five rules can raise the alarm:
+ * <p>The hotter a lane, the sooner it is believed. Four rules can raise the alarm:
  *
  * <ul>
  *   <li>{@link #cliff}: one step of 10 ms had far too much.
  *   <li>{@link #sustained}: two spans in a row had too much. The longer they are, the less it
  *       takes.
- *   <li>{@link #behind}: its readers have a backlog, and more is coming.
  *   <li>{@link #rising}: at its present slope it will soon have too much.
  *   <li>{@link #heldUp}: for a second it has saved far too much, though little of it was fresh.
  * </ul>
@@ -36,10 +34,8 @@ record Heat(Meter meter, double perMessage, double perByte) {
   /** A span this long is believed whatever came before it. Shorter ones need a sudden growth. */
   private static final int LONG_STEPS = 25;
 
-  /** How many times its usual load is sudden; and how many is enough, if there is a backlog. */
+  /** How many times its usual load is sudden. */
   private static final double SUDDEN_FACTOR = 5;
-
-  private static final double BEHIND_FACTOR = 2;
 
   /** Above this heat a split does not wait to hear from every log. */
   private static final double URGENT = 0.8;
@@ -60,13 +56,11 @@ record Heat(Meter meter, double perMessage, double perByte) {
 
   private static final double HELD_UP_LIMIT = 1.5;
 
-  private static final double BACKLOG_SECONDS = 0.012;
-  private static final int BACKLOG_MESSAGES = 12;
-
   /**
-   * Of what seems unread, the rest is on its way to the worker, or its progress on the way back.
+   * Lanes follow their workers' capacity only down to this share of their brokers' limit. Slower
+   * workers share a lane as slices.
    */
-  private static final double UNREAD_SHARE = 0.75;
+  private static final double SMALLEST_LANE = 0.25;
 
   /**
    * Children are sized for this far ahead, but for no more than this many times the present load.
@@ -87,19 +81,21 @@ record Heat(Meter meter, double perMessage, double perByte) {
         1.0 / tuning.laneBytesPerSecond());
   }
 
+  /** The same lane, if as many workers as it needs shared it. */
+  Heat whenSliced(Tuning tuning) {
+    double most = 1 / (SMALLEST_LANE * tuning.laneMessagesPerSecond());
+    return perMessage <= most ? this : new Heat(meter, most, perByte);
+  }
+
   /**
-   * Haste is for the sake of lane-mates. A lane that is not {@code shared} among keys has none, and
-   * meets the bursts that follow splits and stalls, so only long spans count.
-   *
-   * @param unreadNanos the work that its readers have yet to do, if they are keeping up
+   * Short spans apply only to lanes that are {@code shared} among keys, where a late split delays
+   * the others. A lane of one key meets the bursts that follow splits and stalls.
    */
-  Optional<Alarm> alarm(boolean shared, long unreadNanos) {
-    double growth = shared ? growth() : 0;
-    boolean sudden = growth > SUDDEN_FACTOR;
+  Optional<Alarm> alarm(boolean shared) {
+    boolean sudden = shared && growth() > SUDDEN_FACTOR;
     double slope = sudden ? ramp() : 0;
     return (sudden ? cliff() : Optional.<Alarm>empty())
         .or(() -> sustained(shared, sudden, slope))
-        .or(() -> growth > BEHIND_FACTOR ? behind(slope, unreadNanos) : Optional.empty())
         .or(() -> rising(slope))
         .or(this::heldUp);
   }
@@ -129,17 +125,6 @@ record Heat(Meter meter, double perMessage, double perByte) {
     return Optional.empty();
   }
 
-  private Optional<Alarm> behind(double slope, long unreadNanos) {
-    for (int third = 1; third <= SLOPE_STEPS; third++) {
-      if (hasFallenBehind(third, (double) unreadNanos / Clock.SECOND)) {
-        double heat = over(0, 3 * third);
-        return Optional.of(
-            new Alarm(ahead(heat, slope), 3 * third, true, describe(heat, 3 * third)));
-      }
-    }
-    return Optional.empty();
-  }
-
   /** Not too much yet, but it soon will be. */
   private Optional<Alarm> rising(double slope) {
     double now = over(0, SLOPE_STEPS);
@@ -164,18 +149,6 @@ record Heat(Meter meter, double perMessage, double perByte) {
     String reason =
         Math.round(least / seconds(2 * LONG_STEPS)) + " messages a second, much of it held up";
     return Optional.of(new Alarm(heat, 4 * LONG_STEPS, true, reason));
-  }
-
-  /**
-   * Whether three spans in a row each nearly filled a worker, and have left a backlog. A slow lane
-   * has too few messages to be sure of its rate before its lane-mates suffer, and its worker has
-   * other lanes too; but a backlog is a fact.
-   */
-  private boolean hasFallenBehind(int steps, double unreadSeconds) {
-    double backlog =
-        Math.max(UNREAD_SHARE * unreadSeconds, (over(0, 3 * steps) - 1) * seconds(3 * steps));
-    return backlog > Math.max(BACKLOG_SECONDS, BACKLOG_MESSAGES * perMessage)
-        && IntStream.range(0, 3).allMatch(span -> over(span * steps, steps) > URGENT);
   }
 
   private static double ahead(double heat, double slope) {
@@ -222,7 +195,7 @@ record Heat(Meter meter, double perMessage, double perByte) {
   private double growth() {
     if (meter.age() < 3 * LONG_STEPS) {
       // Nothing is usual yet, in a new lane or under a new leader. But a birth's burst is over.
-      return meter.age() > 3 * SLOPE_STEPS ? Double.MAX_VALUE : 0;
+      return meter.age() > Meter.NEWBORN_STEPS ? Double.MAX_VALUE : 0;
     }
     return over(0, 2) / Math.max(usual(), Double.MIN_NORMAL);
   }
@@ -239,16 +212,6 @@ record Heat(Meter meter, double perMessage, double perByte) {
                   meter.saved(ago, 2 * LONG_STEPS) * perMessage / seconds(2 * LONG_STEPS)));
     }
     return usual;
-  }
-
-  /**
-   * How many messages in a step or two would be more than the lane can take, and far more than it
-   * is used to.
-   */
-  long floodMessages() {
-    return meter.age() < 3 * LONG_STEPS
-        ? Long.MAX_VALUE
-        : (long) (Math.max(1, SUDDEN_FACTOR * usual()) * seconds(1) / perMessage);
   }
 
   /** Over the last two seconds. */

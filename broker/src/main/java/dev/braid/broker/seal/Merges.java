@@ -147,8 +147,11 @@ final class Merges {
     calm.stirred |= calm.heat > MERGED;
   }
 
+  /** What could make it split again: its heaviest key, or more than slices are meant to carry. */
   private double heatOf(Lane lane, long costNanos, int steps) {
-    return Heat.of(meters.of(lane), costNanos, term.tuning()).latest(steps);
+    Meter meter = meters.of(lane);
+    Heat heat = Heat.of(meter, costNanos, term.tuning());
+    return Math.max(heat.whenSliced(term.tuning()).latest(steps), heat.latest(steps) * meter.heaviestShare());
   }
 
   private boolean isReady(Lane lane, long quietSince) {

@@ -3,6 +3,7 @@ package dev.braid.broker.seal;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * What has been offered to one lane in the last five seconds, in steps of 10 ms, with a sample of
@@ -14,9 +15,11 @@ public final class Meter {
 
   static final int STEPS = 512;
 
-  /** Fewer messages than this, in the last step or two, are no flood however slow the workers. */
-  private static final int BUSY_MESSAGES = 24;
+  /** A new lane, or a new leader, starts with a burst of the sends that waited for it. */
+  static final int NEWBORN_STEPS = 15;
 
+  private static final int RECENT_STEPS = 25;
+  private static final int RECENT_MESSAGES = 400;
   private static final int LEAST_SAMPLE = 16;
 
   /** So the sample's usual keys are those of the last two or three seconds. */
@@ -28,11 +31,12 @@ public final class Meter {
   private final long[] savedInFactMarks = new long[STEPS];
   private final long[] lateMarks = new long[STEPS];
   private final Sample sample = new Sample();
+  private final FloodDetector flood = new FloodDetector();
   private final long firstStep;
   private long step;
   private long savedInFact;
   private long savedLate;
-  private long floodMessages = Long.MAX_VALUE;
+  private long now;
 
   Meter(long now) {
     firstStep = now / STEP_NANOS;
@@ -43,6 +47,9 @@ public final class Meter {
   public void offer(long position, byte[] record, boolean resent) {
     sample.add(position, record);
     if (!resent) {
+      if (age() > NEWBORN_STEPS && !offered.isCatchingUp()) {
+        flood.add(position, now);
+      }
       offered.total++;
       offeredBytes.total += record.length;
     }
@@ -55,7 +62,8 @@ public final class Meter {
     savedInFact++;
   }
 
-  void advance(long now) {
+  void advance(long time) {
+    now = time;
     long target = now / STEP_NANOS;
     for (step = Math.max(step, target - STEPS); step < target; ) {
       int slot = (int) (++step % STEPS);
@@ -107,13 +115,8 @@ public final class Meter {
     return offered.total - markOf(offered, 1);
   }
 
-  /** Set at each step, so that the test for each message is one comparison. */
-  void floodAt(long messages) {
-    floodMessages = Math.max(BUSY_MESSAGES, messages);
-  }
-
-  boolean isFlooded() {
-    return latestMessages() >= floodMessages;
+  FloodDetector flood() {
+    return flood;
   }
 
   /** The messages saved in about the last tenth of a second. */
@@ -139,8 +142,21 @@ public final class Meter {
 
   /** Of the last few steps alone: in a slow lane, the rest would be from before the trouble. */
   long[] sample(int steps) {
-    long messages = offered.total - markOf(offered, steps);
-    return sample.latest(Math.clamp(messages, LEAST_SAMPLE, Sample.POSITIONS));
+    return sample.latest(sampleSize(steps));
+  }
+
+  /** The share of the sample that its heaviest key has. */
+  double heaviestShare() {
+    return sample.heaviestShare();
+  }
+
+  /** The key that has most of the last few steps' messages, if any does. */
+  OptionalLong majorityKey(int steps) {
+    return sample.majorityKey(sampleSize(steps));
+  }
+
+  private int sampleSize(int steps) {
+    return Math.clamp(offered.total - markOf(offered, steps), LEAST_SAMPLE, Sample.POSITIONS);
   }
 
   /** Whether most of the latest messages had this position's key. */
@@ -148,10 +164,16 @@ public final class Meter {
     return sample.isHeaviest(position);
   }
 
-  /** Over the last second, or its life if that is shorter. */
+  /**
+   * Over the last second, or its life if that is shorter. A rise shows within a quarter of a second,
+   * if that has enough messages to measure it.
+   */
   double messagesPerSecond() {
     int steps = Math.clamp(age(), 1, 100);
-    return Math.max(messages(0, steps), saved(0, steps)) * 100.0 / steps;
+    long recent = steps > RECENT_STEPS ? messages(0, RECENT_STEPS) : 0;
+    return Math.max(
+        Math.max(messages(0, steps), saved(0, steps)) * 100.0 / steps,
+        recent < RECENT_MESSAGES ? 0 : recent * 100.0 / RECENT_STEPS);
   }
 
   /** The same, of saves alone, and with their bursts. */

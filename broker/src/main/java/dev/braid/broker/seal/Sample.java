@@ -4,9 +4,11 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Records;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -72,6 +74,19 @@ final class Sample {
       usualOthers += usualKeys[i] == key ? 0 : 1;
     }
     return TAKEOVER_FACTOR * (latest - countOf(key, latest)) * usual < usualOthers * latest;
+  }
+
+  OptionalLong majorityKey(int latest) {
+    long key = candidateAmong(latest);
+    return countOf(key, latest) > latest / 2 ? OptionalLong.of(key) : OptionalLong.empty();
+  }
+
+  double heaviestShare() {
+    Map<Long, Long> counts =
+        Arrays.stream(latest(POSITIONS))
+            .mapToObj(Position::keyStart)
+            .collect(Collectors.groupingBy(key -> key, Collectors.counting()));
+    return count == 0 ? 0 : (double) Collections.max(counts.values()) / Math.min(count, POSITIONS);
   }
 
   /** The key that has most of them, if any does: Boyer and Moore's vote. */

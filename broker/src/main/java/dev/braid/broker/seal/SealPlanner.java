@@ -126,12 +126,14 @@ public final class SealPlanner {
   }
 
   /**
-   * Whether the lane's heaviest key should wait for the split that is coming, so that no backlog
-   * forms.
+   * Whether a message should wait because its key is flooding the lane. A backlog would delay the
+   * other keys, before the split and after it.
    */
-  public boolean isHoldingBack(Lane lane, Meter meter, long queuedMessages) {
-    boolean coming = sealer.isSealing(lane) || meter.isFlooded();
-    return coming && feeds.unreadNanos(lane, queuedMessages) > ADMITTED_NANOS;
+  public boolean isHoldingBack(Lane lane, Meter meter, long position, long queuedMessages) {
+    boolean flooding =
+        meter.flood().suspects(position, term.nanos())
+            || (sealer.isSealing(lane) && meter.isHeaviest(position));
+    return flooding && feeds.hasQueue(lane, position, queuedMessages, ADMITTED_NANOS);
   }
 
   public void rehome(long id, int log) {

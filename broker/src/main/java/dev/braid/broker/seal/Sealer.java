@@ -229,15 +229,11 @@ public final class Sealer {
         long reservation = attempt.answers.get(log).reservation();
         id = LaneIds.reservedId(reservation, used.merge(reservation, 1, Integer::sum) - 1);
       }
-      boolean sameWorkers = piece.stays() || plan.kind() == Seal.Kind.MOVE;
-      children.add(
-          new Command.Child(
-              plan.child(id, piece),
-              feeds.readersFor(
-                  plan.parents().getFirst(),
-                  sameWorkers,
-                  piece.messagesPerSecond(),
-                  piece.range().start() + term.log())));
+      List<Command.Reader> readers =
+          piece.stays() || plan.kind() == Seal.Kind.MOVE
+              ? feeds.sameReaders(plan.parents(), piece.range())
+              : feeds.newReaders(plan.parents().getFirst(), piece.range(), piece.messagesPerSecond());
+      children.add(new Command.Child(plan.child(id, piece), readers));
     }
     return new Command.SealLanes(
         plan.kind(),

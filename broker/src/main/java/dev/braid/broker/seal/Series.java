@@ -15,6 +15,8 @@ final class Series {
 
   private static final double FALLEN_SHARE = 0.75;
 
+  private static final int CHANCE_LULL = 8;
+
   final long[] marks = new long[Meter.STEPS];
   long total;
   private long lastMark;
@@ -39,19 +41,24 @@ final class Series {
     return owed >= 1 && inStep() > usual;
   }
 
+  /** Whether what comes now is the burst after a stall: more is owed than chance explains. */
+  boolean isCatchingUp() {
+    return owed - inStep() > CHANCE_LULL + usual;
+  }
+
   void forgive() {
     owed = 0;
   }
 
   void endStep(int slot) {
     long count = inStep();
-    long repaid = (long) Math.max(0, Math.min(count - usual, owed));
+    double repaid = Math.max(0, Math.min(count - usual, owed));
     owed += Math.max(0, usual - count) - repaid - owed / MEMORY_STEPS;
-    // A warm lane's chance lulls would add up, and hide the start of a flood.
-    owed = Math.max(0, owed - Math.max(0, Math.sqrt(usual) - 1) / 2);
+    // Chance lulls would add up, and hide the start of a flood.
+    owed = Math.max(0, owed - Math.max(Math.min(usual, 1) / 2, Math.sqrt(usual) - 1) / 2);
     steps = Math.min(steps + 1, MEMORY_STEPS);
     usual += (count - usual) / steps;
-    total -= repaid;
+    total -= (long) repaid;
     marks[slot] = total;
     lastMark = total;
     spanCount += count;

@@ -6,14 +6,18 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Cuts;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.port.Clock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -28,6 +32,10 @@ final class Splits {
   private static final long SETTLING_MILLIS = 5_000;
   private static final int SETTLING_WAYS = 4;
   private static final int LARGE_WAYS = 8;
+  private static final int LANES_PER_LOG = 2;
+
+  /** How many of the latest steps show where a flood's sub-keys fall. */
+  private static final int FLOOD_STEPS = 25;
 
   private static final int MAX_DEPTH = 16;
   static final int MAX_EXTRA_LANES = 2_048;
@@ -63,43 +71,83 @@ final class Splits {
 
   Optional<Plan> ifHot(Lane lane) {
     Meter meter = meters.of(lane);
-    if (!isAllowed(lane)) {
-      meter.floodAt(Long.MAX_VALUE);
-      return Optional.empty();
-    }
-    Heat heat = Heat.of(meter, feeds.readersOf(lane, true).costNanos(), term.tuning());
+    boolean allowed = isAllowed(lane);
     boolean shared = !lane.info().range().isWithinOneKey();
-    meter.floodAt(shared ? heat.floodMessages() : Long.MAX_VALUE);
-    if (meter.latestMessages() == 0 && meter.savedInFact(2) == 0) {
+    long costNanos = allowed ? feeds.readersOf(lane, true).costNanos() : 0;
+    meter.flood().setCost(shared ? costNanos : 0);
+    if (!allowed || (meter.latestMessages() == 0 && meter.savedInFact(2) == 0)) {
       return Optional.empty();
     }
-    return heat.alarm(shared, feeds.unreadNanos(lane, 0))
-        .flatMap(alarm -> planFor(lane, heat, alarm));
+    Heat heat = Heat.of(meter, costNanos, term.tuning());
+    Heat sliced = heat.whenSliced(term.tuning());
+    return sliced
+        .alarm(shared)
+        .flatMap(alarm -> planFor(lane, sliced, alarm))
+        .or(() -> shared && heat.perMessage() > sliced.perMessage() ? ifOneKeyIsHot(lane, heat) : Optional.empty())
+        .or(() -> ifFlooded(lane, heat));
+  }
+
+  /** Slices can carry a crowd of keys for slow workers. A key that outweighs the rest leaves. */
+  private Optional<Plan> ifOneKeyIsHot(Lane lane, Heat heat) {
+    return heat.alarm(true)
+        .flatMap(
+            alarm -> {
+              OptionalLong key = heat.meter().majorityKey(alarm.steps());
+              return key.isEmpty() ? Optional.empty() : planForKey(lane, heat, alarm, key.getAsLong());
+            });
+  }
+
+  private Optional<Plan> ifFlooded(Lane lane, Heat heat) {
+    FloodDetector flood = heat.meter().flood();
+    long now = term.nanos();
+    if (!flood.isFlooded(now)) {
+      return Optional.empty();
+    }
+    double rate = flood.messagesPerSecond(now);
+    String reason =
+        "one key sends %d messages a second, and is %d ms of work over its share"
+            .formatted(Math.round(rate), flood.queueNanos(now) / Clock.MILLISECOND);
+    var alarm = new Heat.Alarm(rate * heat.perMessage(), FLOOD_STEPS, true, reason);
+    return planForKey(lane, heat, alarm, flood.key());
+  }
+
+  /** For the workers' sake a key gets only a few lanes on each log, since slices do the rest. */
+  private Optional<Plan> planForKey(Lane lane, Heat heat, Heat.Alarm alarm, long key) {
+    double rate = alarm.heat() / heat.perMessage();
+    int logs = term.directory().logsOfLanes().size();
+    int ways =
+        Math.max(
+            Math.min(LANES_PER_LOG * logs, fitToLogs(waysFor(lane, alarm.heat(), rate))),
+            Math.min(MAX_WAYS, (int) Math.ceil(rate * heat.whenSliced(term.tuning()).perMessage() / CHILD_HEAT)));
+    Range range = Position.keyRange(key);
+    long[] sample = Arrays.stream(heat.meter().sample(alarm.steps())).filter(range::contains).toArray();
+    List<Cuts.Piece> pieces =
+        Cuts.of(lane.info().range(), sample, ways, List.of(range.start(), range.end()));
+    return plan(lane, Cuts.levelled(pieces), rate, 0, urgencyOf(alarm), alarm.reason());
   }
 
   private Optional<Plan> planFor(Lane lane, Heat heat, Heat.Alarm alarm) {
+    double rate = alarm.heat() / heat.perMessage();
+    int ways = fitToLogs(waysFor(lane, alarm.heat(), rate));
+    long[] sample = heat.meter().sample(alarm.steps());
+    List<Cuts.Piece> pieces = Cuts.of(lane.info().range(), sample, ways, List.of());
+    return plan(lane, Cuts.levelled(pieces), rate, 1.0 / ways, urgencyOf(alarm), alarm.reason());
+  }
+
+  private static Plan.Urgency urgencyOf(Heat.Alarm alarm) {
+    return alarm.urgent() ? Plan.Urgency.URGENT : Plan.Urgency.EARLY;
+  }
+
+  private int waysFor(Lane lane, double heat, double rate) {
     boolean young = term.logMillis() - lane.birth().timeMillis() < SETTLING_MILLIS;
     boolean settling = young && lane.info().range().isWithinOneKey();
-    double rate = alarm.heat() / heat.perMessage();
     // More lanes than there are workers to read them help only the brokers.
     long useful =
         Math.max(
             feeds.readersOf(lane, true).spareWorkers() + 1L,
             Math.round(rate / term.tuning().laneMessagesPerSecond() / CHILD_HEAT));
-    int ways =
-        fitToLogs(
-            Math.clamp(
-                Math.min((long) Math.ceil(alarm.heat() / CHILD_HEAT), useful),
-                2,
-                settling ? SETTLING_WAYS : MAX_WAYS));
-    return plan(
-        lane,
-        Cuts.levelled(
-            Cuts.of(lane.info().range(), heat.meter().sample(alarm.steps()), ways, List.of())),
-        rate,
-        1.0 / ways,
-        alarm.urgent() ? Plan.Urgency.URGENT : Plan.Urgency.EARLY,
-        alarm.reason());
+    return Math.clamp(
+        Math.min((long) Math.ceil(heat / CHILD_HEAT), useful), 2, settling ? SETTLING_WAYS : MAX_WAYS);
   }
 
   /** For {@link LoadShedder}, which has chosen how many. */
@@ -161,12 +209,6 @@ final class Splits {
         staying.add(piece.range());
       }
     }
-    if (stayingShare > 0 && isOneKeysFlood(pieces)) {
-      pieces.stream()
-          .map(Cuts.Piece::range)
-          .filter(it -> !it.isWithinOneKey())
-          .forEach(staying::add);
-    }
     List<Plan.Piece> children =
         pieces.stream()
             .map(
@@ -188,15 +230,6 @@ final class Splits {
             candidates(pieces.size() - staying.size()),
             urgency,
             reason));
-  }
-
-  /** Whether keys that have been set apart carry most of the load. */
-  private static boolean isOneKeysFlood(List<Cuts.Piece> pieces) {
-    return pieces.stream()
-            .filter(it -> it.range().isWithinOneKey())
-            .mapToDouble(Cuts.Piece::share)
-            .sum()
-        > 0.75;
   }
 
   /**

@@ -32,6 +32,6 @@ class CliffHeatTest {
       }
       meter.advance(step * Meter.STEP_NANOS);
     }
-    return Heat.of(meter, costNanos, Tuning.DEFAULT).alarm(true, 0).isPresent();
+    return Heat.of(meter, costNanos, Tuning.DEFAULT).alarm(true).isPresent();
   }
 }

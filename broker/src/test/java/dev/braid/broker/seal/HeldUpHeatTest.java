@@ -27,7 +27,7 @@ class HeldUpHeatTest {
         meter.onSaved(false);
       }
       meter.advance(step * Meter.STEP_NANOS);
-      believed |= heat.alarm(true, 0).isPresent();
+      believed |= heat.alarm(true).isPresent();
     }
     return believed;
   }

@@ -21,7 +21,7 @@ final class HandlerTimer {
   private static final int CALLS_TO_FIT = 32;
 
   private static final int WINDOWS = 9;
-  private static final int MESSAGES_TO_TRUST = 64;
+  private static final int MESSAGES_TO_TRUST = 32;
 
   private record Window(long costNanos, long callNanos, long messages) {}
 

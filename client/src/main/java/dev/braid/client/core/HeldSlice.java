@@ -12,7 +12,10 @@ import java.util.Optional;
 
 /** A slice that a worker holds. Guarded by its {@link Inbox}. */
 final class HeldSlice {
-  private static final long REPORT_NANOS = Clock.MILLISECOND;
+  /** A leader protects a lane's keys from each other by its progress, so that must be fresh. */
+  private static final long SHARED_REPORT_NANOS = Clock.MILLISECOND;
+
+  private static final long ONE_KEY_REPORT_NANOS = 10 * Clock.MILLISECOND;
   private static final int REPORT_BYTES = 64 << 10;
 
   /** With this much in hand it is reading a backlog, and the leader need only keep it supplied. */
@@ -35,6 +38,7 @@ final class HeldSlice {
   }
 
   final long grant;
+  final boolean oneKey;
   final ParkedFilter parked;
   final PageQueue pages;
   final Unfinished unfinished = new Unfinished();
@@ -51,6 +55,9 @@ final class HeldSlice {
 
   volatile long leaseUntil;
   long leasedAt;
+
+  /** As its last lease said. */
+  int messagesPerSecond;
 
   /** How many of its messages are in calls that have not timed out. */
   int inCalls;
@@ -79,6 +86,7 @@ final class HeldSlice {
     this.assign = assign;
     this.parked = new ParkedFilter(assign.parked());
     this.pages = new PageQueue(assign.offset());
+    this.oneKey = assign.range().isWithinOneKey();
     this.leasedAt = now;
   }
 
@@ -105,6 +113,10 @@ final class HeldSlice {
     return drainingSince;
   }
 
+  int group() {
+    return assign.group();
+  }
+
   /**
    * A drain makes no retries: they could overlap for ever, and the slice never be out of a call.
    */
@@ -113,12 +125,13 @@ final class HeldSlice {
         && (state == State.ACTIVE || (state == State.DRAINING && failingSubKeys == 0));
   }
 
-  /** A drain does not wait for retries, nor for a lease: the next worker repeats what is left. */
   boolean isReadyToReturn(long now) {
-    return state != State.ACTIVE
-        && state != State.RETURNED
-        && inCalls == 0
-        && (unfinished.first() == null || !mayCall(now));
+    return state != State.ACTIVE && state != State.RETURNED && !isInUse(now);
+  }
+
+  /** A drain does not wait for retries, nor for a lease: the next worker repeats what is left. */
+  private boolean isInUse(long now) {
+    return inCalls > 0 || (unfinished.first() != null && mayCall(now));
   }
 
   /** Everything below this offset has been handled. */
@@ -173,7 +186,7 @@ final class HeldSlice {
     }
     return queuedBytes > BACKLOG_BYTES
         ? unreportedBytes >= queuedBytes / 4
-        : unreportedNanos >= REPORT_NANOS || unreportedBytes >= REPORT_BYTES;
+        : unreportedNanos >= (oneKey ? ONE_KEY_REPORT_NANOS : SHARED_REPORT_NANOS) || unreportedBytes >= REPORT_BYTES;
   }
 
   boolean hasUnreportedProgress() {

@@ -154,13 +154,15 @@ public final class Inbox {
   }
 
   synchronized void lease(int node, Reply.Lease lease) {
-    for (long grant : lease.grants()) {
+    for (int i = 0; i < lease.grants().size(); i++) {
+      long grant = lease.grants().get(i);
       HeldSlice slice = slices.get(grant);
       if (slice == null) {
         giveUp(node, new Request.Return(grant, 0));
       } else {
         slice.leaseUntil = Math.max(slice.leaseUntil, lease.stampNanos() + Limits.LEASE_NANOS);
         slice.leasedAt = clock.nanos();
+        slice.messagesPerSecond = lease.rates().get(i);
         scheduler.offer(slice, slice.leasedAt);
         if (slice.node != node) {
           slice.node = node; // A deposed leader's assignment came after its successor's.
@@ -290,6 +292,20 @@ public final class Inbox {
 
   synchronized boolean holdsFrom(int node) {
     return slices.values().stream().anyMatch(slice -> slice.node == node);
+  }
+
+  /** See {@link Request.Status}. A lease may be on its way to a slice that has just come. */
+  synchronized int oldestGroup() {
+    long now = clock.nanos();
+    return slices.values().stream()
+        .filter(slice -> slice.inCalls > 0 || now - slice.leasedAt < Limits.LEASE_NANOS)
+        .mapToInt(HeldSlice::group)
+        .min()
+        .orElse(0);
+  }
+
+  synchronized long messagesPerSecond() {
+    return slices.values().stream().mapToLong(slice -> slice.messagesPerSecond).sum();
   }
 
   synchronized int creditBytes() {

@@ -26,6 +26,9 @@ final class Scheduler {
   /** Slices with longer queues than this share equally. */
   private static final int MAX_STRIDE_BYTES = 64 << 10;
 
+  /** A key that has slices of its own is a heavy one, and yields to the others. */
+  private static final int ONE_KEY_STRIDES = 4;
+
   /** A slice reads no further while this many of its messages wait for busy sub-keys. */
   private static final int MAX_BLOCKED = 4_096;
 
@@ -72,9 +75,14 @@ final class Scheduler {
   void offer(HeldSlice slice, long now) {
     if (!slice.queued && isRunnable(slice, now)) {
       slice.queued = true;
-      slice.pass = virtualTime + Math.min(slice.pages.queuedBytes(), MAX_STRIDE_BYTES) + 1;
+      slice.pass = virtualTime + strideOf(slice);
       runQueue.add(slice);
     }
+  }
+
+  private static long strideOf(HeldSlice slice) {
+    long bytes = Math.min(slice.pages.queuedBytes(), MAX_STRIDE_BYTES) + 1;
+    return slice.oneKey ? ONE_KEY_STRIDES * bytes : bytes;
   }
 
   private boolean isRunnable(HeldSlice slice, long now) {

@@ -169,6 +169,7 @@ public final class WorkerCore implements Link.Listener {
       owner.wake();
     } else if (reply instanceof Reply.Lease lease) {
       inbox.lease(link.node(), lease);
+      tellAllIfNews(status()); // Before other leaders count on room that it no longer has.
       owner.wake();
     } else if (reply instanceof Reply.Assign assign) {
       inbox.assign(link.node(), assign);
@@ -244,10 +245,7 @@ public final class WorkerCore implements Link.Listener {
     sampleBusy(now);
     inbox.tidy();
     Request.Status status = status();
-    if (broadcast == null
-        || (isNews(status) && now - broadcast.stampNanos() >= NEWS_NANOS_PER_NODE * nodes.size())) {
-      tellAll();
-    }
+    tellAllIfNews(status);
     for (int node : nodes) {
       long since = now - toldAt.getOrDefault(node, now - IDLE_STATUS_NANOS);
       if (since >= IDLE_STATUS_NANOS || (since >= STATUS_NANOS && inbox.holdsFrom(node))) {
@@ -268,14 +266,26 @@ public final class WorkerCore implements Link.Listener {
     sampledAt = now;
   }
 
+  private void tellAllIfNews(Request.Status status) {
+    if (broadcast == null
+        || (isNews(status)
+            && status.stampNanos() - broadcast.stampNanos() >= NEWS_NANOS_PER_NODE * nodes.size())) {
+      tellAll();
+    }
+  }
+
   private boolean isNews(Request.Status status) {
     return status.taking() != broadcast.taking()
         || status.health() != broadcast.health()
         || status.slices() != broadcast.slices()
-        || Math.abs(status.busy() - broadcast.busy()) >= NEWSWORTHY_BUSY;
+        || (broadcast.costNanos() == 0 && status.costNanos() > 0)
+        || status.oldestGroup() != broadcast.oldestGroup()
+        || Math.abs(Math.max(status.busy(), status.load()) - Math.max(broadcast.busy(), broadcast.load())) >= NEWSWORTHY_BUSY
+        || Math.abs(status.load() - broadcast.load()) >= NEWSWORTHY_BUSY / 2;
   }
 
   private Request.Status status() {
+    long costNanos = inbox.costNanos();
     return new Request.Status(
         topicId,
         spec.group(),
@@ -284,9 +294,11 @@ public final class WorkerCore implements Link.Listener {
         loop.nanos(),
         !paused && !inbox.isStuck(),
         inbox.health(),
-        inbox.costNanos(),
+        costNanos,
         busy,
+        (double) inbox.messagesPerSecond() * costNanos / Clock.SECOND,
         inbox.size(),
+        inbox.oldestGroup(),
         inbox.creditBytes());
   }
 
@@ -306,6 +318,9 @@ public final class WorkerCore implements Link.Listener {
   }
 
   private void report(int node, Request request) {
+    if (broadcast != null && broadcast.costNanos() == 0) {
+      tellAllIfNews(status()); // No backlog can be shared out until its cost is known.
+    }
     Link link = links.to(node);
     if (link != null) {
       // A new connection must say whose it is, and a failure is judged by the worker's health.

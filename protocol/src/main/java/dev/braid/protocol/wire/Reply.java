@@ -47,12 +47,16 @@ public sealed interface Reply {
    * @param parked the sub-keys whose messages count as handled without a call
    */
   @Tag(7)
-  record Assign(long grant, long lane, Range range, long offset, int attempts, List<SubKey> parked)
+  record Assign(long grant, int group, long lane, Range range, long offset, int attempts, List<SubKey> parked)
       implements Reply {}
 
-  /** The worker may handle these slices until a lease's length after its own {@code stampNanos}. */
+  /**
+   * The worker may handle these slices until a lease's length after its own {@code stampNanos}.
+   *
+   * @param rates for each of them, how many messages a second it is getting
+   */
   @Tag(8)
-  record Lease(long stampNanos, List<Long> grants) implements Reply {}
+  record Lease(long stampNanos, List<Long> grants, List<Integer> rates) implements Reply {}
 
   /**
    * Messages of a slice. Pages may overlap, and may come out of order from different replicas.

@@ -19,7 +19,6 @@ record Load(
   /**
    * The machines.
    *
-   * @param workerRate what one worker can handle
    * @param brokerEventRate how many frames and timers a broker's CPU can handle, or 0 for any
    *     number
    * @param brokerPacketRate how many packets its network can carry, or 0 for any number
@@ -29,22 +28,28 @@ record Load(
       int lanes,
       int producers,
       int workers,
-      double workerRate,
+      Handler handler,
       long brokerEventRate,
       long brokerPacketRate) {
     static Cluster of(int brokers, int lanes, int workers, double workerRate) {
-      return new Cluster(brokers, lanes, 16, workers, workerRate, 0, 0);
+      return of(brokers, lanes, workers, new Handler(0, 1_000 / workerRate, 1, 1));
+    }
+
+    static Cluster of(int brokers, int lanes, int workers, Handler handler) {
+      return new Cluster(brokers, lanes, 16, workers, handler, 0, 0);
     }
 
     Cluster withProducers(int count) {
-      return new Cluster(
-          brokers, lanes, count, workers, workerRate, brokerEventRate, brokerPacketRate);
+      return new Cluster(brokers, lanes, count, workers, handler, brokerEventRate, brokerPacketRate);
     }
 
     Cluster limitedTo(long eventRate, long packetRate) {
-      return new Cluster(brokers, lanes, producers, workers, workerRate, eventRate, packetRate);
+      return new Cluster(brokers, lanes, producers, workers, handler, eventRate, packetRate);
     }
   }
+
+  /** A call takes {@code callMillis}, and {@code messageMillis} more for each of its messages. */
+  record Handler(double callMillis, double messageMillis, int batch, int concurrency) {}
 
   /** Extra traffic on one key: the {@code key}th that begins in that starting lane. */
   record Sale(int lane, int key, double at, double ramp, double rate, double hold, double decay) {

@@ -1,6 +1,7 @@
 package dev.braid.sim.scorecard;
 
 import dev.braid.sim.scorecard.Load.Cluster;
+import dev.braid.sim.scorecard.Load.Handler;
 import dev.braid.sim.scorecard.Load.Sale;
 import dev.braid.sim.scorecard.Load.Stall;
 import dev.braid.sim.scorecard.Load.Stall.Victim;
@@ -23,6 +24,7 @@ final class Loads {
   static Map<String, Function<Dice, Load>> all() {
     Map<String, Function<Dice, Load>> loads = new LinkedHashMap<>();
     addSales(loads);
+    addLedgers(loads);
     addRepeatedSales(loads);
     addLoadsThatNeedNoSeal(loads);
     addLimitedBrokers(loads);
@@ -69,6 +71,23 @@ final class Loads {
                 Sale.of(1, 2, 3_000, 3),
                 Sale.of(1, 1, 2_000, 4).on(1, 0),
                 Sale.of(2, 2, 2_000, 2).on(0, 1)));
+  }
+
+  /** The workloads of the same names, with a quarter of their lanes, workers and traffic. */
+  private static void addLedgers(Map<String, Function<Dice, Load>> loads) {
+    loads.put(
+        "slow-ledger",
+        _ -> Load.of(Cluster.of(6, 10, 100, 500).withProducers(500), 7_500, 10, Sale.of(1, 3, 25_000, 5)));
+    loads.put(
+        "remote-calls",
+        _ ->
+            Load.of(
+                Cluster.of(6, 10, 6, new Handler(10, 0, 1, 128)), 5_000, 7, Sale.of(1, 3, 25_000, 2)));
+    loads.put(
+        "real-ledger",
+        _ ->
+            Load.of(
+                Cluster.of(6, 10, 10, new Handler(3, 0.02, 500, 1)), 7_500, 6, Sale.of(1, 2, 62_000, 2)));
   }
 
   /** The first sale's lanes have been quiet long enough to merge at about 36 s. */

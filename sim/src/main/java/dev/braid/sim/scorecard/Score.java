@@ -7,6 +7,8 @@ package dev.braid.sim.scorecard;
  * @param worstSecond the highest p99 of any second, to acknowledgement or delivery, of the
  *     lane-mates or of the other quiet keys
  * @param hotMedian of the sales' deliveries
+ * @param hotLateP99 of their deliveries in the last second at the peak
+ * @param extraLanes how many more lanes were open at the end than at the start
  * @param needlessSeals those in starting lanes that held no sale of a tenth of a second or more
  * @param longestWait of any send, for its acknowledgement
  */
@@ -14,6 +16,8 @@ record Score(
     double timeToSplit,
     double worstSecond,
     double hotMedian,
+    double hotLateP99,
     int seals,
+    int extraLanes,
     int needlessSeals,
     double longestWait) {}

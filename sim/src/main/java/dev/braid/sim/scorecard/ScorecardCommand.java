@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     mixinStandardHelpOptions = true)
 public final class ScorecardCommand implements Callable<Integer> {
-  private static final String ROW = "| %-24s | %15s | %15s | %7s | %11s | %9s | %9s | %15s |%n";
+  private static final String ROW = "| %-24s | %15s | %15s | %7s | %11s | %13s | %9s | %9s | %9s | %15s |%n";
   private static final double QUIET_MILLIS = 50;
 
   @Parameters(
@@ -60,7 +60,9 @@ public final class ScorecardCommand implements Callable<Integer> {
         "worst second",
         "over 50",
         "hot median",
+        "hot late p99",
         "seals",
+        "lanes",
         "needless",
         "longest wait");
     int failures = 0;
@@ -100,7 +102,9 @@ public final class ScorecardCommand implements Callable<Integer> {
             + " / "
             + scores.size(),
         spread(scores, Score::hotMedian),
+        spread(scores, Score::hotLateP99),
         spread(scores, Score::seals),
+        spread(scores, Score::extraLanes),
         spread(scores, Score::needlessSeals),
         spread(scores, Score::longestWait));
     failures.forEach(System.out::println);

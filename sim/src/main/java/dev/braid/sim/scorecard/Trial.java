@@ -73,12 +73,14 @@ final class Trial {
     cluster.admin().createTopic(TOPIC, layout.lanes(), TopicSettings.DEFAULT);
     startingLanes = cluster.admin().openLanes(TOPIC);
     SimGroup group = cluster.group(TOPIC, "ledger");
+    Load.Handler handler = layout.handler();
     for (int i = 0; i < layout.workers(); i++) {
       workers.add(
           cluster
-              .worker(group)
-              .costing(Math.round(SECOND / layout.workerRate()))
-              .accepting(delivery -> handle(delivery.id())));
+              .worker(group, SimWorker.limits(handler.batch(), handler.concurrency()))
+              .costingPerCall(nanos(handler.callMillis() / 1_000))
+              .costing(nanos(handler.messageMillis() / 1_000))
+              .observedBy(delivery -> handledAt.putIfAbsent(delivery.id(), world.now())));
     }
     for (int i = 0; i < layout.producers(); i++) {
       producers.add(cluster.producer(TOPIC));
@@ -89,11 +91,6 @@ final class Trial {
         node.machine().narrow(layout.brokerPacketRate(), 1L << 30);
       }
     }
-  }
-
-  private boolean handle(MessageId id) {
-    handledAt.putIfAbsent(id, world.now());
-    return true;
   }
 
   Score run() {
@@ -168,7 +165,7 @@ final class Trial {
           world.after(
               Math.max(0, origin + nanos(next) - world.now()),
               () -> {
-                send(keys.get(), trips.size() / 4 + dice.nextInt(OPEN_ORDERS));
+                send(keys.get(), trips.size() / 4 + dice.nextInt(OPEN_ORDERS + (int) highestRate / 4));
                 run();
               });
         }
@@ -227,7 +224,9 @@ final class Trial {
             .orElse(Double.NaN),
         worstSecond,
         quantile(timed.stream().filter(this::isOfASale).toList(), toDelivery, 0.5),
+        quantile(timed.stream().filter(this::isLateInASale).toList(), toDelivery, 0.99),
         seals.size(),
+        seals.stream().mapToInt(seal -> seal.children().size() - seal.parents().size()).sum(),
         (int) seals.stream().filter(this::isNeedless).count(),
         quantile(timed, toAck, 1));
   }
@@ -236,6 +235,15 @@ final class Trial {
     double at = seconds(trip.at() - origin);
     return trip.keyClass() == KeyClass.HOT
         && load.sales().stream().anyMatch(sale -> sale.rateAt(at) > 0);
+  }
+
+  /** In the last second at the peak, by when the sale's own key should have recovered. */
+  private boolean isLateInASale(Trip trip) {
+    double at = seconds(trip.at() - origin);
+    return trip.keyClass() == KeyClass.HOT
+        && load.sales().stream()
+            .map(sale -> sale.end() - sale.decay() - at)
+            .anyMatch(left -> left > 0 && left < 1);
   }
 
   private double timeToSplit(Sale sale, List<Seal> seals) {

@@ -38,7 +38,8 @@ class HandlerCallsTest {
     THE_LEADER_CRASHES,
     ALL_NODES_STALL,
     THE_LANE_SPLITS,
-    THE_GROUP_IS_REWOUND
+    THE_GROUP_IS_REWOUND,
+    THE_GROUP_IS_REWOUND_AND_THE_LEADER_STOPS
   }
 
   @ParameterizedTest
@@ -59,8 +60,13 @@ class HandlerCallsTest {
       case ALL_NODES_STALL -> stallAllNodes();
       case THE_LANE_SPLITS -> shop.admin.split(lane.id(), 3);
       case THE_GROUP_IS_REWOUND -> rewind();
+      case THE_GROUP_IS_REWOUND_AND_THE_LEADER_STOPS -> {
+        rewind();
+        shop.cluster.leaderOf(lane.log()).stop();
+      }
     }
     shop.run(12);
+    shop.cluster.nodes().stream().filter(node -> !node.machine().isUp()).forEach(SimNode::start);
     shop.close();
 
     assertThat(ledger.handledAt(order.get(1)) - ledger.handledAt(order.get(0)))

@@ -73,8 +73,23 @@ class SplittingTest {
   }
 
   @Test
-  void aCrowdOfWarmKeysIsCutBetweenKeys() {
+  void aCrowdOfWarmKeysIsSlicedForSlowWorkersAndMakesNoLanes() {
     Shop shop = new Shop(3, 3);
+    Crew ledger = shop.ledger(12, MILLISECOND);
+    Traffic crowd = shop.merchants(Shop.keysIn(shop.startingLanes.getFirst().range(), 60)).at(100);
+    shop.run(3);
+    crowd.rampTo(2_400, 3);
+    shop.run(3);
+
+    assertThat(shop.seals()).isEmpty();
+    assertThat(shop.cursorOf(shop.startingLanes.getFirst()).slices()).hasSizeBetween(4, 24);
+    shop.close();
+    assertQuiet(ledger, crowd);
+  }
+
+  @Test
+  void aCrowdOfWarmKeysIsCutBetweenKeys() {
+    Shop shop = withLanesLimitedTo(4_000);
     Crew ledger = shop.ledger(12, MILLISECOND);
     List<String> keys = Shop.keysIn(shop.startingLanes.getFirst().range(), 60);
     Traffic crowd = shop.merchants(keys).at(100);
@@ -302,7 +317,7 @@ class SplittingTest {
 
   @Test
   void aKeyThatKeepsGrowingSplitsThreeLevelsDeepWithinAMinute() {
-    Shop shop = new Shop(3, 3);
+    Shop shop = withLanesLimitedTo(500);
     Crew ledger = shop.ledger(80, 8 * MILLISECOND);
     Traffic sale = shop.merchant(HOT).at(25);
     for (int second = 0; second < 40; second++) {
@@ -365,6 +380,22 @@ class SplittingTest {
     assertThat(stale.core().mapFetches()).isZero();
     shop.close();
     assertThat(pipelined.acknowledgements().longest()).isLessThan(QUIET_MILLIS);
+  }
+
+  /** Scales the brokers down with the workers, so that slices alone are not enough. */
+  private static Shop withLanesLimitedTo(long messagesPerSecond) {
+    Tuning usual = Tuning.DEFAULT;
+    Tuning tuning =
+        new Tuning(
+            usual.logsPerNode(),
+            usual.commitPaceNanos(),
+            messagesPerSecond,
+            usual.laneBytesPerSecond(),
+            usual.mergeQuietMillis(),
+            usual.producerWindowMillis(),
+            usual.replaceAfterMillis(),
+            usual.diskReserveBytes());
+    return new Shop(3, 3, TopicSettings.DEFAULT, LogSettings.DEFAULT, tuning);
   }
 
   private static void assertQuiet(Crew crew, Traffic... traffics) {
