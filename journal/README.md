@@ -22,6 +22,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Clients go around a node that they cannot use](unusable-nodes.md)
 - [Cloned producers](cloned-producers.md): an acknowledgement names the records that it is for
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage
+- [Handlers](handlers.md): one scheduler for batches and concurrent calls, and a slice that stays while its calls run
 - [Poison messages](poison.md): bad message, bad worker or outage; and why brokers write the dead letters
 - [A node's threads](node-threads.md), and [clocks](clocks.md) that are wrong, or that move
 - [A log's time](log-time.md): why nothing expires by a wall clock, or by a stale directory
@@ -34,6 +35,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A sale must need no new memory](fresh-memory.md)
 - [When to believe that a lane is hot](noticing.md)
 - [Sudden events](sudden-events.md): six reasons why a cliff cost 200 ms
+- [Slices for workers, lanes for brokers](slices.md)
 - [One scan for all slices](backlogs.md) of a backlog
 - [What grows with the cluster](scale.md), and [with lineage, groups and producers](age.md)
 - [An idle node, and its start](idleness.md)

@@ -155,3 +155,6 @@
 | Two deleted replicas cleared a disk restored from a backup, and a fenced disk cleared a wiped one. Each lost 20 of 20 acknowledged messages ([review-logs.md](review-logs.md)). | Review. | `StaleWitnessTest` |
 | A leader of four voters that heard only one led on, and committed nothing. | Review. | `MembershipTest.aLeaderOfFourVoters…` |
 | A repair waited for ever on a new replica that was full or cut off, or on a leader that the controller could not hear. No node of a full cluster could be drained. | Review. | `StalledRepairTest` |
+| With no fault, a slow call's message ran on several workers at once: a recalled slice lost its lease after 2 s. A seek did the same ([handlers.md](handlers.md)). | A review, on real processes; then seeds with slow calls. | `HandlerCallsTest`, `PlantedBugsTest` |
+| An `Error` in the handler ended every worker in turn, and cancelling `stopped()` left one that kept its slices. | A review, on real processes. | `WorkerEndsIT` |
+| In a lane with under one message a step, the burst filter's debt was never repaid, and hid the start of a flood ([slices.md](slices.md)). | `SlowHandlersTest` did not improve with a new detector. | `SlowHandlersTest` |

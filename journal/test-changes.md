@@ -284,3 +284,10 @@ Yet to be checked by someone else.
 
 - `PoisonTest.aSaleDoesNotTurnOneStuckOrderIntoAStuckLane` is the review's `aSplitDoesNotTurn…`, with the same load and timing. It asked that some later message be handled; now all must be, and the sale too. It passes because the stuck group's load no longer splits the lane. A lane that is sealed anyway does hold up its children, which `inASealedLane…` asserts.
 - `PageTest` expected the console to call a group with a throwing handler "behind". It now expects "stuck on", and the exception.
+
+## Handlers and slices (not yet checked)
+
+- The review's `SlowCallIT` became `HandlerCallsTest.aLiveWorkerKeepsASubKeyUntilItsCallReturns`, in the simulator: the same 10 s call, 2 ms handler and 4 workers, with 8 lanes, and eight things that may happen meanwhile. The original is kept as a slow test.
+- `WorkerEndsIT` lost its two controls. `SlowHandlersTest` only reports its 20 ms rows.
+- `SplittingTest.aCrowdOfWarmKeys…` and `aKeyThatKeepsGrowing…` now lower the brokers' limit for a lane. With the default limit, slow workers get slices and no lanes, which a new case checks.
+- A simulated call that throws now takes its time first, and a batch counts as handled only if none of it throws.
