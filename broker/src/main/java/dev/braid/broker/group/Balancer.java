@@ -123,15 +123,19 @@ final class Balancer {
         .toList();
   }
 
-  /** The first slices of a lane that takes over from these flows, with the same workers. */
+  /** The first slices of a lane that takes over from these flows, with the same workers. Each is stretched over any gap, where a parent is in another log. */
   List<Command.Reader> inherit(List<Flow> flows, Range range) {
     int group = flows.getFirst().feed.group.id();
     if (flows.stream().mapToDouble(this::loadOf).sum() < IDLE || flows.size() > MAX_SLICES) {
       return List.of(new Command.Reader(group, range, flows.getFirst().worker));
     }
-    return flows.stream()
-        .map(flow -> new Command.Reader(group, flow.range.intersect(range), flow.worker))
-        .toList();
+    List<Command.Reader> readers = new ArrayList<>();
+    for (int i = 0; i < flows.size(); i++) {
+      long start = i == 0 ? range.start() : flows.get(i).range.start();
+      long end = i == flows.size() - 1 ? range.end() : flows.get(i + 1).range.start();
+      readers.add(new Command.Reader(group, new Range(start, end), flows.get(i).worker));
+    }
+    return readers;
   }
 
   /** How long its own worker will take over a flow, if that is slower than the typical one. */

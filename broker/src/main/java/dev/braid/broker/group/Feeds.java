@@ -405,6 +405,7 @@ public final class Feeds {
               .filter(feed -> feed.group.id() == first.group.id())
               .flatMap(feed -> feed.flows().stream())
               .filter(flow -> flow.range.overlaps(range))
+              .sorted(Comparator.comparingLong(flow -> flow.range.start()))
               .toList();
       readers.addAll(balancer.inherit(flows, range));
     }

@@ -201,7 +201,7 @@ public final class Sealer {
     List<Command.Reader> readers =
         plan.parents().isEmpty()
             ? List.of()
-            : feeds.readersFor(plan.parents().getFirst(), true, 0, 0);
+            : feeds.sameReaders(plan.parents(), piece.range());
     var seal =
         new Command.SealLanes(
             plan.kind(),
