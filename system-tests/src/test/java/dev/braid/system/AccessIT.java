@@ -318,7 +318,19 @@ class AccessIT {
 
   private static Request.Status status(LaneInfo lane, String group, long worker) {
     return new Request.Status(
-        lane.topic(), group, worker, "", Long.MAX_VALUE, true, HandlerHealth.UNKNOWN, 0, 0, 0, 0, 0, 1);
+        lane.topic(),
+        group,
+        worker,
+        "",
+        Long.MAX_VALUE,
+        true,
+        HandlerHealth.UNKNOWN,
+        0,
+        0,
+        0,
+        0,
+        0,
+        1);
   }
 
   private static byte[] encode(Request request) {

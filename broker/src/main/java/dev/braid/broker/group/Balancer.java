@@ -22,8 +22,8 @@ import java.util.stream.Stream;
  * cuts a slice that is behind or too heavy among workers that can help, and rejoins slices that one
  * worker can take. Each leader decides alone, from what workers say of themselves.
  *
- * <p>A slice's load is the utilisation that its arrivals alone would cause in one worker. Its work is
- * its queueing delay: the time that one worker would take over its backlog.
+ * <p>A slice's load is the utilisation that its arrivals alone would cause in one worker. Its work
+ * is its queueing delay: the time that one worker would take over its backlog.
  */
 final class Balancer {
   private static final long BEHIND_NANOS = 300 * Clock.MILLISECOND;
@@ -123,7 +123,10 @@ final class Balancer {
         .toList();
   }
 
-  /** The first slices of a lane that takes over from these flows, with the same workers. Each is stretched over any gap, where a parent is in another log. */
+  /**
+   * The first slices of a lane that takes over from these flows, with the same workers. Each is
+   * stretched over any gap, where a parent is in another log.
+   */
   List<Command.Reader> inherit(List<Flow> flows, Range range) {
     int group = flows.getFirst().feed.group.id();
     if (flows.stream().mapToDouble(this::loadOf).sum() < IDLE || flows.size() > MAX_SLICES) {
@@ -151,7 +154,8 @@ final class Balancer {
     List<Flow> heavy =
         feed.flows().stream().filter(flow -> mayCut(flow) && piecesFor(flow) > 1).toList();
     if (!heavy.isEmpty() && !helpers(feed, heavy).isEmpty()) {
-      sample(feed, heavy, sample -> cut(feed, heavy.stream().filter(Flow::isActive).toList(), sample));
+      sample(
+          feed, heavy, sample -> cut(feed, heavy.stream().filter(Flow::isActive).toList(), sample));
     }
   }
 
@@ -207,12 +211,16 @@ final class Balancer {
     helpers = helpers.subList(0, Math.clamp(MAX_SLICES - feed.flows().size(), 0, helpers.size()));
     long wanted = behind.stream().mapToLong(this::piecesFor).sum();
     for (Flow flow :
-        behind.stream().sorted(Comparator.<Flow>comparingInt(this::piecesFor).reversed()).toList()) {
+        behind.stream()
+            .sorted(Comparator.<Flow>comparingInt(this::piecesFor).reversed())
+            .toList()) {
       if (helpers.isEmpty()) {
         return; // The rest are first in line for the next to come.
       }
       int due =
-          (int) Math.max(1, Math.round((double) piecesFor(flow) / Math.max(1, wanted) * helpers.size()));
+          (int)
+              Math.max(
+                  1, Math.round((double) piecesFor(flow) / Math.max(1, wanted) * helpers.size()));
       wanted -= piecesFor(flow);
       int taken = Math.min(Math.min(due, piecesFor(flow) - 1), helpers.size());
       if (cut(flow, sample, helpers.subList(0, taken))) {
@@ -241,8 +249,7 @@ final class Balancer {
     List<Cuts.Piece> pieces = flow.needsDisk() ? sampled : Cuts.levelled(sampled);
     // The heaviest pieces go one to a worker, its own first; the crumbs go round again.
     List<Long> takers =
-        Stream.concat(Stream.of(flow.worker), helpers.stream().map(Member::id))
-            .toList();
+        Stream.concat(Stream.of(flow.worker), helpers.stream().map(Member::id)).toList();
     List<Cuts.Piece> byWeight =
         pieces.stream().sorted(Comparator.comparingDouble(Cuts.Piece::share).reversed()).toList();
     double load = workOf(flow) > BEHIND_NANOS ? 1 : loadOf(flow) / ways;

@@ -128,7 +128,10 @@ final class Feed {
     return waitingFor.isEmpty() && (parkedInParents.isEmpty() || cursor().released());
   }
 
-  /** Not before its parents are finished, nor while a group that it replaces may hold leases or have calls under way. */
+  /**
+   * Not before its parents are finished, nor while a group that it replaces may hold leases or have
+   * calls under way.
+   */
   boolean maySend() {
     started = started || (term.directory().mayStart(group) && !team().isAtWorkBefore(group.id()));
     return started && isReleased();

@@ -109,7 +109,10 @@ sealed class Flow permits ReplayFlow {
   private long received;
   private long sent;
 
-  /** If above {@link #sent}, the offsets between hold nothing in its range. That is not worth a packet. */
+  /**
+   * If above {@link #sent}, the offsets between hold nothing in its range. That is not worth a
+   * packet.
+   */
   private long emptyTo;
 
   private long countedMessages;
@@ -386,7 +389,8 @@ sealed class Flow permits ReplayFlow {
         return;
       }
       var request =
-          new PageRequest(feed.lane.id(), List.of(range), sent, limit, feed.sinceMillis, pageBytes());
+          new PageRequest(
+              feed.lane.id(), List.of(range), sent, limit, feed.sinceMillis, pageBytes());
       Pages pages = reader.fromMemory(feed.lane, request, scanned());
       measureShare(pages.messages(), pages.to() - scanned());
       if (pages.messages() > 0) {

@@ -96,8 +96,8 @@ public final class Member {
   }
 
   /**
-   * How full it surely is. Utilisation is too noisy to move slices by, unless it stays at its limit,
-   * as with a backlog or a call that hangs.
+   * How full it surely is. Utilisation is too noisy to move slices by, unless it stays at its
+   * limit, as with a backlog or a call that hangs.
    */
   double load() {
     boolean saturated = latest.at - unsaturatedAt > PROMISE_NANOS;

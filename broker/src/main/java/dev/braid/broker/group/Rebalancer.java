@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
  * Evens out the load of a group's workers, by moving one log's slices among them.
  *
  * <p>Every leader does this at once, from what workers say of themselves. So each acts at random
- * moments, makes only its share of the moves, and picks a target by the power of two choices. If all
- * picked the lightest worker, they would swamp it before any heard of the others' choice.
+ * moments, makes only its share of the moves, and picks a target by the power of two choices. If
+ * all picked the lightest worker, they would swamp it before any heard of the others' choice.
  */
 final class Rebalancer {
   private static final long PERIOD_NANOS = 100 * Clock.MILLISECOND;
@@ -129,13 +129,19 @@ final class Rebalancer {
             .min(Comparator.comparingDouble(Member::busy));
   }
 
-  /** The leaders of its worker's other slices see the same excess, so each sheds only by chance. */
+  /**
+   * The leaders of its worker's other slices see the same excess, so each sheds only by chance. A
+   * backlog would only fill the other worker, and a failing message is judged by the successes
+   * beside it.
+   */
   private Optional<Member> withFewerSlices(Flow flow, double load) {
     Member from = flow.member();
+    if (flow.workNanos() >= PERIOD_NANOS || flow.feed.isStuck()) {
+      return Optional.empty();
+    }
     return flow.feed
         .team()
         .light(term.directory().logs().size(), random)
-        .filter(_ -> flow.workNanos() < PERIOD_NANOS) // A backlog would only fill the other worker.
         .filter(to -> random.nextInt(from.slices()) < (from.slices() - to.slices()) / 2)
         .filter(to -> to.busy() < Math.min(Balancer.IDLE, from.load() - load + CLEARLY / 3));
   }

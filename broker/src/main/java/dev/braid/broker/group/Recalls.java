@@ -6,8 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * The slices that a log has rejoined, or dropped with their groups, until their workers have let go. When no log has
- * any, a group that was sought or re-created can start without waiting out a lease.
+ * The slices that a log has rejoined, or dropped with their groups, until their workers have let
+ * go. When no log has any, a group that was sought or re-created can start without waiting out a
+ * lease.
  */
 final class Recalls {
   private final Term term;

@@ -65,7 +65,13 @@ final class ReplayFlow extends Flow {
   Reply.Assign assignment() {
     received = replayed;
     return new Reply.Assign(
-        grant, feed.group.id(), Delivery.REPLAYED, range, replayed, feed.failures.attemptsOf(this), List.of());
+        grant,
+        feed.group.id(),
+        Delivery.REPLAYED,
+        range,
+        replayed,
+        feed.failures.attemptsOf(this),
+        List.of());
   }
 
   @Override

@@ -65,7 +65,9 @@ public final class Team {
   boolean isAtWorkBefore(int group) {
     for (Member member : members()) {
       int oldest = member.status().oldestGroup();
-      if (oldest != 0 && oldest < group && clock.nanos() - member.heardAt() < Limits.LEASE_WAIT_NANOS) {
+      if (oldest != 0
+          && oldest < group
+          && clock.nanos() - member.heardAt() < Limits.LEASE_WAIT_NANOS) {
         return true;
       }
     }

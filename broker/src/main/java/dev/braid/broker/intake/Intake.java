@@ -202,7 +202,8 @@ public final class Intake {
     } else if (lane != null
         && (lane.isSealed()
             || !(planner.sealer().isClosing(lane)
-                || planner.isHoldingBack(lane, meters.of(lane), queue.held.peek().position, queue.messages)))) {
+                || planner.isHoldingBack(
+                    lane, meters.of(lane), queue.held.peek().position, queue.messages)))) {
       term.mark("intake.released");
       drain(queue).forEach(this::admit);
     }

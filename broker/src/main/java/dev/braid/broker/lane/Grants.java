@@ -42,7 +42,8 @@ final class Grants {
     }
   }
 
-  private static List<Command.Reader> readersOf(Lane lane, GroupInfo group, List<Command.Reader> all) {
+  private static List<Command.Reader> readersOf(
+      Lane lane, GroupInfo group, List<Command.Reader> all) {
     Range whole = lane.info().range();
     List<Command.Reader> own = all.stream().filter(it -> it.group() == group.id()).toList();
     return whole.isTiledBy(own.stream().map(Command.Reader::range).toList())

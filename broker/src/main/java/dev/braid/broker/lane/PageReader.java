@@ -53,7 +53,8 @@ public final class PageReader {
       Page empty = new Page(lane.id(), from, request.limit(), new byte[0]);
       done.accept(
           Optional.of(
-              new Pages(empty.to(), 0, Collections.nCopies(request.ranges().size(), List.of(empty)))));
+              new Pages(
+                  empty.to(), 0, Collections.nCopies(request.ranges().size(), List.of(empty)))));
     } else if (isInMemory(lane, from)) {
       done.accept(Optional.of(fromMemory(lane, request, from)));
     } else {

@@ -151,7 +151,8 @@ final class Merges {
   private double heatOf(Lane lane, long costNanos, int steps) {
     Meter meter = meters.of(lane);
     Heat heat = Heat.of(meter, costNanos, term.tuning());
-    return Math.max(heat.whenSliced(term.tuning()).latest(steps), heat.latest(steps) * meter.heaviestShare());
+    return Math.max(
+        heat.whenSliced(term.tuning()).latest(steps), heat.latest(steps) * meter.heaviestShare());
   }
 
   private boolean isReady(Lane lane, long quietSince) {

@@ -165,8 +165,8 @@ public final class Meter {
   }
 
   /**
-   * Over the last second, or its life if that is shorter. A rise shows within a quarter of a second,
-   * if that has enough messages to measure it.
+   * Over the last second, or its life if that is shorter. A rise shows within a quarter of a
+   * second, if that has enough messages to measure it.
    */
   double messagesPerSecond() {
     int steps = Math.clamp(age(), 1, 100);

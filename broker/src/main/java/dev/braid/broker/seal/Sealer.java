@@ -199,9 +199,7 @@ public final class Sealer {
     Plan.Piece piece = plan.pieces().getFirst();
     long id = piece.stays() ? 0 : attempt.answers.get(plan.candidates().getFirst()).reservation();
     List<Command.Reader> readers =
-        plan.parents().isEmpty()
-            ? List.of()
-            : feeds.sameReaders(plan.parents(), piece.range());
+        plan.parents().isEmpty() ? List.of() : feeds.sameReaders(plan.parents(), piece.range());
     var seal =
         new Command.SealLanes(
             plan.kind(),
@@ -232,7 +230,8 @@ public final class Sealer {
       List<Command.Reader> readers =
           piece.stays() || plan.kind() == Seal.Kind.MOVE
               ? feeds.sameReaders(plan.parents(), piece.range())
-              : feeds.newReaders(plan.parents().getFirst(), piece.range(), piece.messagesPerSecond());
+              : feeds.newReaders(
+                  plan.parents().getFirst(), piece.range(), piece.messagesPerSecond());
       children.add(new Command.Child(plan.child(id, piece), readers));
     }
     return new Command.SealLanes(

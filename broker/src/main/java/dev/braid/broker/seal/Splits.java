@@ -83,7 +83,11 @@ final class Splits {
     return sliced
         .alarm(shared)
         .flatMap(alarm -> planFor(lane, sliced, alarm))
-        .or(() -> shared && heat.perMessage() > sliced.perMessage() ? ifOneKeyIsHot(lane, heat) : Optional.empty())
+        .or(
+            () ->
+                shared && heat.perMessage() > sliced.perMessage()
+                    ? ifOneKeyIsHot(lane, heat)
+                    : Optional.empty())
         .or(() -> ifFlooded(lane, heat));
   }
 
@@ -93,7 +97,9 @@ final class Splits {
         .flatMap(
             alarm -> {
               OptionalLong key = heat.meter().majorityKey(alarm.steps());
-              return key.isEmpty() ? Optional.empty() : planForKey(lane, heat, alarm, key.getAsLong());
+              return key.isEmpty()
+                  ? Optional.empty()
+                  : planForKey(lane, heat, alarm, key.getAsLong());
             });
   }
 
@@ -118,9 +124,12 @@ final class Splits {
     int ways =
         Math.max(
             Math.min(LANES_PER_LOG * logs, fitToLogs(waysFor(lane, alarm.heat(), rate))),
-            Math.min(MAX_WAYS, (int) Math.ceil(rate * heat.whenSliced(term.tuning()).perMessage() / CHILD_HEAT)));
+            Math.min(
+                MAX_WAYS,
+                (int) Math.ceil(rate * heat.whenSliced(term.tuning()).perMessage() / CHILD_HEAT)));
     Range range = Position.keyRange(key);
-    long[] sample = Arrays.stream(heat.meter().sample(alarm.steps())).filter(range::contains).toArray();
+    long[] sample =
+        Arrays.stream(heat.meter().sample(alarm.steps())).filter(range::contains).toArray();
     List<Cuts.Piece> pieces =
         Cuts.of(lane.info().range(), sample, ways, List.of(range.start(), range.end()));
     return plan(lane, Cuts.levelled(pieces), rate, 0, urgencyOf(alarm), alarm.reason());
@@ -147,7 +156,9 @@ final class Splits {
             feeds.readersOf(lane, true).spareWorkers() + 1L,
             Math.round(rate / term.tuning().laneMessagesPerSecond() / CHILD_HEAT));
     return Math.clamp(
-        Math.min((long) Math.ceil(heat / CHILD_HEAT), useful), 2, settling ? SETTLING_WAYS : MAX_WAYS);
+        Math.min((long) Math.ceil(heat / CHILD_HEAT), useful),
+        2,
+        settling ? SETTLING_WAYS : MAX_WAYS);
   }
 
   /** For {@link LoadShedder}, which has chosen how many. */

@@ -186,7 +186,8 @@ final class HeldSlice {
     }
     return queuedBytes > BACKLOG_BYTES
         ? unreportedBytes >= queuedBytes / 4
-        : unreportedNanos >= (oneKey ? ONE_KEY_REPORT_NANOS : SHARED_REPORT_NANOS) || unreportedBytes >= REPORT_BYTES;
+        : unreportedNanos >= (oneKey ? ONE_KEY_REPORT_NANOS : SHARED_REPORT_NANOS)
+            || unreportedBytes >= REPORT_BYTES;
   }
 
   boolean hasUnreportedProgress() {

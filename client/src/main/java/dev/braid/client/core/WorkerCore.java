@@ -269,7 +269,8 @@ public final class WorkerCore implements Link.Listener {
   private void tellAllIfNews(Request.Status status) {
     if (broadcast == null
         || (isNews(status)
-            && status.stampNanos() - broadcast.stampNanos() >= NEWS_NANOS_PER_NODE * nodes.size())) {
+            && status.stampNanos() - broadcast.stampNanos()
+                >= NEWS_NANOS_PER_NODE * nodes.size())) {
       tellAll();
     }
   }
@@ -280,7 +281,10 @@ public final class WorkerCore implements Link.Listener {
         || status.slices() != broadcast.slices()
         || (broadcast.costNanos() == 0 && status.costNanos() > 0)
         || status.oldestGroup() != broadcast.oldestGroup()
-        || Math.abs(Math.max(status.busy(), status.load()) - Math.max(broadcast.busy(), broadcast.load())) >= NEWSWORTHY_BUSY
+        || Math.abs(
+                Math.max(status.busy(), status.load())
+                    - Math.max(broadcast.busy(), broadcast.load()))
+            >= NEWSWORTHY_BUSY
         || Math.abs(status.load() - broadcast.load()) >= NEWSWORTHY_BUSY / 2;
   }
 

@@ -47,7 +47,8 @@ public sealed interface Reply {
    * @param parked the sub-keys whose messages count as handled without a call
    */
   @Tag(7)
-  record Assign(long grant, int group, long lane, Range range, long offset, int attempts, List<SubKey> parked)
+  record Assign(
+      long grant, int group, long lane, Range range, long offset, int attempts, List<SubKey> parked)
       implements Reply {}
 
   /**

@@ -72,8 +72,8 @@ public sealed interface Request {
    *     0 if not yet known
    * @param busy its recent utilisation, where 1 is that throughput
    * @param load the utilisation that its slices' rates call for, which may be above 1
-   * @param oldestGroup the lowest group ID among the slices that it has leases or calls for, or 0. A
-   *     seek gives a group a higher ID
+   * @param oldestGroup the lowest group ID among the slices that it has leases or calls for, or 0.
+   *     A seek gives a group a higher ID
    * @param creditBytes how much of each slice may be sent ahead of its progress
    */
   @Tag(6)

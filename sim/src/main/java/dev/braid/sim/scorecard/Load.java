@@ -40,7 +40,8 @@ record Load(
     }
 
     Cluster withProducers(int count) {
-      return new Cluster(brokers, lanes, count, workers, handler, brokerEventRate, brokerPacketRate);
+      return new Cluster(
+          brokers, lanes, count, workers, handler, brokerEventRate, brokerPacketRate);
     }
 
     Cluster limitedTo(long eventRate, long packetRate) {

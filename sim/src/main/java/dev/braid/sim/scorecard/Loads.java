@@ -77,17 +77,28 @@ final class Loads {
   private static void addLedgers(Map<String, Function<Dice, Load>> loads) {
     loads.put(
         "slow-ledger",
-        _ -> Load.of(Cluster.of(6, 10, 100, 500).withProducers(500), 7_500, 10, Sale.of(1, 3, 25_000, 5)));
+        _ ->
+            Load.of(
+                Cluster.of(6, 10, 100, 500).withProducers(500),
+                7_500,
+                10,
+                Sale.of(1, 3, 25_000, 5)));
     loads.put(
         "remote-calls",
         _ ->
             Load.of(
-                Cluster.of(6, 10, 6, new Handler(10, 0, 1, 128)), 5_000, 7, Sale.of(1, 3, 25_000, 2)));
+                Cluster.of(6, 10, 6, new Handler(10, 0, 1, 128)),
+                5_000,
+                7,
+                Sale.of(1, 3, 25_000, 2)));
     loads.put(
         "real-ledger",
         _ ->
             Load.of(
-                Cluster.of(6, 10, 10, new Handler(3, 0.02, 500, 1)), 7_500, 6, Sale.of(1, 2, 62_000, 2)));
+                Cluster.of(6, 10, 10, new Handler(3, 0.02, 500, 1)),
+                7_500,
+                6,
+                Sale.of(1, 2, 62_000, 2)));
   }
 
   /** The first sale's lanes have been quiet long enough to merge at about 36 s. */

@@ -23,7 +23,8 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     mixinStandardHelpOptions = true)
 public final class ScorecardCommand implements Callable<Integer> {
-  private static final String ROW = "| %-24s | %15s | %15s | %7s | %11s | %13s | %9s | %9s | %9s | %15s |%n";
+  private static final String ROW =
+      "| %-24s | %15s | %15s | %7s | %11s | %13s | %9s | %9s | %9s | %15s |%n";
   private static final double QUIET_MILLIS = 50;
 
   @Parameters(

@@ -165,7 +165,9 @@ final class Trial {
           world.after(
               Math.max(0, origin + nanos(next) - world.now()),
               () -> {
-                send(keys.get(), trips.size() / 4 + dice.nextInt(OPEN_ORDERS + (int) highestRate / 4));
+                send(
+                    keys.get(),
+                    trips.size() / 4 + dice.nextInt(OPEN_ORDERS + (int) highestRate / 4));
                 run();
               });
         }
