@@ -93,6 +93,8 @@ class HostileClientIT {
                     Long.MAX_VALUE,
                     0,
                     0,
+                    0,
+                    0,
                     1));
           } catch (IOException itHasStopped) {
             // Judged below.

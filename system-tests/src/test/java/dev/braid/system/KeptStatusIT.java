@@ -73,6 +73,8 @@ class KeptStatusIT {
             0,
             0,
             0,
+            0,
+            0,
             1);
     List<String> stopped = new ArrayList<>();
     for (LocalNode node : cluster.processes.nodes()) {

@@ -84,7 +84,19 @@ class ResentPagesIT {
     long worker = Identities.idOf(SECRET);
     Request status =
         new Request.Status(
-            lane.topic(), "own", worker, "", 1, true, HandlerHealth.UNKNOWN, 0, 0, 0, 16 << 20);
+            lane.topic(),
+            "own",
+            worker,
+            "",
+            1,
+            true,
+            HandlerHealth.UNKNOWN,
+            0,
+            0,
+            0,
+            0,
+            0,
+            16 << 20);
     wires.getFirst().send(status);
     Request noProgress = new Request.Progress(grantOf(wires.getFirst()), 0, 0, 0);
     for (Wire wire : wires) {

@@ -90,11 +90,11 @@ final class Balancer {
   }
 
   double rateOf(Flow flow) {
-    return messagesPerSecond.applyAsDouble(flow.feed.lane) * flow.share;
+    return messagesPerSecond.applyAsDouble(flow.feed.lane) * flow.share.value();
   }
 
   double loadOf(Flow flow) {
-    return loadOf(flow.feed) * flow.share;
+    return loadOf(flow.feed) * flow.share.value();
   }
 
   private static int piecesFor(double load) {
@@ -203,8 +203,8 @@ final class Balancer {
   private void cut(Feed feed, List<Flow> behind, long[] sample) {
     for (Flow flow : behind) {
       if (flow.needsDisk()) {
-        flow.share =
-            (double) Arrays.stream(sample).filter(flow.range::contains).count() / sample.length;
+        flow.share.reset(
+            (double) Arrays.stream(sample).filter(flow.range::contains).count() / sample.length);
       }
     }
     List<Member> helpers = helpers(feed, behind);
@@ -258,7 +258,7 @@ final class Balancer {
     feed.replace(
         flow,
         pieces.stream()
-            .map(piece -> new Cuts.Piece(piece.range(), piece.share() * flow.share))
+            .map(piece -> new Cuts.Piece(piece.range(), piece.share() * flow.share.value()))
             .toList(),
         pieces.stream().map(piece -> takers.get(byWeight.indexOf(piece) % takers.size())).toList());
     return true;

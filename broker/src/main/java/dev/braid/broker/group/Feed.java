@@ -240,7 +240,7 @@ final class Feed {
   }
 
   void move(Flow flow, long worker) {
-    replace(flow, List.of(new Cuts.Piece(flow.range, flow.share)), List.of(worker));
+    replace(flow, List.of(new Cuts.Piece(flow.range, flow.share.value())), List.of(worker));
   }
 
   /**
@@ -253,7 +253,7 @@ final class Feed {
     List<Cuts.Piece> pieces =
         IntStream.range(1, bounds.length)
             .mapToObj(i -> new Range(bounds[i - 1], bounds[i]))
-            .map(part -> new Cuts.Piece(part, flow.share * part.width() / range.width()))
+            .map(part -> new Cuts.Piece(part, flow.share.value() * part.width() / range.width()))
             .toList();
     replace(
         flow,
@@ -336,13 +336,13 @@ final class Feed {
 
   NodeReport.OfCursor report() {
     long owedFrom = start.offset(); // What lies before it will be skipped, and is not lag.
-    double total = flows.stream().mapToDouble(flow -> flow.share).sum();
+    double total = flows.stream().mapToDouble(flow -> flow.share.value()).sum();
     long offset = lane.end();
     double lag = 0;
     for (Flow flow : flows) {
       long next = Math.max(flow.handled(), owedFrom);
       offset = Math.min(offset, next);
-      lag += (lane.end() - next) * (total == 0 ? 1 : flow.share / total);
+      lag += (lane.end() - next) * (total == 0 ? 1 : flow.share.value() / total);
     }
     long lagMillis =
         offset < lane.end() ? Math.max(0, term.logMillis() - backlog.millisAt(offset)) : 0;

@@ -63,9 +63,6 @@ sealed class Flow permits ReplayFlow {
   private static final long PAUSING_NANOS = 60 * Clock.MILLISECOND;
   private static final long STUCK_NANOS = 100 * Clock.MILLISECOND;
 
-  private static final int MESSAGES_TO_MEASURE = 32;
-  private static final int MEASUREMENTS = 8;
-
   /** Turns the reslice that ends a flow into a command that does more, and hears of its commit. */
   record Amendment(Function<Command.Reslice, Command> command, Runnable committed) {}
 
@@ -77,8 +74,7 @@ sealed class Flow permits ReplayFlow {
   final long createdAt;
   final Credit credit = new Credit();
 
-  /** The share of its lane's messages that it has: estimated at first, and then measured. */
-  double share;
+  final ShareEstimate share;
 
   private State state = State.ACTIVE;
 
@@ -115,10 +111,6 @@ sealed class Flow permits ReplayFlow {
    */
   private long emptyTo;
 
-  private long countedMessages;
-  private long countedOffsets;
-  private int measurements = 1;
-
   private long receivedAt;
   private int resends;
   private long urgedAt = -1;
@@ -150,7 +142,7 @@ sealed class Flow permits ReplayFlow {
     this.grant = slice.grant();
     this.range = slice.range();
     this.worker = slice.worker();
-    this.share = share;
+    this.share = new ShareEstimate(share);
     this.createdAt = term.nanos();
     this.handled = slice.offset();
     this.committed = handled;
@@ -212,13 +204,9 @@ sealed class Flow permits ReplayFlow {
     if (heldUntil != 0 && now - watchedAt > STALL_NANOS) {
       heldUntil = now + Limits.LEASE_WAIT_NANOS;
     } else if (heldUntil != 0 && member != null) {
-      holdFor(member);
+      heldUntil = Math.max(heldUntil, member.heardAt() + Limits.LEASE_WAIT_NANOS);
     }
     watchedAt = now;
-  }
-
-  private void holdFor(Member member) {
-    heldUntil = Math.max(heldUntil, member.heardAt() + Limits.LEASE_WAIT_NANOS);
   }
 
   boolean isVacant() {
@@ -236,7 +224,8 @@ sealed class Flow permits ReplayFlow {
   long workNanos() {
     long from = consumed == sent ? scanned() : consumed;
     return (long)
-        Math.min(MOST_WORK_NANOS, (feed.lane.end() - from) * share * feed.team().costNanos());
+        Math.min(
+            MOST_WORK_NANOS, (feed.lane.end() - from) * share.value() * feed.team().costNanos());
   }
 
   /**
@@ -392,7 +381,7 @@ sealed class Flow permits ReplayFlow {
           new PageRequest(
               feed.lane.id(), List.of(range), sent, limit, feed.sinceMillis, pageBytes());
       Pages pages = reader.fromMemory(feed.lane, request, scanned());
-      measureShare(pages.messages(), pages.to() - scanned());
+      share.count(pages.messages(), pages.to() - scanned());
       if (pages.messages() > 0) {
         deliver(pages.first());
       } else {
@@ -422,17 +411,6 @@ sealed class Flow permits ReplayFlow {
   void flushIfIdle() {
     if (consumed == sent && term.nanos() - consumedAt > STUCK_NANOS) {
       flush();
-    }
-  }
-
-  private void measureShare(int messages, long offsets) {
-    countedMessages += messages;
-    countedOffsets += offsets;
-    if (Math.max(countedMessages, share * countedOffsets) >= MESSAGES_TO_MEASURE) {
-      measurements = Math.min(measurements + 1, MEASUREMENTS);
-      share += ((double) countedMessages / countedOffsets - share) / measurements;
-      countedMessages = 0;
-      countedOffsets = 0;
     }
   }
 
@@ -495,7 +473,7 @@ sealed class Flow permits ReplayFlow {
   }
 
   double bytesPerOffset(Stretch stretch) {
-    return bytesPerOffset < 0 ? share * stretch.messageBytes() : bytesPerOffset;
+    return bytesPerOffset < 0 ? share.value() * stretch.messageBytes() : bytesPerOffset;
   }
 
   /** Its pages up to an offset have been asked for. They count at a guess until they are read. */

@@ -41,16 +41,17 @@ record Pack(List<Flow> flows, double messageBytes) {
     rest.sort(Comparator.comparingLong(Pack::party).thenComparingLong(Flow::sent));
     List<Pack> packs = new ArrayList<>();
     while (!rest.isEmpty()) {
-      double least = rest.stream().mapToDouble(flow -> flow.share).max().orElseThrow() / LIGHTER;
+      double least =
+          rest.stream().mapToDouble(flow -> flow.share.value()).max().orElseThrow() / LIGHTER;
       Flow last = null;
-      for (Flow flow : those(rest, it -> it.share >= least)) {
+      for (Flow flow : those(rest, it -> it.share.value() >= least)) {
         if (last == null || !isClose(last, flow, messageBytes)) {
           packs.add(new Pack(new ArrayList<>(), messageBytes));
         }
         packs.getLast().flows.add(flow);
         last = flow;
       }
-      rest.removeIf(flow -> flow.share >= least);
+      rest.removeIf(flow -> flow.share.value() >= least);
     }
     return packs;
   }
@@ -68,7 +69,7 @@ record Pack(List<Flow> flows, double messageBytes) {
   }
 
   private static double offsetsInCredit(Flow flow, double messageBytes) {
-    return flow.credit.limitBytes() / (flow.share * messageBytes);
+    return flow.credit.limitBytes() / (flow.share.value() * messageBytes);
   }
 
   /** The slices to read for next, once they all have room. */
