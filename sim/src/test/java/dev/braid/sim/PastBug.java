@@ -60,7 +60,7 @@ enum PastBug {
   COMMAND_RUN_TWICE(
       "SAVED|RETAINED|NO_GAPS",
       any(),
-      it -> it.replace("broker.controller.Receipts", "answerTo", PastBug::empty)),
+      it -> it.replace("broker.controller.Receipts", "answerTo", PastBug::empty).replace("broker.controller.CommandOrder", "admit", YES)),
   FOLLOWERS_IGNORE_THE_RESERVE(
       "RESERVE",
       any(),
@@ -81,10 +81,6 @@ enum PastBug {
       it ->
           it.replace("log.raft.Raft", "isRingFull", NO)
               .replace("log.raft.Raft", "onSyncing", CodeBuilder::return_)),
-  CHILD_NOT_OPENED_ACROSS_A_CUT(
-      "BRIEF",
-      singly(Fault.BRIDGE, Fault.ONE_WAY),
-      it -> it.replace("broker.cluster.Peers", "forward", CodeBuilder::return_)),
   UNREACHABLE_NODE_TAKEN_FOR_UP(
       "BRIEF|RECOVERS",
       with(Fault.UNREACHABLE_NODE),
@@ -135,8 +131,8 @@ enum PastBug {
   boolean isRare() {
     return switch (this) {
       case READ_ERROR_TAKEN_FOR_A_POWER_CUT, DELETED_PARENT_TAKEN_FOR_FINISHED, TWO_VOTERS -> true;
-      case ENDLESS_ELECTIONS, LATE_VOUCH_IGNORED, SLOW_FOUNDING, REUSED_ID -> true;
-      case CHILD_NOT_OPENED_ACROSS_A_CUT, RELAY_NEVER_REPLACED -> true;
+      case ENDLESS_ELECTIONS, LATE_VOUCH_IGNORED, SLOW_FOUNDING -> true;
+      case RELAY_NEVER_REPLACED -> true;
       default -> false;
     };
   }

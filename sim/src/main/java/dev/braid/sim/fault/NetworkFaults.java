@@ -28,8 +28,9 @@ final class NetworkFaults {
   }
 
   void cutOneWay(Machine node) {
+    double share = dice.pick(List.of(0.5, 0.8));
     List<Machine> others =
-        target.nodes().stream().filter(other -> other != node && dice.chance(0.8)).toList();
+        target.nodes().stream().filter(other -> other != node && dice.chance(share)).toList();
     if (dice.nextBoolean()) {
       cut(others, List.of(node));
     } else {

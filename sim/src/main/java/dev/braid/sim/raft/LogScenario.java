@@ -72,18 +72,18 @@ public final class LogScenario implements Target {
 
   /** In some long seeds a refill takes minutes, as that of a large log does. */
   private LogSettings drawSettings() {
-    LogSettings usual = settings(dice);
     if (plan.style() != FaultPlan.Style.LONG || dice.nextBoolean()) {
-      return usual;
+      return settings(dice);
     }
     long seconds = dice.scale(plan.spanNanos() / 4, plan.spanNanos()) / SECOND;
-    patienceNanos += 20 * seconds * SECOND;
+    patienceNanos += 40 * seconds * SECOND;
+    int segmentBytes = 2 << 10;
     return new LogSettings(
-        usual.segmentBytes(),
-        usual.tailEntries(),
-        usual.cacheBytes(),
-        Math.max(1, usual.segmentBytes() / seconds),
-        usual.scrubBytesPerSecond(),
+        segmentBytes,
+        (int) dice.scale(16, 64),
+        (int) dice.scale(256, 256 << 10),
+        Math.max(1, segmentBytes / seconds),
+        1 << 20,
         false);
   }
 

@@ -24,9 +24,9 @@ final class Clicks {
 
   private static final String TOPIC = "clicks";
   private static final TopicSettings SETTINGS = TopicSettings.DEFAULT.withSplitting(false);
-  private static final int MESSAGE_BYTES = 30 << 10;
+  private static final int MESSAGE_BYTES = 60 << 10;
   private static final int MOST_PENDING = 8;
-  private static final int MOST_MESSAGES = 500;
+  private static final int MOST_MESSAGES = 250;
 
   private final SimCluster cluster;
   private final World world;
@@ -42,7 +42,8 @@ final class Clicks {
     cluster.admin().createTopic(TOPIC, dice.between(1, 3), SETTINGS);
     this.producer = cluster.startProducer(TOPIC, ProducerOptions.DEFAULT);
     for (SimNode node : cluster.nodes()) {
-      node.machine().disk().leaveFree(RESERVE_BYTES + dice.scale(2 << 20, 8 << 20));
+      long room = dice.chance(0.3) ? 32 << 20 : dice.scale(2 << 20, 6 << 20);
+      node.machine().disk().leaveFree(RESERVE_BYTES + room);
     }
   }
 
