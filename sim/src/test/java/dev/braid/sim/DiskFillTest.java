@@ -103,6 +103,26 @@ class DiskFillTest {
     assertThat(free()).allMatch(bytes -> bytes > RESERVE);
   }
 
+  /** The delete frees only closed segments, so it causes no new checkpoint by itself. */
+  @Test
+  void aFullFollowerThatHasTheLastCheckpointIsFreedByADelete() {
+    cluster.admin().createTopic(TOPIC, 1, TopicSettings.DEFAULT.withSplitting(false));
+    int log = cluster.admin().openLanes(TOPIC).getFirst().log();
+    SimProducer producer = cluster.producer(TOPIC);
+    for (int i = 0; i < 4; i++) {
+      producer.send("m", "", 600_000); // Every second one closes a segment.
+      world.runFor(SECOND);
+    }
+    int follower = cluster.admin().view().log(log).orElseThrow().wanted().getLast().node();
+    cluster.nodes().get(follower - 1).machine().disk().leaveFree(RESERVE - MIB);
+    world.runFor(5 * SECOND);
+
+    cluster.admin().call(new Operation.DeleteTopic(TOPIC), Result.Done.class);
+    world.runFor(30 * SECOND);
+    assertThat(free()).allMatch(bytes -> bytes > RESERVE);
+    cluster.awaitWhole();
+  }
+
   private void assertThatDeletingTheTopicMendsIt() {
     Result deleted = cluster.admin().call(new Operation.DeleteTopic(TOPIC));
     world.runFor(600 * SECOND);

@@ -48,6 +48,7 @@ final class Billing {
   private final double brokenChance;
   private final Set<SubKey> fixed = new HashSet<>();
   private final Set<MessageId> skipped = new HashSet<>();
+  private final Set<SubKey> deadLetteredByHand = new HashSet<>();
   private boolean outage;
   private boolean healed;
 
@@ -126,6 +127,7 @@ final class Billing {
     if (!isPoison(failure.id()) || dice.chance(0.6)) {
       return;
     } else if (fixed.contains(failure.subKey()) || dice.chance(0.7)) {
+      deadLetteredByHand.add(failure.subKey());
       commands.send(new Operation.DeadLetterMessage(lane, groupId, failure.id()));
     } else {
       skipped.add(failure.id());
@@ -138,9 +140,12 @@ final class Billing {
    * A replay that cannot find its dead letters parks the sub-key too. If they are lost, it never
    * ends.
    */
-  private static void requirePoison(ParkedSubKey parked) {
+  private void requirePoison(ParkedSubKey parked) {
+    // The operator dead-letters only poison, but its last call may have timed out and not thrown.
+    boolean byHand =
+        parked.error().startsWith("timeout") && deadLetteredByHand.contains(parked.subKey());
     Promise.ONLY_POISON.require(
-        parked.error().endsWith(POISON) || parked.error().startsWith("dead letter"),
+        byHand || parked.error().endsWith(POISON) || parked.error().startsWith("dead letter"),
         () -> parked + " was dead-lettered for a broken worker or an outage");
   }
 

@@ -26,6 +26,7 @@ final class Refunds {
   static final String TOPIC = "refunds";
 
   private static final int MOST_PRODUCERS = 3;
+  private static final long FASTEST_NANOS = MILLISECOND / 10;
 
   private final SimCluster cluster;
   private final World world;
@@ -51,7 +52,7 @@ final class Refunds {
     this.world = cluster.world();
     this.commands = commands;
     this.dice = dice;
-    this.costNanos = dice.scale(MILLISECOND / 10, 50 * MILLISECOND);
+    this.costNanos = dice.scale(FASTEST_NANOS, 50 * MILLISECOND);
     this.failingOneIn = dice.pick(List.of(5L, 20L, Long.MAX_VALUE));
     this.retention = new RetentionHistory(world, cluster.history(), TOPIC, TopicSettings.DEFAULT);
   }
@@ -126,11 +127,14 @@ final class Refunds {
     }
   }
 
-  /** Leaves the group with a worker, in case the last could not join while faults lasted. */
+  /** Leaves the group with a worker that has joined, and is fast enough to catch up. */
   void settle() {
     settled = true;
     if (worker != null && !worker.isReady()) {
       hire();
+    }
+    if (worker != null) {
+      worker.costing(FASTEST_NANOS);
     }
   }
 }
