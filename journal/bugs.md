@@ -158,3 +158,5 @@
 | With no fault, a slow call's message ran on several workers at once: a recalled slice lost its lease after 2 s. A seek did the same ([handlers.md](handlers.md)). | A review, on real processes; then seeds with slow calls. | `HandlerCallsTest`, `PlantedBugsTest` |
 | An `Error` in the handler ended every worker in turn, and cancelling `stopped()` left one that kept its slices. | A review, on real processes. | `WorkerEndsIT` |
 | In a lane with under one message a step, the burst filter's debt was never repaid, and hid the start of a flood ([slices.md](slices.md)). | `SlowHandlersTest` did not improve with a new detector. | `SlowHandlersTest` |
+| With compaction, a full follower that lacked only trims, and no checkpoint, never freed its disk. Nor could one whose open segment was what filled it. | 4 of 52,500 swarm seeds. | `DiskFillTest.aFullFollowerThatHas…`; `CompactionTest.aFullFollowerDrops…`, `aFullFollowerReplaces…` |
+| A group's policy dead-lettered a message for a timeout, if it had thrown earlier on another worker. | 1 of 22,500 swarm seeds. | `PoisonTest.aPolicyDeadLettersNothingForATimeout` |

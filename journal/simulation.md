@@ -37,6 +37,8 @@ thread in simulated time. `sim-world` has the ports; `sim` has the stories and t
 
 ## The long run
 
+These were all with the first fault generator, which missed 13 bugs: see [swarm.md](swarm.md).
+
 We set out to run 100,000 seeds, and reached 75,000 in the time that we had. Each ran once, on the newest commit of the moment.
 
 | Seeds | Commit | Failed |
@@ -77,10 +79,10 @@ Every failing seed that the journal names by number is now a scripted test, whic
 
 ## What it does not cover
 
-- Time. Computing is free here, so promises 5 and 6 are measured on real processes.
-- Threads: Netty, the real disk, and the clients' threaded shells. A handler's turn is atomic.
-- Faults while a cluster is first formed; seeks under faults; TLS and access rules.
+- Time. Computing is free here, so promise 5 is checked only for its timeouts, and both it and promise 6 are measured on real processes.
+- Threads: Netty, the real disk, and the clients' threaded shells.
+- A disk that is lost while a cluster is first formed; TLS and access rules.
 - Damage to two disks in one run, which promise 1 does not cover, since damage can lie unnoticed.
-- An upgrade, since there is only one version; a wall clock that jumps under a running process, which reads it once; and frames that
+- An upgrade, since there is only one version; and frames that
   are repeated or reordered within a connection, which TCP rules out.
 - CI plants a bug for every check in `Promise` but `INTACT`. With checksums turned off a seed did break that one, but too slowly for CI.

@@ -291,3 +291,29 @@ Yet to be checked by someone else.
 - `WorkerEndsIT` lost its two controls. `SlowHandlersTest` only reports its 20 ms rows.
 - `SplittingTest.aCrowdOfWarmKeys…` and `aKeyThatKeepsGrowing…` now lower the brokers' limit for a lane. With the default limit, slow workers get slices and no lanes, which a new case checks.
 - A simulated call that throws now takes its time first, and a batch counts as handled only if none of it throws.
+## The swarm generator (not yet checked by a second reader)
+
+The fault generator was replaced ([swarm.md](swarm.md)). Seven seeds in ten are of the old style, with its spans and gaps. Every old fault and check remains, but there are 29 kinds in place of 19, so each strikes less often.
+
+| Change to an old test | Why |
+| --- | --- |
+| `MergingTest` excuses its new group before its worker starts, and not 250 ms after | A gap behind an acknowledged message is now caught at once. The excuse is shorter |
+| `Tally.audit` reports damage only for an entry that was on disk when its read began | It took an entry that was still queued for a slow disk for damage. That made a second lost replica, which now stops a log |
+| The log's own scenario starts at directory version 1 | At version 0 a replica behaves as the controller's founder, which does not wait for the other founders. The system's seeds cover that |
+| The log's scenario waits longer than 60 s to recover, in seeds whose refills are set to take minutes | Those seeds are new |
+| A lost disk counts as repaired after a second of being whole, and not at once | The leader's in-sync list lags by that much. One seed in 100,000 lost a second disk before the first had synced anything, which promise 1 does not cover |
+| `ONLY_POISON` allows a timeout as the error of a sub-key that the operator dead-lettered by hand | The guarantees allow that, and the operator picks only poison |
+| `PlantedBugsTest` runs seeds in order, and ignores one that also fails without the bug | Stricter |
+
+Where the new faults hold back, because the seed would be outside the promises:
+
+| Limit | Why |
+| --- | --- |
+| One disk is lost at a time. Two or three are unmounted together only in a cluster of three | In a larger one a log could move onto both empty mount points, and then lose two copies |
+| No disk is lost until the cluster has first been whole | A founding needs every founder. **So this window is not tested:** the controller's log can form before its third founder has it |
+| The operator never vouches for a disk that is rolled back or silently damaged, nor within 1.1 s before it is | The guarantees say that this can lose messages |
+| If a disk has been lost in a seed with small disks, the operator enlarges them at the end | A log with one replica gone and another too full to catch up cannot commit the delete that would free it. 16 of the first 6,000 seeds stopped so. The runbook says to free the space |
+| A client or node that does not yet know its cluster's ID cannot dial the second cluster | It can only believe its seeds |
+| With one fault at a time, ordinary clocks are within 1 s, and the producer window is at least 12 s | A clock that stays wrong is a second fault, and a send that outlives the window fails as "unknown" by design |
+| `RESERVE` allows 4 MiB of an 8 MiB reserve to be used, where it first allowed 1.5 of 2 | "Give or take those in flight": a follower that was catching up took 1.7 MB. Both of bug 9's mutants are still found within 100 seeds |
+| Commands are delayed only once the faults begin, and the second topic's worker is fast once they end | Otherwise the set-up itself timed out, and a worker that took 48 ms a message needed over 60 s |

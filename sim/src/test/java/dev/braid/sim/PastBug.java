@@ -60,7 +60,9 @@ enum PastBug {
   COMMAND_RUN_TWICE(
       "SAVED|RETAINED|NO_GAPS",
       any(),
-      it -> it.replace("broker.controller.Receipts", "answerTo", PastBug::empty).replace("broker.controller.CommandOrder", "admit", YES)),
+      it ->
+          it.replace("broker.controller.Receipts", "answerTo", PastBug::empty)
+              .replace("broker.controller.CommandOrder", "admit", YES)),
   FOLLOWERS_IGNORE_THE_RESERVE(
       "RESERVE",
       any(),

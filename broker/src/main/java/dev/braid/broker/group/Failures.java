@@ -161,9 +161,10 @@ final class Failures {
     }
   }
 
-  /** The first failure always counts, but is never enough. */
+  /** The first failure always counts, but is never enough. A timeout proves nothing. */
   private boolean hasUsedItsAttempts(Failing message) {
     return message.counted() > 0
+        && !message.failure.error().equals(Failure.TIMEOUT)
         && feed.deadLetters
             .policy()
             .filter(

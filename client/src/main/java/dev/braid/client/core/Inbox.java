@@ -98,7 +98,7 @@ public final class Inbox {
   /** A batch that hangs does not say which message is at fault. */
   private void onTimeout(HandlerCall call) {
     if (call.size() == 1) {
-      reportFailure(call.messages.get(0), "timeout: the handler has not returned");
+      reportFailure(call.messages.get(0), Failure.TIMEOUT);
     }
   }
 

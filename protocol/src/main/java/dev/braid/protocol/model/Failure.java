@@ -13,6 +13,9 @@ public record Failure(
   /** A longer error is cut to this. */
   public static final int ERROR_CHARS = 300;
 
+  /** The error of a call that has outlasted the handler timeout. */
+  public static final String TIMEOUT = "timeout: the handler has not returned";
+
   public Failure {
     error = error.length() > ERROR_CHARS ? error.substring(0, ERROR_CHARS) : error;
   }

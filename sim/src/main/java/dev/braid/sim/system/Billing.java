@@ -143,7 +143,7 @@ final class Billing {
   private void requirePoison(ParkedSubKey parked) {
     // The operator dead-letters only poison, but its last call may have timed out and not thrown.
     boolean byHand =
-        parked.error().startsWith("timeout") && deadLetteredByHand.contains(parked.subKey());
+        parked.error().equals(Failure.TIMEOUT) && deadLetteredByHand.contains(parked.subKey());
     Promise.ONLY_POISON.require(
         byHand || parked.error().endsWith(POISON) || parked.error().startsWith("dead letter"),
         () -> parked + " was dead-lettered for a broken worker or an outage");

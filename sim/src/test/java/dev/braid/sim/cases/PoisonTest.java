@@ -120,6 +120,26 @@ class PoisonTest {
     shop.close();
   }
 
+  /** Its failures on the first worker have counted, and on the second it hangs. */
+  @Test
+  void aPolicyDeadLettersNothingForATimeout() {
+    Crew ledger =
+        shop.crew("ledger", GroupSettings.DEFAULT).hire(2, SimWorker.limits(1, 4), 0, MILLISECOND);
+    shop.admin.call(new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 2));
+    shop.everyone().at(500);
+    Sent poison = shop.producers.getFirst().send("hot", "bad");
+    Predicate<Delivery> isPoison = delivery -> delivery.id().equals(poison.id());
+    ledger.throwOn(isPoison);
+    ledger.workers.forEach(
+        worker ->
+            worker.delaying(it -> isPoison.test(it) && it.attempt() > 3 ? 3_600 * SECOND : 0));
+    shop.run(35);
+
+    NodeReport.OfCursor cursor = shop.cursorOf(shop.startingLaneOf("hot"));
+    assertThat(cursor.parked()).isEmpty();
+    assertThat(cursor.stuck()).singleElement().asString().contains("timeout");
+  }
+
   /** Promise 3 wins over the children's other keys. */
   @Test
   void inASealedLaneItHoldsUpTheChildrenUntilAnOperatorSkipsIt() {
