@@ -14,7 +14,7 @@ Every lane that a group had yet to reach polled its parents, each question resca
 | --- | --- |
 | Parents push, and children never ask | A lost message needs an acknowledgement and a retry, so a parent must remember which children have heard |
 | Only the lowest epoch of a family asks | A branch that is stuck on a failing message would hold up its free sibling for ever |
-| **The front two generations of each family are active; the rest ask in turn, four a tick** | A lost question far from the front waits for its turn |
+| **The first generations of each family, to 16 lanes, are active; the rest ask in turn, four a tick** | A lost question far from the front waits for its turn |
 
 Questions are now indexed by parent, and only the lanes that an entry changed are looked at.
 
@@ -24,6 +24,8 @@ Questions are now indexed by parent, and only the lanes that an entry changed ar
 | 200 sales, no group | | 7 ms |
 | 200 sales, a new group with no worker | | 12 ms |
 | 200 sales, a new group with a worker | a third of sends failed | 23 ms (81 at worst) |
+
+**A wrong guess.** The front was first two generations, and the figures above are from then. A lane behind four empty ones then had no lease when its turn came, and started up to 12 ms late (`GateTest`).
 
 **A test that could not fail.** `LongLineageTest` first counted the simulator's events, and passed on the old code. It now counts frames: 26,980 against a bound of 4,900 before.
 
@@ -75,4 +77,5 @@ It compares the mean of the last quarter of its retention periods with that of t
 the bytes that a restart reads say more.
 
 **What is left.** Messages expire, and lanes retire, at about one generation of lineage each second or two. After a forgotten group is deleted, a family of 300 generations therefore takes five to ten minutes to clear.
+A front is for each family, so a group that is behind in a thousand families has a thousand fronts, each asking once a second.
 Work that runs each second, or with each heartbeat, is still linear in the lanes that are retained: three nodes with 5,300 lanes and 100 messages a second used 0.1 cores each.

@@ -25,8 +25,11 @@ import java.util.function.Consumer;
  * </ul>
  */
 final class Frontier {
-  /** With two, a lane that splits again at once has workers ready for its children. */
-  private static final int FRONT_GENERATIONS = 2;
+  /**
+   * A family's front is whole generations, and at least this many lanes. Their workers have leases
+   * already, so a run of short-lived lanes adds no round trips.
+   */
+  private static final int FRONT_LANES = 16;
 
   /** How many of a group's dormant feeds have their turn in each tick. */
   private static final int TURNS_PER_TICK = 4;
@@ -104,8 +107,8 @@ final class Frontier {
       if (feeds.isEmpty()) {
         waiting.remove(family);
       } else {
-        long beyond = feeds.first().lane.info().epoch() + FRONT_GENERATIONS;
-        feeds.stream().takeWhile(feed -> feed.lane.info().epoch() < beyond).forEach(this::wake);
+        long lastEpoch = feeds.stream().limit(FRONT_LANES).toList().getLast().lane.info().epoch();
+        feeds.stream().takeWhile(feed -> feed.lane.info().epoch() <= lastEpoch).forEach(this::wake);
       }
     }
     changedFamilies.clear();
