@@ -28,6 +28,9 @@ A handler that takes one message at a time hashes nothing: a slice's sub-keys ar
 
 On 32 cores, seed 1, one run each: `remote-calls` passed, with a 6 s hung call, nothing redelivered, and 22.7 ms for the other keys; `real-ledger` without TLS passed with 26.1 ms.
 
+The plain handler did get dearer: from a page to a call that does nothing, a message costs 290 ns and 569 bytes, where it cost 180 ns and 508 bytes. At 50,000 a second that is 0.5% of a core.
+It takes a lock and reads the clock at each end of a call, where it used to take one lock for a millisecond of calls.
+
 ## Wrong guesses
 
 - **That refusing any page that does not fit was a harmless way to bound memory.** With 1 MB messages and a small buffer it moved one message a second. The buffer may now overrun by one page.

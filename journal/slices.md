@@ -33,6 +33,14 @@ The scorecard's `slow-ledger`, a quarter of the real one, with workers two-third
 Over 8 seeds, `slow-workers` went from 65 / 96 ms to 23 / 28, and `keeps-growing` from 82 extra lanes to 5. Two things got worse, each on one seed:
 the hot key's p99 in `cliff-fast-workers` (149 ms, from 28), and the worst second of `random` (51 ms, from 49). These runs gave a key one lane a log; it now gets up to two.
 
+## On real processes
+
+32 cores, seed 1, one run each, shortly before this landed. `flash-sale` made the same 53 lanes as before, and passed: 28.3 ms against 48.4, with 40.2 s of broker CPU a million against 38.5.
+
+**`slow-ledger` still fails.** It was safe, and peaked at 234 lanes. But other keys' worst second was 1,638 ms, and the hot key never recovered. Acknowledgements were late too (29 ms at the median for lane-mates, against 9),
+so the delay is in the brokers or the machine, which the simulator does not charge for. A message cost 82 µs of broker CPU and 122 µs of client CPU, two and three times the usual: with 400 workers, nearly
+every message is a packet and a wake-up of its own. In a smaller run, a third of the broker's loop went on `Flow.pump`, which scans a lane's index once for each slice.
+
 ## Wrong guesses
 
 - **That utilisation was good enough to balance by.** Over 100 ms a 2 ms handler sees 50 messages, so the figure swings by 0.1, and it cannot show more than 1.
