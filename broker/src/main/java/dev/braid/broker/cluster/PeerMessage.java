@@ -26,8 +26,12 @@ public sealed interface PeerMessage {
     int log();
   }
 
-  /** How many messages a second a log is taking, and whether it has lately been late with them. */
-  record Load(int log, double messagesPerSecond, boolean resting) {}
+  /**
+   * How many messages a second a log is taking.
+   *
+   * @param delayMillis the most that its sends have taken lately; 0 if it has had too few to say
+   */
+  record Load(int log, double messagesPerSecond, int delayMillis) {}
 
   /**
    * A log has committed the directory's topics and groups as of this version.

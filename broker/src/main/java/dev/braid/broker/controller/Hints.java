@@ -29,7 +29,7 @@ final class Hints {
 
   /** In whole messages, since a load that is dying away never quite stops changing. */
   void hear(Load load) {
-    Load rounded = new Load(load.log(), Math.rint(load.messagesPerSecond()), load.resting());
+    Load rounded = new Load(load.log(), Math.rint(load.messagesPerSecond()), load.delayMillis());
     loadsChanged |= !rounded.equals(loads.put(load.log(), rounded));
   }
 
@@ -48,7 +48,7 @@ final class Hints {
   private List<Load> rank() {
     return directory.logsOfLanes().stream()
         .filter(log -> directory.node(log.leader()).filter(NodeStatus::isAvailable).isPresent())
-        .map(log -> loads.getOrDefault(log.id(), new Load(log.id(), 0, false)))
+        .map(log -> loads.getOrDefault(log.id(), new Load(log.id(), 0, 0)))
         .sorted(Comparator.comparingDouble(Load::messagesPerSecond))
         .limit(HINTED_LOGS)
         .toList();

@@ -268,6 +268,7 @@ public final class Intake {
     final long producer;
     final long position;
     final long arrivedAt = term.nanos();
+    long queuedAt;
     boolean metered;
     boolean deferred;
     Queue queue;
@@ -290,6 +291,7 @@ public final class Intake {
     }
 
     void enqueue(Queue into, Meter laneMeter) {
+      queuedAt = term.nanos();
       queue = into;
       meter = laneMeter;
       deferred = queue.deferred > 0 || queue.bytes > LANE_FAIR_BYTES;
@@ -308,7 +310,14 @@ public final class Intake {
       }
       switch (verdict) {
         case SAVED -> {
-          meter.onSaved(append.resent() || term.nanos() - arrivedAt > 2 * SLOW_NANOS);
+          meter.onSaved();
+          meters
+              .delay()
+              .onSaved(
+                  append.topic(),
+                  term.nanos() - queuedAt,
+                  append.delayMillis(),
+                  append.round() > 0);
           saves.add(term.nanos() - arrivedAt);
           savedBytes.add(append.record().length);
           acknowledge(append.sequence(), append.digest());

@@ -186,6 +186,7 @@ public final class Broker implements Connection.Listener {
         new Standing(
             !stopping && !listedAsDown, !node.isDiskFull(), cold ? Standing.Reach.DOUBTFUL : reach);
     replicas.all().forEach(replica -> replica.setStanding(standing));
+    replicas.leaders().forEach(leader -> leader.setStanding(standing));
     directoryCopy.tick();
     roster.prune();
     boolean idle = node.directory().version() > 0 && replicas.all().allMatch(Replica::isIdle);

@@ -14,6 +14,7 @@ import dev.braid.broker.lead.Term;
 import dev.braid.broker.seal.Meter;
 import dev.braid.broker.seal.Meters;
 import dev.braid.broker.seal.SealPlanner;
+import dev.braid.log.Standing;
 import dev.braid.log.Ticks;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.model.NodeReport;
@@ -71,6 +72,10 @@ final class Leader {
       shape = term.lanes().shape();
       intake.release();
     }
+  }
+
+  void setStanding(Standing standing) {
+    planner.setStanding(standing);
   }
 
   void onRest() {

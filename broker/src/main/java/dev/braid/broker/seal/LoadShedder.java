@@ -3,6 +3,7 @@ package dev.braid.broker.seal;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
+import dev.braid.log.Standing;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
 import java.util.ArrayList;
@@ -14,9 +15,9 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * Decides what a strained log sheds: its heaviest lanes, the large ones in pieces. Only a log that
- * is keeping up, with under half of its load, takes any. So where all are equally busy, or equally
- * slow, nothing moves.
+ * Decides what an overloaded log sheds: its heaviest lanes, the large ones in pieces. Only a log
+ * with under half of its delay takes any. So where all are equally busy, or equally slow, nothing
+ * moves.
  */
 final class LoadShedder {
   /** The backlog is in the producers, so the load may be several times what the log sees. */
@@ -25,17 +26,17 @@ final class LoadShedder {
   /** A lane with this share of the load could fill another broker, and is split. */
   private static final double LARGE_LANE = 0.25;
 
-  /** A log with less than this share of what one lane may take is slow for another reason. */
+  /** Under this share of what one lane may take, a log is slow for some reason other than load. */
   private static final double LEAST_LOAD = 0.02;
 
   private static final int MAX_LANES = 64;
-  private static final String REASON = " messages a second, and its broker is not keeping up";
 
   private final Term term;
   private final Meters meters;
   private final Splits splits;
   private final Merges merges;
   private final Supplier<List<PeerMessage.Load>> quietestLogs;
+  private Standing standing = Standing.GOOD;
 
   LoadShedder(
       Term term,
@@ -50,27 +51,39 @@ final class LoadShedder {
     this.quietestLogs = quietestLogs;
   }
 
-  List<Plan> of(List<Lane> open, double load) {
-    Map<Integer, Double> takers = takers(load);
-    if (takers.isEmpty() || load < LEAST_LOAD * term.tuning().laneMessagesPerSecond()) {
+  void setStanding(Standing standing) {
+    this.standing = standing;
+  }
+
+  /** Chooses among these lanes, in a log that has this load and delay. */
+  List<Plan> of(List<Lane> lanes, double load, int delayMillis) {
+    Map<Integer, Double> takers = takers(load, delayMillis);
+    if (!standing.equals(Standing.GOOD)) {
+      // The node is cold, or its network is faulty. Leadership transfer cures that with no seal.
+      takers.values().removeIf(otherLoad -> !mayBeFull(load, otherLoad));
+    }
+    if (takers.isEmpty()) {
       return List.of();
     }
-    List<Plan> plans = new ArrayList<>();
-    // Half of a fair share, since it must still refuse all that was on its way to it.
-    double kept = load / (takers.size() + 1) / 2;
+    // One that is behind keeps half of a fair share, since it must still refuse its backlog.
+    double kept = load / 2 / (delayMillis > LogDelay.BEHIND_MILLIS ? takers.size() + 1 : 1);
     double left = load;
-    for (Lane lane : heaviest(open)) {
+    List<Plan> plans = new ArrayList<>();
+    for (Lane lane : heaviest(lanes)) {
       double rate = meters.messagesPerSecond(lane);
-      String reason = Math.round(rate) + REASON;
+      String reason =
+          Math.round(rate)
+              + " messages a second, and its broker is not keeping up: sends take "
+              + delayMillis
+              + " ms";
       var quietest = Collections.min(takers.entrySet(), Map.Entry.comparingByValue());
       if (rate == 0 || left <= kept) {
         break;
-      } else if (rate <= LARGE_LANE * load
-          && quietest.getValue() + rate < Math.max(left, load / 2)) {
+      } else if (rate <= LARGE_LANE * load || !mayBeFull(load, quietest.getValue())) {
         plans.add(merges.lend(lane, quietest.getKey(), reason));
         takers.merge(quietest.getKey(), rate, Double::sum);
         left -= rate;
-      } else if (rate > LARGE_LANE * load && splits.isAllowed(lane)) {
+      } else if (splits.isAllowed(lane)) {
         int ways = Math.min((int) Math.ceil(WAYS * rate / load), takers.size() + 1);
         splits.inPieces(lane, ways, reason).ifPresent(plans::add);
         left -= rate;
@@ -79,17 +92,27 @@ final class LoadShedder {
     return plans;
   }
 
+  /** Whether load could explain this log's delay, given that another copes with so much. */
+  private boolean mayBeFull(double load, double otherLoad) {
+    return otherLoad < load / 2 && load >= LEAST_LOAD * term.tuning().laneMessagesPerSecond();
+  }
+
+  static boolean isQuicker(PeerMessage.Load other, int delayMillis) {
+    return 2 * other.delayMillis() < delayMillis;
+  }
+
   /**
    * The logs that may take lanes, with their loads. They are drawn at random, since other logs may
-   * be shedding too; those led by this one's followers come last.
+   * be shedding too; those led by this one's followers come last. An idle log may be just as slow,
+   * so it is only a remedy for load.
    */
-  Map<Integer, Double> takers(double load) {
+  Map<Integer, Double> takers(double load, int delayMillis) {
     List<PeerMessage.Load> logs = new ArrayList<>(quietestLogs.get());
     Collections.shuffle(logs, term.node().host().random());
     Map<Integer, Double> takers = new TreeMap<>();
     logs.stream()
-        .filter(log -> log.log() != term.log() && log.messagesPerSecond() < load / 2)
-        .filter(log -> !log.resting())
+        .filter(log -> log.log() != term.log() && isQuicker(log, delayMillis))
+        .filter(log -> log.delayMillis() > 0 || mayBeFull(load, log.messagesPerSecond()))
         .sorted(Comparator.comparing(log -> isLedByAFollower(log.log())))
         .limit(WAYS)
         .forEach(log -> takers.put(log.log(), log.messagesPerSecond()));

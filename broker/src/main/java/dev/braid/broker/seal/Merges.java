@@ -210,15 +210,20 @@ final class Merges {
 
   /** A whole starting lane that moves takes its home with it. */
   Plan move(Lane lane, int log, String reason) {
-    return move(lane, log, isWhole(lane) ? log : lane.info().origin().homeLog(), reason);
+    return move(
+        lane,
+        log,
+        isWhole(lane) ? log : lane.info().origin().homeLog(),
+        Plan.Urgency.IF_ROOM,
+        reason);
   }
 
   /** One that is lent does not, and comes back when it is quiet and there is room. */
   Plan lend(Lane lane, int log, String reason) {
-    return move(lane, log, lane.info().origin().homeLog(), reason);
+    return move(lane, log, lane.info().origin().homeLog(), Plan.Urgency.IF_QUICKER, reason);
   }
 
-  private Plan move(Lane lane, int log, int home, String reason) {
+  private Plan move(Lane lane, int log, int home, Plan.Urgency urgency, String reason) {
     LaneInfo.Origin origin = lane.info().origin();
     Plan.Piece piece = new Plan.Piece(lane.info().range(), meters.messagesPerSecond(lane), false);
     return new Plan(
@@ -228,7 +233,7 @@ final class Merges {
         List.of(piece),
         new LaneInfo.Origin(origin.root(), home, origin.depth(), origin.quietMillis()),
         List.of(log),
-        Plan.Urgency.IF_ROOM,
+        urgency,
         reason);
   }
 

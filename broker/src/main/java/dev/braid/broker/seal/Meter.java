@@ -29,13 +29,11 @@ public final class Meter {
   private final Series offeredBytes = new Series();
   private final Series saved = new Series();
   private final long[] savedInFactMarks = new long[STEPS];
-  private final long[] lateMarks = new long[STEPS];
   private final Sample sample = new Sample();
   private final FloodDetector flood = new FloodDetector();
   private final long firstStep;
   private long step;
   private long savedInFact;
-  private long savedLate;
   private long now;
 
   Meter(long now) {
@@ -55,9 +53,7 @@ public final class Meter {
     }
   }
 
-  /** It is late if it was held up, in its producer or in this log. */
-  public void onSaved(boolean late) {
-    savedLate += late ? 1 : 0;
+  public void onSaved() {
     saved.total++;
     savedInFact++;
   }
@@ -79,7 +75,6 @@ public final class Meter {
       offeredBytes.endStep(slot);
       saved.endStep(slot);
       savedInFactMarks[slot] = savedInFact;
-      lateMarks[slot] = savedLate;
     }
   }
 
@@ -104,10 +99,6 @@ public final class Meter {
   /** In the last whole steps, with no burst left out: a load that comes and goes is not quiet. */
   long savedInFact(int steps) {
     return markOf(savedInFactMarks, 0) - markOf(savedInFactMarks, steps);
-  }
-
-  long savedLate(int steps) {
-    return markOf(lateMarks, 0) - markOf(lateMarks, steps);
   }
 
   /** Those of the step that is not yet whole, and the one before. */

@@ -10,10 +10,11 @@ import org.agrona.collections.Long2ObjectHashMap;
 public final class Meters {
   private final Clock clock;
   private final Long2ObjectHashMap<Meter> meters = new Long2ObjectHashMap<>();
-  private final Strain strain = new Strain();
+  private final LogDelay delay;
 
   public Meters(Clock clock) {
     this.clock = clock;
+    this.delay = new LogDelay(clock);
   }
 
   public Meter of(Lane lane) {
@@ -33,18 +34,11 @@ public final class Meters {
     }
     // A full broker saves in bursts. Were they left out, it would pass for a quiet one.
     Meter meter = of(lane);
-    return Math.max(meter.messagesPerSecond(), strain.isBehind() ? meter.savedPerSecond() : 0);
+    return Math.max(meter.messagesPerSecond(), delay.isBehind() ? meter.savedPerSecond() : 0);
   }
 
-  Strain strain() {
-    return strain;
-  }
-
-  void beat(List<Lane> open, boolean waiting) {
-    strain.onBeat(
-        open.stream().mapToLong(lane -> of(lane).savedInFact(Strain.BEAT_STEPS)).sum(),
-        open.stream().mapToLong(lane -> of(lane).savedLate(Strain.BEAT_STEPS)).sum(),
-        waiting);
+  public LogDelay delay() {
+    return delay;
   }
 
   void retain(List<Lane> open) {

@@ -19,15 +19,15 @@ final class MoveAdmission {
   private static final double TRICKLE = 0.01;
 
   private final Term term;
-  private final Strain strain;
+  private final LogDelay delay;
   private final DoubleSupplier logMessagesPerSecond;
   private double arriving;
   private double tooMuch = Double.POSITIVE_INFINITY;
   private long tooMuchAt;
 
-  MoveAdmission(Term term, Strain strain, DoubleSupplier logMessagesPerSecond) {
+  MoveAdmission(Term term, LogDelay delay, DoubleSupplier logMessagesPerSecond) {
     this.term = term;
-    this.strain = strain;
+    this.delay = delay;
     this.logMessagesPerSecond = logMessagesPerSecond;
     this.tooMuchAt = term.nanos();
   }
@@ -41,7 +41,7 @@ final class MoveAdmission {
   boolean admit(double messagesPerSecond) {
     double load = logMessagesPerSecond.getAsDouble() + arriving;
     double ceiling = tooMuch / 2 * (1 + (double) (term.nanos() - tooMuchAt) / FORGETTING_NANOS);
-    if (strain.isResting()
+    if (delay.wasBehindLately()
         || load > BUSY_LOG * term.tuning().laneMessagesPerSecond()
         || (load + messagesPerSecond > ceiling && messagesPerSecond > TRICKLE * ceiling)) {
       term.mark("seal.move_declined");

@@ -29,8 +29,10 @@ record Plan(
     /** It would rather go ahead with half its candidates than wait for the rest. */
     URGENT,
     EARLY,
-    /** It is called off unless a log that is keeping up answers. */
+    /** It is called off unless a log answers. */
     IF_ROOM,
+    /** It is called off unless a log answers that is much quicker than this one. */
+    IF_QUICKER,
     /** It is called off unless every log answers, and the parents are still quiet. */
     IF_QUIET
   }
@@ -64,6 +66,10 @@ record Plan(
     return kind == Seal.Kind.MERGE && log != candidates.getFirst() ? 0 : leaving();
   }
 
+  int topic() {
+    return allParents().findFirst().orElseThrow().topic();
+  }
+
   int leaving() {
     return (int) pieces.stream().filter(piece -> !piece.stays()).count();
   }
@@ -74,7 +80,6 @@ record Plan(
 
   LaneInfo child(long id, Piece piece) {
     int epoch = allParents().mapToInt(LaneInfo::epoch).max().orElseThrow() + 1;
-    int topic = allParents().findFirst().orElseThrow().topic();
-    return new LaneInfo(id, topic, piece.range(), epoch, parentIds(), origin);
+    return new LaneInfo(id, topic(), piece.range(), epoch, parentIds(), origin);
   }
 }

@@ -4,6 +4,7 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.group.Feeds;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
+import dev.braid.log.Standing;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.function.Supplier;
 
 /** Watches a log's open lanes, and seals those that should split, move or merge. */
 public final class SealPlanner {
-  static final long BEAT_NANOS = Strain.BEAT_STEPS * Meter.STEP_NANOS;
+  static final long BEAT_NANOS = 250 * Clock.MILLISECOND;
 
   /**
    * The unread work that a flooded lane admits. Its lane-mates' children will wait for all of it.
@@ -32,6 +33,7 @@ public final class SealPlanner {
   private List<Lane> open = List.of();
   private long shape = -1;
   private long beatAt;
+  private long periodAt;
 
   public SealPlanner(
       Term term,
@@ -45,7 +47,7 @@ public final class SealPlanner {
     this.splits = new Splits(term, meters, feeds, quietestLogs);
     this.merges = new Merges(term, meters, feeds);
     this.shedder = new LoadShedder(term, meters, splits, merges, quietestLogs);
-    this.moveAdmission = new MoveAdmission(term, meters.strain(), this::messagesPerSecond);
+    this.moveAdmission = new MoveAdmission(term, meters.delay(), this::messagesPerSecond);
     this.sealer = new Sealer(term, feeds, meters, merges, this::messagesPerSecond, onSealed);
     this.reservations = new Reservations(term, merges, moveAdmission, this::load);
     this.manualSeals = new ManualSeals(term, splits, merges, sealer);
@@ -73,7 +75,7 @@ public final class SealPlanner {
   }
 
   public PeerMessage.Load load() {
-    return new PeerMessage.Load(term.log(), messagesPerSecond(), meters.strain().isResting());
+    return new PeerMessage.Load(term.log(), messagesPerSecond(), meters.delay().peakMillis());
   }
 
   private double messagesPerSecond() {
@@ -93,29 +95,41 @@ public final class SealPlanner {
     long now = term.nanos();
     sealer.tick(now);
     reservations.tick(now);
+    if (now >= periodAt) {
+      periodAt = now + term.node().loop().untilNext(LogDelay.PERIOD_NANOS);
+      meters.delay().endPeriod();
+      shedIfOverloaded();
+    }
     if (now >= beatAt) {
       beatAt = now + term.node().loop().untilNext(BEAT_NANOS);
-      meters.beat(open(), term.proposals().queuedBytes() > 0);
-      if (meters.strain().isStrained()) {
-        relieve();
-      }
       begin(merges.due(open(), moveAdmission::admit));
     }
+  }
+
+  public void setStanding(Standing standing) {
+    shedder.setStanding(standing);
   }
 
   public void onMergeable(PeerMessage.Mergeable mergeable) {
     merges.onMergeable(mergeable);
   }
 
-  private void relieve() {
+  private void shedIfOverloaded() {
+    List<Integer> topics = meters.delay().overloadedTopics();
+    if (topics.isEmpty() || open().stream().anyMatch(sealer::isSealing)) {
+      return;
+    }
     double load = messagesPerSecond();
     List<Plan> plans =
-        open().stream().anyMatch(sealer::isSealing) ? List.of() : shedder.of(open(), load);
+        shedder.of(
+            open().stream().filter(lane -> topics.contains(lane.info().topic())).toList(),
+            load,
+            topics.stream().mapToInt(meters.delay()::millisOf).min().orElseThrow());
     if (!plans.isEmpty()) {
       term.mark("seal.relief");
       begin(plans);
       moveAdmission.onTooMuch(load);
-      meters.strain().onRelieved();
+      meters.delay().onShed();
     }
   }
 

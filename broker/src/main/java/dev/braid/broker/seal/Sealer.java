@@ -139,7 +139,7 @@ public final class Sealer {
   }
 
   private long patienceNanos(Plan plan) {
-    return meters.strain().isBehind()
+    return meters.delay().isBehind()
         ? MOST_PATIENT_NANOS
         : PATIENT_NANOS * Math.max(1, plan.candidates().size() / CANDIDATES_PER_PATIENCE);
   }
@@ -159,12 +159,13 @@ public final class Sealer {
       return;
     }
     Map<Integer, Double> loads = new TreeMap<>();
-    boolean optional = plan.urgency() == Plan.Urgency.IF_ROOM;
+    boolean shedding = plan.urgency() == Plan.Urgency.IF_QUICKER;
+    int delayMillis = meters.delay().millisOf(plan.topic());
     attempt.answers.values().stream()
         .map(PeerMessage.Reserved::load)
-        .filter(load -> !(optional && load.resting()))
+        .filter(load -> !shedding || LoadShedder.isQuicker(load, delayMillis))
         .forEach(load -> loads.put(load.log(), load.messagesPerSecond()));
-    if (optional && loads.isEmpty()) {
+    if ((shedding || plan.urgency() == Plan.Urgency.IF_ROOM) && loads.isEmpty()) {
       finish(attempt, 0);
       return;
     }

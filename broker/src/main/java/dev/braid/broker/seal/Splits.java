@@ -168,7 +168,7 @@ final class Splits {
         Cuts.levelled(Cuts.of(lane.info().range(), meters.of(lane).sample(), ways, List.of())),
         meters.messagesPerSecond(lane),
         1.0 / ways,
-        Plan.Urgency.IF_ROOM,
+        Plan.Urgency.IF_QUICKER,
         reason);
   }
 

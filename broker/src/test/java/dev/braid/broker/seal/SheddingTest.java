@@ -21,40 +21,76 @@ import org.junit.jupiter.api.Test;
  */
 class SheddingTest {
   private final StillLoop loop = new StillLoop();
-  private final Strain strain = new Strain();
+  private final LogDelay delay = new LogDelay(loop);
   private double load;
-  private final MoveAdmission admission = new MoveAdmission(term(), strain, () -> load);
+  private final MoveAdmission admission = new MoveAdmission(term(), delay, () -> load);
 
   @Test
-  void onlyALogWithUnderHalfTheLoadIsOfferedLanes() {
-    assertThat(takersOf(4_000, new PeerMessage.Load(2, 1_900, false))).containsOnlyKeys(2);
-    assertThat(takersOf(4_000, new PeerMessage.Load(2, 2_100, false))).isEmpty();
+  void onlyALogWithUnderHalfTheDelayIsOfferedLanes() {
+    assertThat(takersOf(4_000, new PeerMessage.Load(2, 4_000, 19))).containsOnlyKeys(2);
+    assertThat(takersOf(4_000, new PeerMessage.Load(2, 100, 21))).isEmpty();
   }
 
   @Test
-  void aLogThatIsLateItselfIsOfferedNone() {
-    assertThat(takersOf(4_000, new PeerMessage.Load(2, 100, true))).isEmpty();
+  void anIdleLogIsOfferedLanesOnlyByABusyOne() {
+    assertThat(takersOf(4_000, new PeerMessage.Load(2, 0, 0))).containsOnlyKeys(2);
+    assertThat(takersOf(400, new PeerMessage.Load(2, 0, 0))).isEmpty();
   }
 
   private Map<Integer, Double> takersOf(double ownLoad, PeerMessage.Load other) {
-    return new LoadShedder(term(), null, null, null, () -> List.of(other)).takers(ownLoad);
+    return new LoadShedder(term(), null, null, null, () -> List.of(other)).takers(ownLoad, 40);
   }
 
   @Test
   void aLogThatWasBehindTakesNothingUntilItHasRested() {
-    for (int beat = 0; beat < 4; beat++) {
-      strain.onBeat(100, 100, true);
-    }
-    for (int beat = 0; beat < 4; beat++) {
-      strain.onBeat(100, 0, false);
-    }
-    assertThat(strain.isBehind()).isFalse();
+    save(10, 200, 0);
+    save(10, 5, 0);
+    assertThat(delay.isBehind()).isFalse();
     assertThat(admission.admit(1)).isFalse();
 
-    for (int beat = 0; beat < 20; beat++) {
-      strain.onBeat(100, 0, false);
-    }
+    save(50, 5, 0);
     assertThat(admission.admit(1)).isTrue();
+  }
+
+  @Test
+  void aNewLeaderShedsOnlyIfItNeverCatchesUp() {
+    save(40, 200, 0);
+    assertThat(delay.overloadedTopics()).isEmpty();
+    save(20, 200, 0);
+    assertThat(delay.overloadedTopics()).containsExactly(1, 2);
+  }
+
+  @Test
+  void aBurstThatDrainsIsNotOverload() {
+    save(60, 5, 0);
+    save(4, 200, 0);
+    assertThat(delay.overloadedTopics()).isEmpty();
+  }
+
+  @Test
+  void aTopicsReportsAffectOnlyItsOwnLanes() {
+    save(60, 5, Integer.MAX_VALUE);
+    assertThat(delay.overloadedTopics()).containsExactly(1);
+    assertThat(delay.peakMillis()).isEqualTo(5);
+    assertThat(admission.admit(1)).isTrue();
+  }
+
+  @Test
+  void lowReportsDoNotHideSlowCommits() {
+    save(60, 30, 1);
+    assertThat(delay.overloadedTopics()).containsExactly(1, 2);
+  }
+
+  /** Sends to two topics, of which the first one's producers report a delay. */
+  private void save(int periods, long commitMillis, int reportedMillis) {
+    for (int period = 0; period < periods; period++) {
+      for (int i = 0; i < 100; i++) {
+        delay.onSaved(
+            1 + i % 2, commitMillis * Loop.MILLISECOND, i % 2 == 0 ? reportedMillis : 0, false);
+      }
+      loop.now += LogDelay.PERIOD_NANOS;
+      delay.endPeriod();
+    }
   }
 
   @Test

@@ -7,9 +7,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A producer's guess at who leads each log. */
+/** A producer's guess at who leads each log, and the delay that it last saw there. */
 final class Leaders {
   static final long ASK_NANOS = 150 * Clock.MILLISECOND;
+
+  private static final long DELAY_FRESH_NANOS = 250 * Clock.MILLISECOND;
 
   private static final class Guess {
     Routes.ToLog route;
@@ -17,6 +19,8 @@ final class Leaders {
     int asked;
     int questions;
     long questionedAt;
+    int delayMillis;
+    long delayAt;
   }
 
   private final Map<Integer, Guess> guesses = new HashMap<>();
@@ -54,6 +58,20 @@ final class Leaders {
   int of(int log) {
     Guess guess = guesses.get(log);
     return guess == null ? Ids.NO_NODE : guess.node;
+  }
+
+  void onDelay(int log, long nanos, long now) {
+    Guess guess = guesses.get(log);
+    if (guess != null) {
+      guess.delayMillis = (int) Math.max(0, nanos / Clock.MILLISECOND) + 1;
+      guess.delayAt = now;
+    }
+  }
+
+  /** 0 if none is recent. */
+  int delayMillis(int log, long now) {
+    Guess guess = guesses.get(log);
+    return guess == null || now - guess.delayAt > DELAY_FRESH_NANOS ? 0 : guess.delayMillis;
   }
 
   /** Each of the log's other replicas in turn. */

@@ -193,6 +193,7 @@ public final class ProducerCore implements Link.Listener {
               send.stampMillis,
               outbox.round,
               send.resent,
+              leaders.delayMillis(outbox.log(), send.sentAt),
               send.record);
       if (mayLinger(send)) {
         outbox.link.sendSoon(append);
@@ -286,6 +287,9 @@ public final class ProducerCore implements Link.Listener {
     }
     long now = loop.nanos();
     outbox.measure(now, trips);
+    if (!map.isSplit(outbox.first().position)) { // Or it may have lingered on purpose.
+      leaders.onDelay(outbox.log(), trips.queuedNanos(now - outbox.first().sentAt), now);
+    }
     outbox.saveBelow(next);
     trips.onAnswer(now - outbox.progressAt);
     outbox.progressAt = now;

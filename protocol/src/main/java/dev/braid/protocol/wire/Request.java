@@ -33,6 +33,8 @@ public sealed interface Request {
    * @param stampMillis when it was first sent to this lane, on the brokers' clock
    * @param round echoed in a refusal, so that the producer can tell old refusals from new
    * @param resent whether it was held up, or has been sent before; resends are not heat
+   * @param delayMillis how much longer than its quickest round trip the producer's last send to
+   *     this log took, rounded up; or 0 if that was not recent
    */
   @Tag(2)
   record Append(
@@ -44,8 +46,23 @@ public sealed interface Request {
       long stampMillis,
       int round,
       boolean resent,
+      int delayMillis,
       byte[] record)
-      implements Request {}
+      implements Request {
+    /** With no delay to report. */
+    public Append(
+        int topic,
+        long lane,
+        long sequence,
+        long floor,
+        int digest,
+        long stampMillis,
+        int round,
+        boolean resent,
+        byte[] record) {
+      this(topic, lane, sequence, floor, digest, stampMillis, round, resent, 0, record);
+    }
+  }
 
   /** Passes an encoded {@link Append} or {@link Locate} on to another node, and its answer back. */
   @Tag(3)

@@ -14,6 +14,7 @@ record Load(
     double skew,
     List<Sale> sales,
     List<Stall> stalls,
+    List<Slowdown> slowdowns,
     double seconds) {
 
   /**
@@ -88,15 +89,22 @@ record Load(
     }
   }
 
+  /** From this moment, the leader of the first lane's log has these limits, where 0 is none. */
+  record Slowdown(double at, long eventRate, long packetRate) {}
+
   static Load of(Cluster cluster, double quietRate, double seconds, Sale... sales) {
-    return new Load(cluster, quietRate, 0.8, List.of(sales), List.of(), seconds);
+    return new Load(cluster, quietRate, 0.8, List.of(sales), List.of(), List.of(), seconds);
   }
 
   Load with(Stall... others) {
-    return new Load(cluster, quietRate, skew, sales, List.of(others), seconds);
+    return new Load(cluster, quietRate, skew, sales, List.of(others), slowdowns, seconds);
+  }
+
+  Load with(Slowdown slowdown) {
+    return new Load(cluster, quietRate, skew, sales, stalls, List.of(slowdown), seconds);
   }
 
   Load skewed(double exponent) {
-    return new Load(cluster, quietRate, exponent, sales, stalls, seconds);
+    return new Load(cluster, quietRate, exponent, sales, stalls, slowdowns, seconds);
   }
 }

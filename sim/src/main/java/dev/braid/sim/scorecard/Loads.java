@@ -3,6 +3,7 @@ package dev.braid.sim.scorecard;
 import dev.braid.sim.scorecard.Load.Cluster;
 import dev.braid.sim.scorecard.Load.Handler;
 import dev.braid.sim.scorecard.Load.Sale;
+import dev.braid.sim.scorecard.Load.Slowdown;
 import dev.braid.sim.scorecard.Load.Stall;
 import dev.braid.sim.scorecard.Load.Stall.Victim;
 import dev.braid.sim.world.Dice;
@@ -150,6 +151,14 @@ final class Loads {
         "broker-short-of-cpu", _ -> Load.of(fastWorkers.limitedTo(8_000, 0), 1_200, 11, sale));
     loads.put(
         "broker-short-of-packets", _ -> Load.of(fastWorkers.limitedTo(0, 14_000), 1_200, 11, sale));
+    Load even = Load.of(fastWorkers, 4_000, 10).skewed(0);
+    loads.put(
+        "one-broker-loses-cpu", dice -> even.with(new Slowdown(1, dice.between(1_200, 2_600), 0)));
+    loads.put(
+        "one-broker-loses-packets",
+        dice -> even.with(new Slowdown(1, 0, dice.between(1_500, 3_200))));
+    loads.put(
+        "every-broker-is-full", _ -> Load.of(fastWorkers.limitedTo(1_600, 0), 4_000, 10).skewed(0));
   }
 
   /**
@@ -195,6 +204,6 @@ final class Loads {
                         dice.nextDouble(0.02)))
             .limit(dice.nextInt(4))
             .toList();
-    return new Load(cluster, quietRate, dice.nextDouble(), sales, stalls, seconds);
+    return new Load(cluster, quietRate, dice.nextDouble(), sales, stalls, List.of(), seconds);
   }
 }

@@ -6,6 +6,7 @@ package dev.braid.sim.scorecard;
  * @param timeToSplit from a sale's start until its key's lane split; the slowest of those that did
  * @param worstSecond the highest p99 of any second, to acknowledgement or delivery, of the
  *     lane-mates or of the other quiet keys
+ * @param slowSeconds in how many seconds that p99 was 50 ms or more
  * @param hotMedian of the sales' deliveries
  * @param hotLateP99 of their deliveries in the last second at the peak
  * @param extraLanes how many more lanes were open at the end than at the start
@@ -15,9 +16,12 @@ package dev.braid.sim.scorecard;
 record Score(
     double timeToSplit,
     double worstSecond,
+    int slowSeconds,
     double hotMedian,
     double hotLateP99,
     int seals,
     int extraLanes,
     int needlessSeals,
-    double longestWait) {}
+    double longestWait) {
+  static final double QUIET_MILLIS = 50;
+}

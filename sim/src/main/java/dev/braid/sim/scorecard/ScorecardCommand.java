@@ -24,8 +24,7 @@ import picocli.CommandLine.Parameters;
     mixinStandardHelpOptions = true)
 public final class ScorecardCommand implements Callable<Integer> {
   private static final String ROW =
-      "| %-24s | %15s | %15s | %7s | %11s | %13s | %9s | %9s | %9s | %15s |%n";
-  private static final double QUIET_MILLIS = 50;
+      "| %-24s | %15s | %15s | %7s | %12s | %11s | %13s | %9s | %9s | %9s | %15s |%n";
 
   @Parameters(
       paramLabel = "LOADS",
@@ -60,6 +59,7 @@ public final class ScorecardCommand implements Callable<Integer> {
         "time to split",
         "worst second",
         "over 50",
+        "slow seconds",
         "hot median",
         "hot late p99",
         "seals",
@@ -99,9 +99,10 @@ public final class ScorecardCommand implements Callable<Integer> {
         name,
         spread(scores, Score::timeToSplit),
         spread(scores, Score::worstSecond),
-        scores.stream().filter(score -> score.worstSecond() >= QUIET_MILLIS).count()
+        scores.stream().filter(score -> score.worstSecond() >= Score.QUIET_MILLIS).count()
             + " / "
             + scores.size(),
+        spread(scores, Score::slowSeconds),
         spread(scores, Score::hotMedian),
         spread(scores, Score::hotLateP99),
         spread(scores, Score::seals),

@@ -23,6 +23,7 @@ import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,7 @@ final class Trial {
     offerQuietKeys();
     load.stalls()
         .forEach(stall -> world.after(nanos(WARM_UP_SECONDS + stall.at()), () -> strike(stall)));
+    load.slowdowns().forEach(it -> world.after(nanos(WARM_UP_SECONDS + it.at()), () -> slow(it)));
     world.runFor(nanos(WARM_UP_SECONDS + load.seconds()));
     List<Seal> seals = cluster.admin().view().seals();
     cluster.finish();
@@ -194,6 +196,14 @@ final class Trial {
     }
   }
 
+  private void slow(Load.Slowdown slowdown) {
+    Machine machine = cluster.leaderOf(startingLanes.getFirst().log()).machine();
+    machine.limitCpu(slowdown.eventRate());
+    if (slowdown.packetRate() > 0) {
+      machine.narrow(slowdown.packetRate(), 1L << 30);
+    }
+  }
+
   private void pause(Machine machine, long nanos) {
     machine.pause();
     world.after(nanos, machine::resume);
@@ -205,32 +215,35 @@ final class Trial {
         trip -> trip.sent().isSaved() ? trip.sent().waitNanos() : Long.MAX_VALUE;
     ToLongFunction<Trip> toDelivery =
         trip -> handledAt.getOrDefault(trip.sent().id(), Long.MAX_VALUE) - trip.at();
-    double worstSecond =
-        timed.stream()
-            .filter(trip -> trip.keyClass() != KeyClass.HOT)
-            .collect(
-                Collectors.groupingBy(
-                    trip -> List.of(trip.keyClass(), (trip.at() - origin) / SECOND)))
-            .values()
-            .stream()
-            .mapToDouble(
-                second ->
-                    Math.max(quantile(second, toAck, 0.99), quantile(second, toDelivery, 0.99)))
-            .max()
-            .orElseThrow();
+    Map<Long, Double> p99BySecond = new HashMap<>();
+    timed.stream()
+        .filter(trip -> trip.keyClass() != KeyClass.HOT)
+        .collect(Collectors.groupingBy(trip -> List.of(trip.keyClass(), secondOf(trip))))
+        .values()
+        .forEach(
+            second ->
+                p99BySecond.merge(
+                    secondOf(second.getFirst()),
+                    Math.max(quantile(second, toAck, 0.99), quantile(second, toDelivery, 0.99)),
+                    Math::max));
     return new Score(
         load.sales().stream()
             .mapToDouble(sale -> timeToSplit(sale, seals))
             .filter(Double::isFinite)
             .max()
             .orElse(Double.NaN),
-        worstSecond,
+        Collections.max(p99BySecond.values()),
+        (int) p99BySecond.values().stream().filter(p99 -> p99 >= Score.QUIET_MILLIS).count(),
         quantile(timed.stream().filter(this::isOfASale).toList(), toDelivery, 0.5),
         quantile(timed.stream().filter(this::isLateInASale).toList(), toDelivery, 0.99),
         seals.size(),
         seals.stream().mapToInt(seal -> seal.children().size() - seal.parents().size()).sum(),
         (int) seals.stream().filter(this::isNeedless).count(),
         quantile(timed, toAck, 1));
+  }
+
+  private long secondOf(Trip trip) {
+    return (trip.at() - origin) / SECOND;
   }
 
   private boolean isOfASale(Trip trip) {
@@ -259,10 +272,12 @@ final class Trial {
   }
 
   private boolean isNeedless(Seal seal) {
-    return load.sales().stream()
-        .noneMatch(
-            sale ->
-                sale.end() - sale.at() >= SHORTEST_SALE_SECONDS && touches(seal, rangeOf(sale)));
+    return load.slowdowns().isEmpty()
+        && load.sales().stream()
+            .noneMatch(
+                sale ->
+                    sale.end() - sale.at() >= SHORTEST_SALE_SECONDS
+                        && touches(seal, rangeOf(sale)));
   }
 
   private static boolean touches(Seal seal, Range range) {

@@ -1,0 +1,98 @@
+package dev.braid.broker.seal;
+
+import dev.braid.protocol.port.Clock;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * The delay that a log's producers see. Nobody knows what a broker can take until it is given more,
+ * so this, and no limit, says when to shed lanes and where to put them.
+ *
+ * <p>Reports are kept apart by topic, which is what rights are granted on. A topic's reports can
+ * move only its own lanes, and the log as a whole counts as slow only if all its topics do.
+ */
+public final class LogDelay {
+  static final long PERIOD_NANOS = 100 * Clock.MILLISECOND;
+
+  /** Beyond this a log has a backlog in its producers, and its meters understate its load. */
+  static final int BEHIND_MILLIS = 100;
+
+  /**
+   * How long a peak is remembered: of logs that were all full, the first to catch up has no more
+   * room than the rest. A new leader, which has an outage's backlog, sheds nothing for as long.
+   */
+  private static final long MEMORY_NANOS = 5 * Clock.SECOND;
+
+  private final Clock clock;
+  private final long startedAt;
+  private final Int2ObjectHashMap<TopicDelay> topics = new Int2ObjectHashMap<>();
+  private int latestMillis;
+  private int millis;
+  private int peakMillis;
+  private long peakAt;
+
+  LogDelay(Clock clock) {
+    this.clock = clock;
+    this.startedAt = clock.nanos();
+  }
+
+  /** A send is saved. If it is a retry, its first attempt was lost or refused on the way. */
+  public void onSaved(int topic, long commitNanos, int reportedMillis, boolean retry) {
+    TopicDelay delay = topics.get(topic);
+    if (delay == null) {
+      delay = new TopicDelay(clock.nanos());
+      topics.put(topic, delay);
+    }
+    delay.add(commitNanos / Clock.MILLISECOND, retry ? TopicDelay.MAX_MILLIS : reportedMillis);
+  }
+
+  void endPeriod() {
+    long now = clock.nanos();
+    int least = Integer.MAX_VALUE;
+    for (TopicDelay topic : topics.values()) {
+      least = topic.endPeriod(now) ? Math.min(least, topic.millis()) : least;
+    }
+    topics.values().removeIf(topic -> now - topic.judgedAt() > MEMORY_NANOS);
+    if (least < Integer.MAX_VALUE || topics.isEmpty()) {
+      least = topics.isEmpty() ? 0 : least;
+      millis = latestMillis == 0 ? least : Math.min(least, latestMillis); // One may be a stall.
+      latestMillis = least;
+    }
+    if (millis >= peakMillis || now - peakAt > MEMORY_NANOS) {
+      peakMillis = millis;
+      peakAt = now;
+    }
+  }
+
+  /** The topics that should shed lanes. */
+  List<Integer> overloadedTopics() {
+    long now = clock.nanos();
+    return topics.keySet().stream()
+        .filter(topic -> now - startedAt > MEMORY_NANOS)
+        .filter(topic -> topics.get(topic).judgedAt() > now - PERIOD_NANOS)
+        .filter(topic -> topics.get(topic).isOverloaded())
+        .sorted()
+        .toList();
+  }
+
+  int millisOf(int topic) {
+    return topics.containsKey(topic) ? topics.get(topic).millis() : 0;
+  }
+
+  void onShed() {
+    topics.values().forEach(topic -> topic.onShed(clock.nanos()));
+  }
+
+  /** What other logs are told. 0 if this one has had too few sends to say. */
+  int peakMillis() {
+    return peakMillis;
+  }
+
+  boolean isBehind() {
+    return millis > BEHIND_MILLIS;
+  }
+
+  boolean wasBehindLately() {
+    return peakMillis > BEHIND_MILLIS;
+  }
+}

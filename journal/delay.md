@@ -1,0 +1,38 @@
+# Shedding on the delay that producers see
+
+**Decision.** Each append reports its producer's last round trip to that log. A log sheds lanes when the median of those, or of its own commits,
+has stayed above 20 ms for 400 ms (CoDel's test), and only to logs with under half of its delay.
+Reports are kept by topic, and move only that topic's lanes.
+
+## The problem
+The [old rule](relief.md) wanted most commits to take over 100 ms for a second, at least 1,600 messages a second, and another log with under half the load.
+So a broker could hold its keys at 50 to 100 ms for ever, and one that was merely slow shed nothing. On 30 brokers, one did that for 35 s.
+
+## Results
+The scorecard, as the median and the worst over the seeds.
+
+| load | seeds | worst second, ms: before | after | seconds over 50 ms: before | after |
+| --- | --- | --- | --- | --- | --- |
+| `broker-short-of-cpu` | 6 | 814 / 841 | 341 / 385 | 3 / 3 | 2 / 2 |
+| `broker-short-of-packets` | 6 | 45 / 49 | **48 / 57** | 0 / 0 | **0 / 1** |
+| `one-broker-loses-cpu` | 12 | 37 / 81 | 33 / 86 | 0 / 9 | 0 / 1 |
+| `one-broker-loses-packets` | 12 | 63 / 275 | 57 / 205 | 8 / 9 | 1 / 1 |
+
+The stalls, `skew` and `random-limited` are unchanged. The second row is the price: that broker sat just under 50 ms, and a seal there costs a few more.
+Shedding ends a bad spell within a second. It does not save the second in which it acts.
+
+## Choices
+- **In the append, not in a frame of its own.** A report must add no packet to a full link. A producer at full size meets a given log every 4 s, so only 6% of its appends have a fresh one; that is still 300 a second.
+- **Less the producer's quickest round trip,** so that a distant or starved producer does not make every log look slow.
+- **The median.** With the mean, one stall looks like a queue. CoDel's own minimum would let one producer hide any delay.
+- **By topic, not by principal.** Rights are granted on topics, and whoever may write to one can already make its lanes split.
+- **Takers are chosen by delay, and no longer by load.** An idle log has no delay to show, and may be on disks just as slow. It is used only if the load could be the cause.
+- **Half the load goes,** unless the delay is over 100 ms. Then the backlog is in the producers, and the old rule for how much still holds.
+
+## What failed
+A lossy leader shed all its lanes, and its log, now idle, kept that leader (`SlowNetworkTest`). Leadership transfer needs no seal, so a node that suspects its own network now waits for that.
+
+## Not built
+- **Reports from workers.** The leader already knows each slice's backlog, and a slow worker is no reason to move a lane.
+- **Deficit round robin in `Proposals`.** It would replace four byte limits. But it gives a heavy lane among 49 light ones 2% of the log, where `CrowdingTest` holds it to a quarter.
+- **One window type.** The producer's restarts at one send and the relay's counts bytes; sharing their code would save about two constants.
