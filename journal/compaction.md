@@ -44,4 +44,24 @@ whatever they have for a range of segment numbers. Merged ranges are aligned, so
 
 What needed a run at once now makes do with a bound, or waits for a read. A group that starts at a time gets a cursor that is too early, and its leader skips the rest without reading it. A limit on bytes is applied in rounds, each from a lower bound.
 
-**What still grows** is the list of segments: about 25 bytes of checkpoint for each 64 MiB. Paging that to disk did not seem worth it.
+**What still grows** is the list of segments: about 20 bytes of checkpoint for each 64 MiB. Paging that to disk did not seem worth it.
+
+## On real processes
+
+`RetainedDataIT` gives each of three nodes 10.2 GB in 8,100 segments of 1.1 MiB, which is as many as 520 GB has, on the default heap. All shared one disk on a busy machine, and the page cache was not dropped.
+
+| | First run | Second, on a busier machine |
+| --- | ---: | ---: |
+| Each log's checkpoint | 57 KB | 59 KB |
+| Ready after a kill | 2.2 s | 2.8 s |
+| Refill of a wiped node | 46 s | 93 s |
+| p99 to save another topic's 1,000 messages a second: at rest, and in the refill | 2.5 and 4.1 ms | 13 and 20 ms |
+| The longest save in the refill | 204 ms | 52 ms |
+
+The second run then deleted a small topic that had messages in every segment. Each node rewrote 8,125 segments in about three minutes, and all 2,500,000 messages of the large topic were then read back.
+Neither run reached the test's end, through faults of the test: the first hit the default timeout while reading back, and the second waited for segments that had nothing to compact. So that read was made by hand, and there is no p99 for the compaction alone.
+Delivery latency was not measured.
+
+`CheckpointGrowthIT` ends with 5 million messages in 20,000 lanes, nearly each a run of its own, and a checkpoint of 1.5 MB. It had passed 33 MiB.
+
+**The hot path** gained no write or fsync, and was not benchmarked on real processes. A simulated cluster, clients and checker included, took 15.2 to 17.5 µs of CPU a message before and 16.3 to 17.9 after (three runs each, on a busy machine), and allocated the same.

@@ -23,9 +23,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
  * in weeks. When each run was on the heap and in every checkpoint, 1.2 million in a log ended a
  * node, and the checkpoint outgrew a frame.
  */
-@EnabledIfSystemProperty(named = "braid.slow", matches = "true")
+@Tag("slow")
 class CheckpointGrowthIT {
   private static final int LANES = 20_000;
 

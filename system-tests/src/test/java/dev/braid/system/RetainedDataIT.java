@@ -22,16 +22,16 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Each of three nodes holds 10 GB, in as many segments and lanes as 520 GB has on the default
  * settings. It takes 30 GB of disk. It prints times, and asserts only that nothing is lost.
  */
-@EnabledIfSystemProperty(named = "braid.slow", matches = "true")
+@Tag("slow")
 class RetainedDataIT {
   private static final int LANES = 21;
   private static final int VALUE_BYTES = 4_000;
@@ -52,6 +52,7 @@ class RetainedDataIT {
       braid.admin().createTopic("audit", 3, TopicSettings.DEFAULT.withSplitting(false));
       fill(braid.producer("orders"), braid.producer("audit"));
       LocalNode node = cluster.node(3);
+      long segments = count(node, ".*\\.log");
       describe(node);
 
       node.kill();
@@ -65,7 +66,8 @@ class RetainedDataIT {
 
       // The worst case for compaction: a few bytes go from every segment.
       braid.admin().deleteTopic("audit");
-      sendUntil("in compaction", live, CompletableFuture.runAsync(() -> awaitCompaction(node)));
+      sendUntil(
+          "in compaction", live, CompletableFuture.runAsync(() -> awaitCompaction(node, segments)));
 
       cluster.node(1).kill();
       Admin admin = braid.admin();
@@ -95,10 +97,15 @@ class RetainedDataIT {
     System.out.printf("%s: ready after %.1f s%n", what, (System.nanoTime() - began) / 1e9);
   }
 
-  private static void awaitCompaction(LocalNode node) {
-    while (filesOf(node).stream().filter(it -> it.getName().matches("\\d+\\.log")).count() > 50) {
+  /** A compacted segment has a hyphen in its name. The last few may hold none of that topic. */
+  private static void awaitCompaction(LocalNode node, long segments) {
+    while (count(node, ".*-.*\\.log") < segments - 10) {
       Wait.millis(2_000);
     }
+  }
+
+  private static long count(LocalNode node, String pattern) {
+    return filesOf(node).stream().filter(file -> file.getName().matches(pattern)).count();
   }
 
   /** About 1,000 messages a second. */
@@ -143,7 +150,7 @@ class RetainedDataIT {
     System.out.printf(
         "%d bytes in %d segments; checkpoints of %s bytes%n",
         files.stream().mapToLong(File::length).sum(),
-        files.stream().filter(it -> it.getName().endsWith(".log")).count(),
+        count(node, ".*\\.log"),
         files.stream().filter(it -> it.getName().equals("checkpoint")).map(File::length).toList());
   }
 }
