@@ -110,7 +110,7 @@ class StoreTest {
     Node away = cluster.node(3);
     away.machine.kill();
     cluster.write(300);
-    away.disk.leaveFree(10 * CRAMPED.segmentBytes());
+    away.disk.leaveFree(10L * CRAMPED.segmentBytes());
     away.start();
     cluster.awaitAgreement();
   }

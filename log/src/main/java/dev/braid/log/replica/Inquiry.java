@@ -152,7 +152,7 @@ final class Inquiry {
     // A new learner has yet to catch up, but no commit has depended on it.
     witnesses.removeIf(
         it ->
-            isVoter(it, views) || info.voters().contains(it)
+            (isVoter(it, views) || info.voters().contains(it))
                 ? hasTestified(it)
                 : testimonies.containsKey(it));
     return witnesses;
