@@ -73,6 +73,17 @@ A seal was stored and reported once for each of its parents. It is now stored on
 
 It compares the mean of the last quarter of its retention periods with that of the quarter before, and fails at 25% more. The heap is estimated by following a node's fields.
 
+The first 8,673 sales and 413 retention periods of `--days 1500 --sales 7`, at ecf7bf4:
+
+| after sales | heap | one producer and worker | files | disk | checkpoints | directory | lanes | read at a restart |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 819 | 3.1 MB | 298 KB | 68 | 649 KB | 186 KB | 63 KB | 487 | 268 KB |
+| 3,129 | 3.9 MB | 319 KB | 66 | 742 KB | 215 KB | 69 KB | 541 | 421 KB |
+| 8,631 | 5.4 MB | 329 KB | 64 | 719 KB | 209 KB | 69 KB | 511 | 368 KB |
+
+**The heap is not flat: it gains about 280 bytes a sale,** which is too slow for the 25% rule to catch. Each sale cuts one producer's power, and the simulated network has no TCP keepalive, which real sockets have.
+So we suspect sessions that never close. That has not been confirmed.
+
 **What it cannot see.** Its segments are small and close often, so it would not have shown segments that multiply over weeks. Computing is free in it, so its restart time says little:
 the bytes that a restart reads say more.
 
