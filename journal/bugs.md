@@ -160,3 +160,6 @@
 | In a lane with under one message a step, the burst filter's debt was never repaid, and hid the start of a flood ([slices.md](slices.md)). | `SlowHandlersTest` did not improve with a new detector. | `SlowHandlersTest` |
 | With compaction, a full follower that lacked only trims, and no checkpoint, never freed its disk. Nor could one whose open segment was what filled it. | 4 of 52,500 swarm seeds. | `DiskFillTest.aFullFollowerThatHas…`; `CompactionTest.aFullFollowerDrops…`, `aFullFollowerReplaces…` |
 | A group's policy dead-lettered a message for a timeout, if it had thrown earlier on another worker. | 1 of 22,500 swarm seeds. | `PoisonTest.aPolicyDeadLettersNothingForATimeout` |
+| A worker's report of a failure in another lane parked that sub-key there, and stopped the lane's leader ([review-groups.md](review-groups.md)). | Review. | `FalseFailureTest` |
+| A worker whose calls all hung kept its other slices for good. A batch that timed out was never taken apart. A call that timed out in an executor's queue was still made. | Review. | `HungCallsTest`, `InboxTest` |
+| A run of failing sub-keys stopped a slice, unreported or with nothing dead-lettered. In a busy lane, isolated slices never rejoined, and then released sub-keys were never replayed. | Review. | `ManyPoisonsTest` |

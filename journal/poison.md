@@ -86,5 +86,5 @@ Parking is by exact sub-key, not by position. A position has 24 bits of sub-key,
 
 ## What is left
 
-- While one message is stuck, none of its lane's slices rejoin, so those that were cut for other failures count towards the 32.
 - A message that hangs its handler is found only when it is called alone, and by then holds a call on that worker for good.
+- [A review](review-groups.md) found more, and says what it left open.

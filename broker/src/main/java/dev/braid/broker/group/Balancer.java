@@ -65,8 +65,57 @@ final class Balancer {
       cut(feed);
     }
     if (mayRejoin(feed)) {
-      feed.rejoin();
+      feed.rejoin(feed.flows());
+    } else if (feed.flows().size() > 1 && hasSettled(feed)) {
+      rejoinAroundAnIsolatedSlice(feed);
     }
+  }
+
+  private boolean hasSettled(Feed feed) {
+    return !feed.lane.isSealed() && term.nanos() - feed.reslicedAt > SETTLE_NANOS;
+  }
+
+  /**
+   * A slice that was isolated for a failure or a replay counts towards a limit. So once that is
+   * over it joins its neighbours, even in a lane that is too busy, or too stuck, to be one slice.
+   */
+  private void rejoinAroundAnIsolatedSlice(Feed feed) {
+    List<Flow> run = new ArrayList<>();
+    double load = 0;
+    for (Flow flow : feed.flows()) {
+      boolean joinable = isJoinable(flow);
+      if (!joinable || load + loadOf(flow) > HEAVY) {
+        if (isWorthJoining(run)) {
+          break;
+        }
+        run.clear();
+        load = 0;
+      }
+      if (joinable) {
+        run.add(flow);
+        load += loadOf(flow);
+      }
+    }
+    if (isWorthJoining(run)) {
+      feed.rejoin(run);
+    }
+  }
+
+  private boolean isWorthJoining(List<Flow> run) {
+    return run.size() > 1
+        && run.stream().anyMatch(flow -> flow.range.width() == 1 && loadOf(flow) < PIECE_LOAD / 2);
+  }
+
+  private static boolean isJoinable(Flow flow) {
+    return flow.isActive()
+        && isCaughtUp(flow)
+        && !flow.hasStraggler()
+        && !(flow instanceof ReplayFlow)
+        && flow.feed.failures.attemptsOf(flow) == 0;
+  }
+
+  private static boolean isCaughtUp(Flow flow) {
+    return flow.worker != 0 && flow.workNanos() < CAUGHT_UP_NANOS;
   }
 
   private boolean mayRejoin(Feed feed) {
@@ -78,10 +127,9 @@ final class Balancer {
       return flows.size() > 1 || flows.getFirst().worker != 0;
     }
     return flows.size() > 1
-        && !feed.lane.isSealed()
-        && term.nanos() - feed.reslicedAt > SETTLE_NANOS
+        && hasSettled(feed)
         && loadOf(feed) < IDLE
-        && flows.stream().allMatch(flow -> flow.worker != 0 && flow.workNanos() < CAUGHT_UP_NANOS);
+        && flows.stream().allMatch(Balancer::isCaughtUp);
   }
 
   /** What the lane's arrivals alone would make of one worker's time. */

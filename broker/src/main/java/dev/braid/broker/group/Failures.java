@@ -9,6 +9,7 @@ import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Problem;
@@ -85,11 +86,22 @@ final class Failures {
     }
   }
 
+  /** A call that timed out had messages of this range, all of them below an offset. */
+  private record TimedOut(Range range, boolean replayed, long below) {
+    boolean isAheadOf(Flow flow) {
+      return range.overlaps(flow.range)
+          && flow.nextOffset() < below
+          && replayed == flow instanceof ReplayFlow;
+    }
+  }
+
   private final Term term;
   private final Feed feed;
 
   /** At most one for each slice, and some that have since been handled. */
   private final List<Failing> failing = new ArrayList<>();
+
+  private final List<TimedOut> timedOut = new ArrayList<>();
 
   Failures(Term term, Feed feed) {
     this.term = term;
@@ -103,6 +115,22 @@ final class Failures {
   /** How often the flow's next message has failed. */
   int attemptsOf(Flow flow) {
     return of(flow).map(it -> it.failure.attempts()).orElse(0);
+  }
+
+  /** The flow was returned after a timeout, which does not say which message of a batch hung. */
+  void onTimeout(Flow flow, long below) {
+    timedOut.removeIf(
+        it -> it.range.equals(flow.range) || feed.flows().stream().noneMatch(it::isAheadOf));
+    timedOut.add(new TimedOut(flow.range, flow instanceof ReplayFlow, below));
+  }
+
+  /** Below this offset, the flow's messages must each have a call of their own. */
+  long aloneBelow(Flow flow) {
+    return timedOut.stream()
+        .filter(it -> it.isAheadOf(flow))
+        .mapToLong(TimedOut::below)
+        .max()
+        .orElse(0);
   }
 
   boolean isAnyStuck() {
@@ -125,6 +153,7 @@ final class Failures {
     SubKey subKey = failure.subKey();
     flow.onProgress(failure.offset(), failure.offset() + 1, failure.offset() + 1);
     if (flow.nextOffset() != failure.offset()
+        || !couldBeIn(flow, failure)
         || Math.max(subKey.key().length(), subKey.subKey().length()) > Limits.KEY_BYTES) {
       return;
     }
@@ -138,6 +167,15 @@ final class Failures {
     if (flow.isActive() && flow.member() != null) {
       decide(flow, message);
     }
+  }
+
+  /** A report may be false, and whatever is parked or skipped for it is committed. */
+  private boolean couldBeIn(Flow flow, Failure failure) {
+    SubKey subKey = failure.subKey();
+    return flow instanceof ReplayFlow replay
+        ? replay.parked().subKey().equals(subKey)
+        : failure.offset() < feed.lane.end()
+            && (!subKey.isExact() || flow.range.contains(subKey.position()));
   }
 
   private void decide(Flow flow, Failing message) {

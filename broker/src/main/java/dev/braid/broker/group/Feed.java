@@ -61,6 +61,10 @@ final class Feed {
   private final Map<Range, Double> plannedShares = new HashMap<>();
   private List<Flow> flows = List.of();
   private long stopAt = NO_STOP;
+
+  /** The flows that are to become one at {@link #stopAt}. */
+  private List<Flow> joining = List.of();
+
   private boolean started;
 
   Feed(
@@ -165,6 +169,7 @@ final class Feed {
     if (!next.equals(flows)) {
       end(flows.stream().filter(flow -> !next.contains(flow)).toList(), byGrant, recalls);
       flows = next;
+      joining = List.of();
       stopAt = NO_STOP;
       reslicedAt = term.nanos();
     }
@@ -267,9 +272,10 @@ final class Feed {
     move(flow, 0);
   }
 
-  /** Stops every slice at one offset, where they can become one. */
-  void rejoin() {
+  /** Stops every slice at one offset, where these adjacent ones can become one. */
+  void rejoin(List<Flow> adjacent) {
     long stop = lane.end();
+    joining = List.copyOf(adjacent);
     stopAt = stop;
     reslicedAt = term.nanos();
     term.schedule(
@@ -281,7 +287,7 @@ final class Feed {
           }
         });
     pump();
-    proceed(flows.getFirst());
+    proceed(joining.getFirst());
   }
 
   /** Takes whatever step has become possible for a flow. */
@@ -293,10 +299,11 @@ final class Feed {
           List.of(flow),
           flow.successors().stream().map(it -> succeed(flow, it.range(), it.worker())).toList());
     } else if (stopAt != NO_STOP
-        && flows.stream().allMatch(it -> it.handled() == stopAt && it.isActive())) {
+        && joining.stream().allMatch(it -> it.handled() == stopAt && it.isActive())) {
       // They have handled all that they were sent, so their leases need not be waited out.
       term.mark("group.rejoined");
-      reslice(flows, List.of(succeed(flow, lane.info().range(), 0)));
+      Range joined = new Range(joining.getFirst().range.start(), joining.getLast().range.end());
+      reslice(joining, List.of(succeed(joining.getFirst(), joined, 0)));
     }
   }
 

@@ -242,6 +242,9 @@ public final class Feeds {
     Flow flow = byGrant.get(returned.grant());
     if (flow != null && flow.worker == worker && !flow.isReplaced()) {
       flow.onReturn(returned);
+      if (returned.timedOutBelow() > flow.nextOffset()) {
+        flow.feed.failures.onTimeout(flow, returned.timedOutBelow());
+      }
       flow.feed.move(flow, 0);
       proceed(flow);
     }

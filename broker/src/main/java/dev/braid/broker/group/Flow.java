@@ -266,6 +266,7 @@ sealed class Flow permits ReplayFlow {
         range,
         handled,
         feed.failures.attemptsOf(this),
+        feed.failures.aloneBelow(this),
         feed.deadLetters.parkedIn(range));
   }
 

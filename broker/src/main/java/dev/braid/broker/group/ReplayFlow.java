@@ -47,7 +47,7 @@ final class ReplayFlow extends Flow {
     this.replayed = parked.replayed();
   }
 
-  private ParkedSubKey parked() {
+  ParkedSubKey parked() {
     return feed.cursor().parking().find(parkedId).orElseThrow();
   }
 
@@ -71,6 +71,7 @@ final class ReplayFlow extends Flow {
         range,
         replayed,
         feed.failures.attemptsOf(this),
+        feed.failures.aloneBelow(this),
         List.of());
   }
 

@@ -25,6 +25,7 @@ public final class HandlerCall {
 
   State state = State.FREE;
   long beganAt;
+  long timesOutAt;
 
   /** Its place among the worker's calls, and that of the latest to have succeeded when it began. */
   long number;
@@ -50,13 +51,16 @@ public final class HandlerCall {
     return deliveries;
   }
 
-  /** Whether its leases still hold. A call that has waited for a thread must ask again. */
+  /**
+   * Whether its leases still hold, and it has not timed out, which returns its slices. A call that
+   * has waited for a thread must ask again.
+   */
   public boolean isLeased(long now) {
     for (int i = 0; i < size(); i++) {
       if (now >= messages.get(i).slice.leaseUntil) {
         return false;
       }
     }
-    return true;
+    return now < timesOutAt;
   }
 }

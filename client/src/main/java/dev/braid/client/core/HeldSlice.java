@@ -49,6 +49,7 @@ final class HeldSlice {
   private final Reply.Assign assign;
   private State state = State.ACTIVE;
   private long drainingSince;
+  private long timedOutBelow;
 
   /** The node that leads its lane, as far as this worker knows. */
   int node;
@@ -109,8 +110,23 @@ final class HeldSlice {
     }
   }
 
-  long drainingSince() {
-    return drainingSince;
+  boolean hasDrainedFor(long nanos, long now) {
+    return state == State.DRAINING && now - drainingSince >= nanos;
+  }
+
+  /** One of its messages is in a call that has timed out. */
+  void onTimedOut(Pending message, long now) {
+    timedOutBelow = Math.max(timedOutBelow, message.delivery.offset() + 1);
+    advanceTo(State.STOPPING, now);
+  }
+
+  /** Whether it has yet to pass a call that timed out, and so must find the message at fault. */
+  boolean isCalledAlone() {
+    return assign.aloneBelow() > 0 && handled() < assign.aloneBelow();
+  }
+
+  Request.Return toReturn() {
+    return new Request.Return(grant, handled(), overtaken(), timedOutBelow);
   }
 
   int group() {
@@ -143,7 +159,7 @@ final class HeldSlice {
   /**
    * How far the other sub-keys have come, so that they are not repeated if the first is cut off.
    */
-  Optional<Request.Return.Overtaken> overtaken() {
+  private Optional<Request.Return.Overtaken> overtaken() {
     Pending first = unfinished.first();
     SubKey behind = first == null ? null : SubKey.of(first.delivery.message());
     if (behind == null || !behind.isExact()) {

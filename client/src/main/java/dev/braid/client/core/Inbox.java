@@ -95,7 +95,7 @@ public final class Inbox {
     return afterCall(call, now);
   }
 
-  /** A batch that hangs does not say which message is at fault. */
+  /** A batch does not say which message hung. The next worker calls them one at a time. */
   private void onTimeout(HandlerCall call) {
     if (call.size() == 1) {
       reportFailure(call.messages.get(0), Failure.TIMEOUT);
@@ -255,7 +255,7 @@ public final class Inbox {
     slices.remove(slice.grant);
     scheduler.forget(slice);
     shareBuffer();
-    giveUp(slice.node, new Request.Return(slice.grant, slice.handled(), slice.overtaken()));
+    giveUp(slice.node, slice.toReturn());
   }
 
   private void giveUp(int node, Request.Return request) {
@@ -276,6 +276,10 @@ public final class Inbox {
     for (HeldSlice slice : List.copyOf(slices.values())) {
       if (now - slice.leasedAt > 3 * Limits.LEASE_NANOS) {
         slice.advanceTo(HeldSlice.State.DRAINING, now);
+      }
+      // A drain needs calls, and there may never be room for another.
+      if (slice.hasDrainedFor(scheduler.isStuck() ? 0 : limits.timeoutNanos(), now)) {
+        slice.advanceTo(HeldSlice.State.STOPPING, now);
       }
       scheduler.offer(slice, now);
       if (slice.isReadyToReturn(now)) {

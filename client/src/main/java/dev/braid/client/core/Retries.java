@@ -19,10 +19,11 @@ final class Retries {
   private static final int MAX_DOUBLINGS = 8;
 
   /**
-   * With this many failing sub-keys a slice calls the handler only to retry them. When everything
-   * fails, as when a database is down, this bounds the rate of calls.
+   * With this many failing sub-keys a slice reads no further. When everything fails, as when a
+   * database is down, this bounds the rate of calls. It is more than a lane may park, since a dead
+   * letter needs a success beside it, and the next sound message may be behind them all.
    */
-  private static final int MAX_FAILING_SUB_KEYS = 64;
+  private static final int MAX_FAILING_SUB_KEYS = 128;
 
   /** Parts of failed batches, the smallest first, so that the bisection is depth first. */
   private final ArrayDeque<Pending> suspects = new ArrayDeque<>();
@@ -85,7 +86,7 @@ final class Retries {
     int limit = 0;
     for (Iterator<Pending> all = suspects.iterator(); all.hasNext(); ) {
       Pending message = all.next();
-      if (!message.slice.mayCall(now) || (isAtLimit(message.slice) && message.failures == 0)) {
+      if (!mayTry(message, now)) {
         continue;
       }
       limit = call.isEmpty() ? message.batchLimit : limit;
@@ -98,6 +99,13 @@ final class Retries {
         message = message.successor;
       }
     }
+  }
+
+  /** The oldest message is exempt from the limit: the leader hears of no other. */
+  private static boolean mayTry(Pending message, long now) {
+    HeldSlice slice = message.slice;
+    return slice.mayCall(now)
+        && (!isAtLimit(slice) || message.failures > 0 || message == slice.unfinished.first());
   }
 
   /**

@@ -86,24 +86,23 @@ final class Scheduler {
   }
 
   private boolean isRunnable(HeldSlice slice, long now) {
-    return slice.mayCall(now)
-        && !Retries.isAtLimit(slice)
-        && (!slice.unblocked.isEmpty() || mayRead(slice, now));
+    return slice.mayCall(now) && (!slice.unblocked.isEmpty() || mayRead(slice));
   }
 
-  private boolean mayRead(HeldSlice slice, long now) {
+  private boolean mayRead(HeldSlice slice) {
     return !slice.pages.isEmpty()
+        && !Retries.isAtLimit(slice)
         && slice.unfinished.bytes() < sliceBytes
         && slice.unfinished.blocked() < MAX_BLOCKED
-        && (slice.state() == HeldSlice.State.ACTIVE || isDrainDeferred(slice, now));
+        && (slice.state() == HeldSlice.State.ACTIVE || isDrainDeferred(slice));
   }
 
   /**
    * A slice cannot be returned during a call. So while a slow call holds it here anyway, its other
    * sub-keys go on, and it drains afterwards.
    */
-  private boolean isDrainDeferred(HeldSlice slice, long now) {
-    return slice.inSlowCalls > 0 && now - slice.drainingSince() < limits.timeoutNanos();
+  private static boolean isDrainDeferred(HeldSlice slice) {
+    return slice.inSlowCalls > 0;
   }
 
   /** Whether {@link #begin} is worth calling. */
@@ -136,28 +135,35 @@ final class Scheduler {
     timer.onConcurrency(++running, now);
     call.state = HandlerCall.State.RUNNING;
     call.beganAt = now;
+    call.timesOutAt = now + Math.min(limits.timeoutNanos(), Long.MAX_VALUE / 2);
     count(call, 1);
     return call;
   }
 
   private void fill(List<Pending> call, long now) {
-    while (call.size() < limits.batch() && !runQueue.isEmpty()) {
+    int limit = limits.batch();
+    while (call.size() < limit && !runQueue.isEmpty()) {
+      boolean alone = runQueue.peek().isCalledAlone();
+      if (alone && !call.isEmpty()) {
+        return;
+      }
       HeldSlice slice = runQueue.poll();
       slice.queued = false;
       virtualTime = slice.pass;
       if (isRunnable(slice, now)) {
-        take(slice, call);
+        take(slice, call, alone ? 1 : limit);
+        limit = alone && !call.isEmpty() ? 1 : limit;
         offer(slice, now);
       }
     }
   }
 
-  private void take(HeldSlice slice, List<Pending> call) {
+  private void take(HeldSlice slice, List<Pending> call, int limit) {
     Pending message = slice.unblocked.isEmpty() ? read(slice) : slice.unblocked.poll();
     if (message == null || (message.isBlocked() && message.predecessor.call != call)) {
       return;
     }
-    for (; message != null && call.size() < limits.batch(); message = message.successor) {
+    for (; message != null && call.size() < limit; message = message.successor) {
       message.join(call);
     }
   }
@@ -244,7 +250,7 @@ final class Scheduler {
       if (age >= limits.timeoutNanos()) {
         moveTo(call, HandlerCall.State.TIMED_OUT);
         onTimeout.accept(call);
-        call.messages.forEach(message -> message.slice.advanceTo(HeldSlice.State.STOPPING, now));
+        call.messages.forEach(message -> message.slice.onTimedOut(message, now));
       } else if (age > slowNanos) {
         moveTo(call, HandlerCall.State.SLOW);
       }

@@ -44,11 +44,20 @@ public sealed interface Reply {
    * Gives the worker a slice, from an offset. Sent again, with the same grant, by a new leader.
    *
    * @param attempts how often the message at that offset has failed under earlier grants
+   * @param aloneBelow a call timed out under an earlier grant, so until everything below this
+   *     offset is handled, each call has one message
    * @param parked the sub-keys whose messages count as handled without a call
    */
   @Tag(7)
   record Assign(
-      long grant, int group, long lane, Range range, long offset, int attempts, List<SubKey> parked)
+      long grant,
+      int group,
+      long lane,
+      Range range,
+      long offset,
+      int attempts,
+      long aloneBelow,
+      List<SubKey> parked)
       implements Reply {}
 
   /**

@@ -119,14 +119,17 @@ public sealed interface Request {
 
   /**
    * The worker has stopped handling the slice, and is done with everything below {@code handled}.
+   *
+   * @param timedOutBelow the offset after the last message that was in a call that timed out; or 0
    */
   @Tag(8)
-  record Return(long grant, long handled, Optional<Overtaken> overtaken) implements Request {
+  record Return(long grant, long handled, Optional<Overtaken> overtaken, long timedOutBelow)
+      implements Request {
     /** Below {@code offset}, only messages at this position are unhandled. */
     public record Overtaken(long position, long offset) {}
 
     public Return(long grant, long handled) {
-      this(grant, handled, Optional.empty());
+      this(grant, handled, Optional.empty(), 0);
     }
   }
 
