@@ -163,3 +163,5 @@
 | A worker's report of a failure in another lane parked that sub-key there, and stopped the lane's leader ([review-groups.md](review-groups.md)). | Review. | `FalseFailureTest` |
 | A worker whose calls all hung kept its other slices for good. A batch that timed out was never taken apart. A call that timed out in an executor's queue was still made. | Review. | `HungCallsTest`, `InboxTest` |
 | A run of failing sub-keys stopped a slice, unreported or with nothing dead-lettered. In a busy lane, isolated slices never rejoined, and then released sub-keys were never replayed. | Review. | `ManyPoisonsTest` |
+| A learner's answers counted towards a leader's quorum check. A controller that could commit nothing went on answering heartbeats, so nobody promised the new disk that its log needed. | 23 of 100,000 swarm seeds. | `MembershipTest.aLeaderThatHearsOnlyItsLearnerStepsDown` |
+| A learner that the controller had given up on deleted itself, though its promotion was in the leader's log. With one voter lost for good, nobody could get three of four votes. | 2 of 100,000 swarm seeds. | `MembershipTest.aReplicaThatTheDirectoryDropsIsKeptUntil…` |

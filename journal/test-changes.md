@@ -304,6 +304,7 @@ The fault generator was replaced ([swarm.md](swarm.md)). Seven seeds in ten are 
 | A lost disk counts as repaired after a second of being whole, and not at once | The leader's in-sync list lags by that much. One seed in 100,000 lost a second disk before the first had synced anything, which promise 1 does not cover |
 | `ONLY_POISON` allows a timeout as the error of a sub-key that the operator dead-lettered by hand | The guarantees allow that, and the operator picks only poison |
 | `PlantedBugsTest` runs seeds in order, and ignores one that also fails without the bug | Stricter |
+| `MembershipTest.aReplicaThatTheDirectoryDrops…` requires a dropped learner to be kept until its removal is committed, where it required it to be deleted at once | The old assertion was the bug: see [bugs.md](bugs.md). It now also requires the deletion, after the removal |
 
 Where the new faults hold back, because the seed would be outside the promises:
 

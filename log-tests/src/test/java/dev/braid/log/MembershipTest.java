@@ -103,6 +103,20 @@ class MembershipTest {
     assertThat(cluster.longestStallNanos).isLessThan(3 * SECOND);
   }
 
+  /** A controller that led on so would answer heartbeats, and nobody would admit a new disk. */
+  @Test
+  void aLeaderThatHearsOnlyItsLearnerStepsDown() {
+    beginReplacement();
+    awaitLetter(letter -> carries(letter, Step.ADD_LEARNER));
+    cluster.world.runFor(20 * MILLISECOND);
+    cluster.node(2).machine.losePower();
+    cluster.node(3).machine.losePower();
+    cluster.offer(1);
+    cluster.world.runFor(3 * SECOND);
+
+    assertThat(cluster.node(1).replica.isServing()).isFalse();
+  }
+
   /** The directory says nothing once the promotion is written, so nobody is removed. */
   private void stayAtFourVoters() {
     beginReplacement();
@@ -160,7 +174,7 @@ class MembershipTest {
 
   @ParameterizedTest
   @EnumSource(names = {"ADD_LEARNER", "PROMOTE"})
-  void aReplicaThatTheDirectoryDropsIsDeletedOnlyIfItIsNoVoter(Step reached) {
+  void aReplicaThatTheDirectoryDropsIsKeptUntilItsRemovalIsCommitted(Step reached) {
     beginReplacement();
     awaitLetter(letter -> carries(letter, reached));
     cluster.world.runFor(20 * MILLISECOND);
@@ -168,7 +182,10 @@ class MembershipTest {
 
     cluster.node(4).replica.direct(new LogInfo(Cluster.LOG, old, old, 0, 1, 1), 100);
 
-    assertThat(cluster.node(4).replica.mayBeDeleted()).isEqualTo(reached == Step.ADD_LEARNER);
+    assertThat(cluster.node(4).replica.mayBeDeleted()).isFalse();
+
+    cluster.node(4).replica.direct(new LogInfo(Cluster.LOG, old, old, 1_000, 1, 1), 101);
+    assertThat(cluster.node(4).replica.mayBeDeleted()).isTrue();
   }
 
   private void beginReplacement() {

@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Bugs that 100,000 seeds of an earlier fault generator missed, each with its fix removed. */
+@SuppressWarnings({"ImmutableEnumChecker", "UnnecessaryLambda"}) // The lambdas hold no state.
 enum PastBug {
   RETENTION_BY_THE_WALL_CLOCK(
       "RETAINED",

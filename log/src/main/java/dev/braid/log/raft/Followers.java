@@ -9,6 +9,7 @@ import dev.braid.log.store.Entry;
 import dev.braid.log.store.Tail;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
+import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesRequest;
 import java.util.HashMap;
 import java.util.List;
@@ -105,6 +106,12 @@ final class Followers {
             }
           });
     }
+  }
+
+  static long votersHeardSince(RaftState leader, long millis) {
+    return leader.remoteVotingMembers().stream()
+        .filter(it -> leader.leaderState().getFollowerState(it).responseTimestamp() >= millis)
+        .count();
   }
 
   boolean isWithheldFrom(ReplicaId follower) {

@@ -371,14 +371,13 @@ public final class Raft {
     return state.logReplicationQuorumSize() < state.leaderElectionQuorumSize();
   }
 
-  /**
-   * Guard: and it would lead on with one follower, whose loyalty keeps the others from electing.
-   */
+  /** Guard: it would lead on with just a learner, or one voter of three, and block elections. */
   private boolean lacksMajority() {
-    long now = timekeeper.millis();
-    long heardAt =
-        state.leaderState().quorumResponseTimestamp(state.leaderElectionQuorumSize(), now);
-    return !isAtRest() && now - heardAt > Timekeeper.LEADER_TIMEOUT_SECONDS * 1_000L;
+    if (!isLeader() || state.remoteMembers().size() < 3 || isAtRest()) {
+      return false;
+    }
+    long since = timekeeper.millis() - Timekeeper.LEADER_TIMEOUT_SECONDS * 1_000L;
+    return 1 + Followers.votersHeardSince(state, since) < state.leaderElectionQuorumSize();
   }
 
   private void countCopy(ReplicaId from, LogMessage.Appended appended) {
@@ -412,6 +411,12 @@ public final class Raft {
     }
   }
 
+  private void stepDown() {
+    if (lacksMajority()) {
+      node.toFollower(state.term());
+    }
+  }
+
   private void afterTasks() {
     if (storage.failure != null) {
       throw failure(storage.failure);
@@ -420,8 +425,8 @@ public final class Raft {
     } else if (isRingFull()) {
       context.marks().hit("log.ring_grown");
       stopForRestart();
-    } else if (isLeader() && wouldCommitOnAMinority() && lacksMajority()) {
-      timekeeper.execute(() -> node.toFollower(state.term()));
+    } else if (lacksMajority()) {
+      context.loop().execute(() -> timekeeper.execute(this::stepDown)); // Not within a proposal.
     }
     timekeeper.observe(state.term(), state.leader() != null, isLeader());
     if (isLeader()

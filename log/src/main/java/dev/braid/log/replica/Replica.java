@@ -87,9 +87,9 @@ public final class Replica {
   }
 
   /**
-   * Whether the directory has dropped it, and it is no voter: either its own log has no entry that
-   * makes it one, or its removal is committed. A founder is dropped only once it has been removed,
-   * or its log has been founded afresh.
+   * Whether the directory has dropped it, and it is no member: either its own log has no entry that
+   * makes it one, or its removal is committed. A learner may be a voter in a leader's log. A
+   * founder is dropped only once it has been removed, or its log has been founded afresh.
    */
   public boolean mayBeDeleted() {
     ReplicaId self = context.self();
@@ -97,7 +97,7 @@ public final class Replica {
       return false;
     }
     List<Members> views = views();
-    return views.stream().noneMatch(it -> it.index() > 0 && it.voters().contains(self))
+    return views.stream().noneMatch(it -> it.index() > 0 && it.all().contains(self))
         || directive.provesRemoved(self, views);
   }
 
