@@ -36,6 +36,9 @@ The tests are `MembershipTest.aLeaderOfFourVoters…` and `StalledRepairTest`. A
 
 **A wrong guess.** The third row was not on our list. The fix for the second did not pass its test, because the node that the test cut off happened to lead the controller.
 
+**What the review missed.** It passed `mayBeDeleted`, but seeds then showed that a learner could be deleted while a restarted leader held its promotion, which stopped the log.
+And promising only while the controller is silent exposed a leader that stayed in office on its learner's answers. Both are fixed ([bugs.md](bugs.md)).
+
 ## Judged, and left
 
 - **A zone lost just after an election has interrupted a promotion.** It takes two faults, the second within a few round trips, and loses nothing. The two survivors hold every
@@ -47,5 +50,5 @@ The tests are `MembershipTest.aLeaderOfFourVoters…` and `StalledRepairTest`. A
 
 ## What held
 
-By reading, and against the existing tests: the leader's truncation of its own promotion, commits on four voters, `mayBeDeleted` with `reconcile`, the ring's restart, `Receipts`, and forwarding.
+By reading, and against the existing tests: the leader's truncation of its own promotion, commits on four voters, `reconcile`, the ring's restart, `Receipts`, and forwarding.
 Spin still has no learner and no deleted replica in `restart.pml`, which is where the first loss lay.
