@@ -44,6 +44,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Narrow links](narrow-links.md): a retry adds no load to a full one
 - [Overload must not feed itself](overload.md)
 - [Shedding on the delay that producers see](delay.md)
+- [Turning rules off](ablation.md): which of them does the scorecard miss?
 - [Merging](merging.md): one seal across logs, by two-phase commit
 - [A broker that is full, though no lane is](relief.md)
 - [Tenants](tenants.md): limits at the decoder, and a fair share of the loop

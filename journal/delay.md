@@ -32,6 +32,10 @@ Shedding ends a bad spell within a second. It does not save the second in which 
 ## What failed
 A lossy leader shed all its lanes, and its log, now idle, kept that leader (`SlowNetworkTest`). Leadership transfer needs no seal, so a node that suspects its own network now waits for that.
 
+A log that took two lanes got their backlog too, and shed them again (`ReliefTest`, two seeds of three). It now waits 5 s, as a new leader does.
+
+With every disk slow, one long fsync made a log look twice as slow as the rest (`SlowLeaderTest`). Takers are now compared with its least delay of the interval.
+
 ## Not built
 - **Reports from workers.** The leader already knows each slice's backlog, and a slow worker is no reason to move a lane.
 - **Deficit round robin in `Proposals`.** It would replace four byte limits. But it gives a heavy lane among 49 light ones 2% of the log, where `CrowdingTest` holds it to a quarter.

@@ -25,4 +25,14 @@ sale met them all on one, and other keys saw 50 to 155 ms for 35 s.
 - **Producers** hear of all the parents from the first refusal. That settles no send, since only a lane's own log knows what it saved.
 - **A new group** waits until a topic's logs have no seal that the directory lacks. A frozen lane may have one, so it counts too.
 
+## Results
+| | before | after |
+| --- | --- | --- |
+| seals in the scorecard's `sale-and-merge`: median / most | 24 / 33 (9 seeds) | 2 / 8 (15 others) |
+| `second-sale` on real processes, one run: seals; the number | 97 ms, in an earlier run | 8; 27 ms |
+
+A cliff at a random moment of the two seconds around the merge (`cliff-at-merge`) cost other keys 13 ms, and 23 at worst, over 15 seeds; a first cliff costs 15 and 23.
+On the first 15 seeds, before a flood was found by CUSUM, one cost 76 ms. We took that for the 150 ms in which a new lane's meter believes nothing.
+The old merge did better in that window (9 and 19 ms), because it had not finished: the key still had its lanes.
+
 `seal.pml` has the freeze, and four ways to break it. `InterruptedMergeTest` cuts the power at each step.

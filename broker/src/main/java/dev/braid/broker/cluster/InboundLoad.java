@@ -26,6 +26,7 @@ public final class InboundLoad {
   private long bytes;
   private boolean coping;
   private int surgeTicks;
+  private int recentRiseTicks;
   private double lately;
   private double usual;
 
@@ -39,13 +40,17 @@ public final class InboundLoad {
     lately += (bytes - lately) / LATELY_TICKS;
     usual += coping ? (bytes - usual) / USUAL_TICKS : 0;
     bytes = 0;
+    recentRiseTicks = exceeds(LEAST_BYTES) ? LATELY_TICKS : Math.max(0, recentRiseTicks - 1);
     boolean surging = exceeds(surgeTicks > 0 ? LEAST_BYTES : LOSING_BYTES);
     surgeTicks = surging ? LINGERING_TICKS : Math.max(0, surgeTicks - 1);
   }
 
-  /** No echo is prompt, as when all wait in one queue. */
+  /**
+   * No echo has been prompt for half a second, as when all wait in one queue. Arrivals wait in it
+   * too, so the rise that filled it may have been seen only before.
+   */
   void onJam() {
-    surgeTicks = exceeds(LEAST_BYTES) ? LINGERING_TICKS : surgeTicks;
+    surgeTicks = recentRiseTicks > 0 ? LINGERING_TICKS : surgeTicks;
   }
 
   private boolean exceeds(int least) {

@@ -55,9 +55,9 @@ final class LoadShedder {
     this.standing = standing;
   }
 
-  /** Chooses among these lanes, in a log that has this load and delay. */
-  List<Plan> of(List<Lane> lanes, double load, int delayMillis) {
-    Map<Integer, Double> takers = takers(load, delayMillis);
+  /** Chooses among these lanes, in a log that has this load, standing delay and latest delay. */
+  List<Plan> of(List<Lane> lanes, double load, int standingMillis, int delayMillis) {
+    Map<Integer, Double> takers = takers(load, standingMillis);
     if (!standing.equals(Standing.GOOD)) {
       // The node is cold, or its network is faulty. Leadership transfer cures that with no seal.
       takers.values().removeIf(otherLoad -> !mayBeFull(load, otherLoad));

@@ -19,12 +19,12 @@ public final class LogDelay {
 
   /**
    * How long a peak is remembered: of logs that were all full, the first to catch up has no more
-   * room than the rest. A new leader, which has an outage's backlog, sheds nothing for as long.
+   * room than the rest. A log that has inherited a backlog sheds nothing for as long.
    */
   private static final long MEMORY_NANOS = 5 * Clock.SECOND;
 
   private final Clock clock;
-  private final long startedAt;
+  private long backlogAt;
   private final Int2ObjectHashMap<TopicDelay> topics = new Int2ObjectHashMap<>();
   private int latestMillis;
   private int millis;
@@ -33,7 +33,7 @@ public final class LogDelay {
 
   LogDelay(Clock clock) {
     this.clock = clock;
-    this.startedAt = clock.nanos();
+    this.backlogAt = clock.nanos();
   }
 
   /** A send is saved. If it is a retry, its first attempt was lost or refused on the way. */
@@ -68,15 +68,24 @@ public final class LogDelay {
   List<Integer> overloadedTopics() {
     long now = clock.nanos();
     return topics.keySet().stream()
-        .filter(topic -> now - startedAt > MEMORY_NANOS)
+        .filter(topic -> now - backlogAt > MEMORY_NANOS)
         .filter(topic -> topics.get(topic).judgedAt() > now - PERIOD_NANOS)
         .filter(topic -> topics.get(topic).isOverloaded())
         .sorted()
         .toList();
   }
 
+  int standingMillisOf(int topic) {
+    return topics.containsKey(topic) ? topics.get(topic).standingMillis() : 0;
+  }
+
   int millisOf(int topic) {
     return topics.containsKey(topic) ? topics.get(topic).millis() : 0;
+  }
+
+  /** A lane that moves in may bring a backlog, as an outage does for a new leader. */
+  void onLaneMovingIn() {
+    backlogAt = clock.nanos();
   }
 
   void onShed() {

@@ -47,6 +47,7 @@ final class MoveAdmission {
       term.mark("seal.move_declined");
       return false;
     }
+    delay.onLaneMovingIn();
     arriving += messagesPerSecond;
     term.schedule(ARRIVING_NANOS, () -> arriving -= messagesPerSecond);
     return true;

@@ -124,6 +124,7 @@ public final class SealPlanner {
         shedder.of(
             open().stream().filter(lane -> topics.contains(lane.info().topic())).toList(),
             load,
+            topics.stream().mapToInt(meters.delay()::standingMillisOf).min().orElseThrow(),
             topics.stream().mapToInt(meters.delay()::millisOf).min().orElseThrow());
     if (!plans.isEmpty()) {
       term.mark("seal.relief");

@@ -160,7 +160,7 @@ public final class Sealer {
     }
     Map<Integer, Double> loads = new TreeMap<>();
     boolean shedding = plan.urgency() == Plan.Urgency.IF_QUICKER;
-    int delayMillis = meters.delay().millisOf(plan.topic());
+    int delayMillis = meters.delay().standingMillisOf(plan.topic());
     attempt.answers.values().stream()
         .map(PeerMessage.Reserved::load)
         .filter(load -> !shedding || LoadShedder.isQuicker(load, delayMillis))

@@ -50,6 +50,8 @@ final class TopicDelay {
 
   private final Histogram measured = new Histogram();
   private final Histogram reported = new Histogram();
+  private final int[] recentMillis = new int[(int) (INTERVAL_NANOS / LogDelay.PERIOD_NANOS)];
+  private long periods;
   private int millis;
   private long judgedAt;
   private long aboveSince = NEVER;
@@ -71,6 +73,7 @@ final class TopicDelay {
     int median = measured.takeMedian();
     if (median > 0) {
       millis = Math.max(median, reported.takeMedian());
+      recentMillis[(int) (periods++ % recentMillis.length)] = millis;
       judgedAt = now;
       aboveSince = millis > TARGET_MILLIS ? (aboveSince == NEVER ? now : aboveSince) : NEVER;
     }
@@ -79,6 +82,11 @@ final class TopicDelay {
 
   int millis() {
     return millis;
+  }
+
+  /** The least of the last interval, which one slow fsync does not raise. */
+  int standingMillis() {
+    return Arrays.stream(recentMillis).min().orElseThrow();
   }
 
   long judgedAt() {

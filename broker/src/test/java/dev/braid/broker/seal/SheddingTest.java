@@ -61,6 +61,14 @@ class SheddingTest {
   }
 
   @Test
+  void theBacklogOfALaneThatMovesInIsNotPassedOn() {
+    save(60, 5, 0);
+    assertThat(admission.admit(300)).isTrue();
+    save(20, 70, 0);
+    assertThat(delay.overloadedTopics()).isEmpty();
+  }
+
+  @Test
   void aBurstThatDrainsIsNotOverload() {
     save(60, 5, 0);
     save(4, 200, 0);

@@ -48,6 +48,24 @@ final class Loads {
     loads.put(
         "cliff-fast-workers",
         _ -> Load.of(Cluster.of(3, 3, 12, 10_000), 1_500, 3, new Sale(0, 0, 1, 0, 50_000, 1, 0)));
+    loads.put(
+        "two-keys-at-once",
+        _ ->
+            Load.of(
+                Cluster.of(3, 3, 12, 25_000),
+                1_500,
+                3,
+                Sale.of(1, 0, 17_000, 1),
+                Sale.of(1, 0, 17_000, 1).on(0, 1)));
+    loads.put(
+        "cliff-after-a-lull",
+        dice ->
+            Load.of(
+                SMALL,
+                200,
+                9,
+                new Sale(0, 1, 0, 0, 400, 5, 0),
+                Sale.of(dice.nextDouble(5.2, 7), 0, 2_500, 1)));
     loads.put("creep", _ -> Load.of(SMALL, 300, 44, Sale.of(1, 40, 1_500, 2)));
     loads.put("warm-lane-jumps", _ -> Load.of(SMALL, 1_000, 5, Sale.of(1, 0, 1_200, 2)).skewed(0));
     loads.put(
