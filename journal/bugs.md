@@ -166,3 +166,4 @@
 | A learner's answers counted towards a leader's quorum check. A controller that could commit nothing went on answering heartbeats, so nobody promised the new disk that its log needed. | 23 of 100,000 swarm seeds. | `MembershipTest.aLeaderThatHearsOnlyItsLearnerStepsDown` |
 | A learner that the controller had given up on deleted itself, though its promotion was in the leader's log. With one voter lost for good, nobody could get three of four votes. | 2 of 100,000 swarm seeds. | `MembershipTest.aReplicaThatTheDirectoryDropsIsKeptUntil…` |
 | A flooded leader took its full network for a faulty one. The jam is noticed 500 ms late, and by then it had hidden the rise in arrivals that excuses it. | CI; then 2 of 5 seeds. | `ReliefTest.aFloodThatTriesEveryRelayDoesNotDeposeItsLeader` |
+| A request to freeze lanes that came twice, directly and through a third node, called off its own merge, at every attempt. | 1 of 100,000 swarm seeds. | No script yet: that seed passed with only this fix. |

@@ -14,6 +14,7 @@ import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeInfo;
@@ -146,14 +147,24 @@ final class SaleRehearsal {
     for (int i = 0; i < 400; i++) {
       send(producer, "hot", Clock.MILLISECOND / 4);
     }
-    runUntil(
-        () ->
-            brokers.getFirst().view().seals().stream()
-                .anyMatch(seal -> seal.kind() == Seal.Kind.MERGE));
+    runUntilSealed(Seal.Kind.MERGE);
+    moveALane();
     hire("late");
     runUntil(() -> handled >= 2 * sent);
     handOver(producer);
     return brokers.getFirst().view();
+  }
+
+  private void moveALane() {
+    ClusterView view = brokers.getFirst().view();
+    LaneInfo lane = view.openLanes(view.topic(TOPIC).orElseThrow().id()).getFirst();
+    Operation move = new Operation.MoveLane(lane.id(), lane.log() % NODES + 1);
+    Call.start(clients, contact, move, PATIENCE_NANOS, moved -> {});
+    runUntilSealed(Seal.Kind.MOVE);
+  }
+
+  private void runUntilSealed(Seal.Kind kind) {
+    runUntil(() -> brokers.getFirst().view().seals().stream().anyMatch(it -> it.kind() == kind));
   }
 
   /** The first node is given every log, under load, as one that has restarted is given its own. */

@@ -52,11 +52,18 @@ public final class Reservations {
   }
 
   private void onReserved(Command.Reserve command, long reservation) {
-    if (reservation == 0) {
+    if (reservation == 0 && isHeldFor(command.claim())) {
+      term.mark("seal.reserve_repeated");
+    } else if (reservation == 0) {
       decline(command.claim());
     } else {
       tellClaimant(command.claim(), reservation, command.freeze());
     }
+  }
+
+  /** A request may arrive twice, and the second must not call off what the first has frozen. */
+  private boolean isHeldFor(Command.Claim claim) {
+    return term.lanes().reservations().stream().anyMatch(it -> it.claim().equals(claim));
   }
 
   private void decline(Command.Claim claim) {

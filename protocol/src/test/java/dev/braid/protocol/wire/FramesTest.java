@@ -53,7 +53,7 @@ class FramesTest {
   @Test
   void anAppendAndItsAnswersArePinned() {
     Request.Append append = new Request.Append(1, 10_001, 5, 4, 9, 1000, 2, true, new byte[] {-1});
-    pinned(Request.CODEC, append, "02 02 a29c01 0a 08 12 d00f 04 01 02ff");
+    pinned(Request.CODEC, append, "02 02 a29c01 0a 08 12 d00f 04 01 00 02ff");
     pinned(
         Request.CODEC,
         new Request.Relay(3, Request.CODEC.encode(new Request.Locate(1))),
