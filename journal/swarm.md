@@ -52,7 +52,7 @@ A seed counts only if it passes with the fix in place. The rates come from a few
 | 5. a re-created topic | `MAP_OF_A_DELETED_TOPIC` | 1 | 10 | yes |
 | 5. a deleted parent | `DELETED_PARENT_TAKEN_FOR_FINISHED` | 570 | 400 | |
 | 6. a late command | `COMMAND_RUN_TWICE` | 139 | 60 | yes |
-| 7. a slow call | in `PlantedBugsTest` | SEVEN | | yes |
+| 7. a slow call | in `PlantedBugsTest` | 1 | | yes |
 | 8. a failed send | in `ThreadedProducerSeedsTest`, on real threads | | | yes |
 | 9. followers and the reserve | `FOLLOWERS_IGNORE_THE_RESERVE` | 92 | 120 | yes |
 | 9. refills and the reserve | `REFILLS_IGNORE_THE_RESERVE` | 30 | 70 | yes |
@@ -84,6 +84,8 @@ Each has a row in [bugs.md](bugs.md). Most lay between two fixes that were each 
 - A delete that had timed out ran after its topic was created again (1 in 11,000).
 - A full follower never freed its disk, once a trim no longer closed a segment (1 in 13,000).
 - A policy dead-lettered a message for a timeout (1 in 22,000).
+- A learner kept in office a controller that could commit nothing (1 in 4,000).
+- A dropped learner deleted itself, though a leader had written its promotion (1 in 50,000).
 
 ## Wrong guesses
 
@@ -94,4 +96,17 @@ Each has a row in [bugs.md](bugs.md). Most lay between two fixes that were each 
 
 ## Long runs
 
-LONGRUNS
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 5154804 | 1 to 100,000 of the log alone: 1,100 simulated hours | none |
+| 5154804 | 1 to 100,000: 890 simulated hours, in 4 minutes on 400 cores | **33.** None lost, reordered or repeated a message |
+
+With the fixes of fb9d1e1 applied to that code, 25 of the 33 pass. At fb9d1e1 itself only 500 seeds have run, and they passed. These eight were open at that commit:
+
+| Seeds at 5154804 | What happens |
+| --- | --- |
+| 12914, 68225, 68661 | Two nodes start unmounted, and then one is destroyed. The other fences itself after it was vouched for, and waits for the lost one |
+| 73449 | A promotion is uncommitted, a voter is destroyed, and the learner restarts as having lost data |
+| 53938, 68863 | A released sub-key never finishes its replay |
+| 58080 | A merge across logs is retried for ever |
+| 72140 | A follower takes 4.1 MiB of an 8 MiB reserve |
