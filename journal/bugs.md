@@ -167,3 +167,5 @@
 | A learner that the controller had given up on deleted itself, though its promotion was in the leader's log. With one voter lost for good, nobody could get three of four votes. | 2 of 100,000 swarm seeds. | `MembershipTest.aReplicaThatTheDirectoryDropsIsKeptUntil…` |
 | A flooded leader took its full network for a faulty one. The jam is noticed 500 ms late, and by then it had hidden the rise in arrivals that excuses it. | CI; then 2 of 5 seeds. | `ReliefTest.aFloodThatTriesEveryRelayDoesNotDeposeItsLeader` |
 | A request to freeze lanes that came twice, directly and through a third node, called off its own merge, at every attempt. | 1 of 100,000 swarm seeds. | No script yet: that seed passed with only this fix. |
+| A group that was created again some seconds after its delete got a sub-key that was still in the old group's call. A failure beside a slow call stopped the whole slice. | Review. | `HungCallsTest` |
+| Large poison messages filled a worker's buffer, and it handled nothing else. A worker whose executor rejected every call kept its slices. | Review. | `FullBufferTest`, `HandlerIT` |

@@ -7,7 +7,9 @@ import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -35,6 +37,13 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   /** Null if the worker's own thread makes the calls. */
   private final Executor executor;
+
+  /**
+   * Calls that the executor has yet to accept; at most the concurrency. For the worker's thread.
+   */
+  private final Queue<HandlerCall> unsubmitted = new ArrayDeque<>();
+
+  private volatile boolean rejected;
 
   private final Optional<ExecutorService> ownExecutor;
   private final ThreadLocal<Boolean> inCall = new ThreadLocal<>();
@@ -70,14 +79,15 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
   private void run() {
     try {
       while (!stopped.isDone()) {
-        HandlerCall call = core.inbox().begin();
+        submit();
+        HandlerCall call = isWaitingForExecutor() ? null : core.inbox().begin();
         if (call == null) {
           LockSupport.park(this);
           Thread.interrupted(); // A handler's leftover interrupt would turn parking into spinning.
         } else if (executor == null) {
           invoke(call);
         } else {
-          submit(call);
+          unsubmitted.add(call);
         }
       }
     } catch (RuntimeException | Error fatal) {
@@ -89,16 +99,29 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     }
   }
 
-  private void submit(HandlerCall call) {
+  /**
+   * A call that the executor rejects waits here as it would in the executor's queue. So it times
+   * out, and its slices go to other workers, if the executor never has room.
+   */
+  private void submit() {
     try {
-      executor.execute(() -> invokeIfLeased(call));
+      while (!unsubmitted.isEmpty()) {
+        HandlerCall call = unsubmitted.peek();
+        executor.execute(() -> invokeIfLeased(call));
+        unsubmitted.remove();
+        rejected = false;
+      }
     } catch (RejectedExecutionException full) {
       if (executor instanceof ExecutorService service && service.isShutdown()) {
         throw full;
       }
-      core.inbox().cancel(call); // The messages are not at fault. Try again when woken.
-      LockSupport.park(this);
+      rejected = true;
     }
+  }
+
+  /** Backpressure, until the call that it has rejected times out. */
+  private boolean isWaitingForExecutor() {
+    return !unsubmitted.isEmpty() && unsubmitted.peek().isLeased(loop.nanos());
   }
 
   private void invokeIfLeased(HandlerCall call) {
@@ -136,7 +159,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
       logFailure(call, failure);
     }
     boolean more = failure == null ? core.inbox().succeed(call) : core.inbox().fail(call, failure);
-    if (more && Thread.currentThread() != thread) {
+    if ((more || rejected) && Thread.currentThread() != thread) {
       wake();
     }
   }

@@ -11,6 +11,7 @@ import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +57,29 @@ class HandlerIT {
         });
 
     Wait.until(() -> assertThat(offers).containsExactly(1, 2, 2, 2, 3));
+  }
+
+  @Test
+  void aWorkerWhoseExecutorRejectsEveryCallLosesItsSlices() {
+    cluster.start(1, Map.of());
+    cluster.admin.createTopic("payments", 1, TopicSettings.DEFAULT);
+    cluster.braid.producer("payments").send(Message.of("merchant", "order", new byte[1])).join();
+    AtomicInteger rejected = new AtomicInteger();
+    AtomicInteger handled = new AtomicInteger();
+    WorkerOptions saturated =
+        WorkerOptions.DEFAULT
+            .withHandlerTimeout(Duration.ofSeconds(1))
+            .withExecutor(
+                _ -> {
+                  rejected.incrementAndGet();
+                  throw new RejectedExecutionException();
+                });
+
+    cluster.braid.worker("payments", "ledger", saturated, _ -> {});
+    Wait.until(() -> assertThat(rejected).hasValueGreaterThan(40));
+    cluster.braid.worker("payments", "ledger", _ -> handled.incrementAndGet());
+
+    Wait.until(() -> assertThat(handled).hasPositiveValue());
   }
 
   enum Kind {

@@ -35,7 +35,11 @@ public final class Roster {
   public boolean hear(Client client, Request.Status status) {
     Optional<GroupInfo> group =
         node.directory().group(status.topic(), status.group()).filter(it -> !it.isOvertaken());
-    group.ifPresent(it -> team(it).hear(client, status));
+    Team team = group.map(this::team).orElse(teams.get(new Name(status.topic(), status.group())));
+    // A group that takes the name later must wait for calls that are still under way.
+    if (group.isPresent() || (team != null && status.oldestGroup() != 0)) {
+      team.hear(client, status);
+    }
     return group.isPresent();
   }
 

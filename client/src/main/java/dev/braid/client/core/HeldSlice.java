@@ -51,6 +51,9 @@ final class HeldSlice {
   private long drainingSince;
   private long timedOutBelow;
 
+  /** How many of its messages in a row have been in failed calls, since it began to drain. */
+  private int failuresInDrain;
+
   /** The node that leads its lane, as far as this worker knows. */
   int node;
 
@@ -141,6 +144,23 @@ final class HeldSlice {
         && (state == State.ACTIVE || (state == State.DRAINING && failingSubKeys == 0));
   }
 
+  /**
+   * A slice cannot be returned during a call. So while a slow call holds it here anyway, its other
+   * sub-keys go on, and it drains afterwards; unless they fail too, as on a broken worker.
+   */
+  boolean isDrainDeferred(long now) {
+    return state == State.DRAINING && inSlowCalls > 0 && now < leaseUntil && failuresInDrain < 2;
+  }
+
+  void onFailed() {
+    failuresInDrain += state == State.DRAINING ? 1 : 0;
+  }
+
+  /** Whether it has yet to pass a message that failed under an earlier grant. */
+  boolean isRetrying() {
+    return assign.attempts() > 0 && handled() == assign.offset();
+  }
+
   boolean isReadyToReturn(long now) {
     return state != State.ACTIVE && state != State.RETURNED && !isInUse(now);
   }
@@ -189,6 +209,7 @@ final class HeldSlice {
   }
 
   void onHandled(int bytes, long workNanos) {
+    failuresInDrain = 0;
     unreportedBytes += bytes;
     unreportedNanos += workNanos;
   }

@@ -197,17 +197,24 @@ public final class Inbox {
    * shrinks as slices are added. A full buffer drops pages, and their leaders send them again.
    */
   private boolean makeRoom(HeldSlice slice, Page page) {
-    if (isFull() && !slice.pages.isEarly(page)) {
+    if (!hasRoom(slice, page) && !slice.pages.isEarly(page)) {
       for (HeldSlice other : slices.values()) {
         scheduler.charge(other.pages.queuedBytes() - other.pages.bytes());
         other.pages.dropEarlyPages();
       }
     }
-    return !isFull();
+    return hasRoom(slice, page);
   }
 
-  private boolean isFull() {
-    return scheduler.heldBytes() >= limits.bufferBytes();
+  /** Messages that keep failing are never freed, so they may take only half of the buffer. */
+  private boolean hasRoom(HeldSlice slice, Page page) {
+    long retrying = slice.isRetrying() ? retryingBytes() : 0;
+    return scheduler.heldBytes() < limits.bufferBytes()
+        && (retrying == 0 || retrying + page.items().length <= limits.bufferBytes() / 2);
+  }
+
+  private long retryingBytes() {
+    return slices.values().stream().filter(HeldSlice::isRetrying).mapToLong(HeldSlice::bytes).sum();
   }
 
   /** Each slice has an equal share: half for its pages, and half for its unfinished messages. */

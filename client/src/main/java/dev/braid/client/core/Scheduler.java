@@ -86,23 +86,19 @@ final class Scheduler {
   }
 
   private boolean isRunnable(HeldSlice slice, long now) {
-    return slice.mayCall(now) && (!slice.unblocked.isEmpty() || mayRead(slice));
+    return slice.unblocked.isEmpty()
+        ? mayRead(slice, now)
+        : slice.mayCall(now) || slice.isDrainDeferred(now);
   }
 
-  private boolean mayRead(HeldSlice slice) {
+  private boolean mayRead(HeldSlice slice, long now) {
     return !slice.pages.isEmpty()
         && !Retries.isAtLimit(slice)
         && slice.unfinished.bytes() < sliceBytes
         && slice.unfinished.blocked() < MAX_BLOCKED
-        && (slice.state() == HeldSlice.State.ACTIVE || isDrainDeferred(slice));
-  }
-
-  /**
-   * A slice cannot be returned during a call. So while a slow call holds it here anyway, its other
-   * sub-keys go on, and it drains afterwards.
-   */
-  private static boolean isDrainDeferred(HeldSlice slice) {
-    return slice.inSlowCalls > 0;
+        && (slice.state() == HeldSlice.State.ACTIVE
+            ? slice.mayCall(now)
+            : slice.isDrainDeferred(now));
   }
 
   /** Whether {@link #begin} is worth calling. */
@@ -200,6 +196,7 @@ final class Scheduler {
   void onFailed(HandlerCall call, long now) {
     if (call.state != HandlerCall.State.TIMED_OUT) {
       retries.onFailed(call.messages, now);
+      call.messages.forEach(message -> message.slice.onFailed());
     }
     end(call, now);
   }

@@ -66,6 +66,7 @@ public final class WorkerCore implements Link.Listener {
   private int topicId;
   private boolean paused;
   private boolean leaving;
+  private Optional<Problem> reasonToLeave = Optional.empty();
   private boolean stopped;
   private double busy;
   private long busyNanos;
@@ -149,7 +150,7 @@ public final class WorkerCore implements Link.Listener {
   }
 
   public void abort() {
-    stop(Optional.empty());
+    stop(reasonToLeave);
   }
 
   private void stop(Optional<Problem> problem) {
@@ -219,14 +220,20 @@ public final class WorkerCore implements Link.Listener {
             .filter(it -> it.topic() == topicId && it.name().equals(spec.group()))
             .findAny();
     if (group.isEmpty()) {
-      stop(
-          Optional.of(
-              new Problem(
-                  Problem.Code.UNKNOWN_GROUP,
-                  "group " + spec.group() + " or its topic was deleted")));
+      leaveFor(
+          new Problem(
+              Problem.Code.UNKNOWN_GROUP, "group " + spec.group() + " or its topic was deleted"));
     } else if (group.get().isOvertaken()) {
-      stop(Optional.of(new Problem(Problem.Code.OVERTAKEN, group.get().overtakenMessage())));
+      leaveFor(new Problem(Problem.Code.OVERTAKEN, group.get().overtakenMessage()));
     }
+  }
+
+  /** It reports until its calls have ended, so that a group that replaces this one waits. */
+  private void leaveFor(Problem problem) {
+    reasonToLeave = Optional.of(problem);
+    inbox.close();
+    inbox.stopAll();
+    leave();
   }
 
   @Override

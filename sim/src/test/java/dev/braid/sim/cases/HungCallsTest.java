@@ -9,12 +9,13 @@ import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimWorker;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** Calls that outlast the handler's timeout. */
+/** Calls that are slow, or outlast the handler's timeout. */
 class HungCallsTest {
   private static final long FOR_GOOD = 36_000 * SECOND;
 
@@ -72,6 +73,43 @@ class HungCallsTest {
     ledger.group.maySkip(poison.id());
     shop.admin.start(new Operation.SkipMessage(lane.id(), cursor.group(), poison.id()), _ -> {});
     shop.close();
+  }
+
+  /** The old worker is alive and within its timeout, though it is about to stop. */
+  @Test
+  void aGroupThatIsCreatedAgainLaterWaitsForACallOfTheOldOne() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew old = shop.ledger(1, MILLISECOND);
+    old.workers.getFirst().slowNextCall(20 * SECOND);
+    Sent sent = shop.producers.getFirst().send("shop", "order");
+    shop.run(1);
+    shop.admin.call(new Operation.DeleteGroup(Shop.TOPIC, "ledger"), Result.Done.class);
+    shop.run(6);
+    Crew again = shop.ledger(1, MILLISECOND);
+    shop.run(20);
+
+    assertThat(again.handledAt(sent) - old.handledAt(sent)).isGreaterThan(19 * SECOND);
+    assertThat(old.workers.getFirst().isStopped()).isTrue();
+  }
+
+  /** The failure has its slice recalled, and the slow call keeps that from being returned. */
+  @Test
+  void aSlowCallBesideAFailingMessageDelaysNoOtherSubKey() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger =
+        shop.crew("ledger", GroupSettings.DEFAULT).hire(2, SimWorker.limits(1, 8), 0, MILLISECOND);
+    Traffic others = shop.everyone().at(200);
+    shop.run(2);
+    ledger.throwOn(it -> it.message().subKey().equals("bad"));
+    ledger.workers.forEach(
+        worker -> worker.delaying(it -> it.message().subKey().equals("slow") ? 20 * SECOND : 0));
+    shop.producers.getFirst().send("shop", "bad");
+    shop.producers.getFirst().send("shop", "slow");
+    shop.run(45);
+    ledger.throwOn(_ -> false);
+    shop.close();
+
+    assertThat(others.deliveriesTo(ledger).longest()).isLessThan(1_000);
   }
 
   /** A message takes 100 ms, so only a backlog makes a batch that outlasts the timeout. */
