@@ -137,13 +137,26 @@ final class CheckedPass implements Pass {
     };
   }
 
-  /** It costs this node a connection and a handshake. */
+  /** It costs this node a handshake, and a connection, which takes a second seat. */
   private Optional<Problem> judgeTunnel() {
-    tunnelled = true;
+    if (tunnelled) {
+      throw new MalformedException("a second tunnel");
+    }
     joined = null;
-    return share.calls.spend(TUNNEL_POINTS, access.nanos())
-        ? ALLOWED
-        : defer(principal + " is opening too many tunnels");
+    tunnelled =
+        share.calls.spend(TUNNEL_POINTS, access.nanos()) && access.seat(principal).isPresent();
+    return tunnelled ? ALLOWED : defer(principal + " is opening too many tunnels");
+  }
+
+  @Override
+  public String principal() {
+    return principal;
+  }
+
+  @Override
+  public Optional<Pass> forTunnelOf(String worker) {
+    connection.chargeTo(worker);
+    return access.seat(worker).map(seated -> new TunnelledPass(access, seated));
   }
 
   private Optional<Problem> prove(String secret) {
@@ -320,6 +333,9 @@ final class CheckedPass implements Pass {
   public void onClosed() {
     if (share != null) {
       access.unseat(share);
+      if (tunnelled) {
+        access.unseat(share);
+      }
       share = null;
     }
   }

@@ -34,5 +34,15 @@ public interface Pass {
     return result;
   }
 
+  /** Empty for a node, or where anyone may do anything. */
+  default String principal() {
+    return "";
+  }
+
+  /** What replaces a node's pass when it carries a tunnel; empty if the principal has no seat. */
+  default Optional<Pass> forTunnelOf(String principal) {
+    return Optional.of(FREE);
+  }
+
   default void onClosed() {}
 }

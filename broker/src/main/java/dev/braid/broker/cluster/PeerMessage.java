@@ -256,5 +256,5 @@ public sealed interface PeerMessage {
 
   /** The rest of this connection is a worker's session, whose rights the sender checks. */
   @Tag(43)
-  record Tunnelled() implements OfRelay {}
+  record Tunnelled(String principal) implements OfRelay {}
 }

@@ -105,9 +105,12 @@ public final class Session implements Client {
       inlet = inlet != null ? inlet : new Inlet(node.loop(), connection, dispatcher::onRelayable);
       inlet.onRelayed(relayed);
       return;
-    } else if (message instanceof PeerMessage.Tunnelled) {
+    } else if (message instanceof PeerMessage.Tunnelled(String principal)) {
       peer = Ids.NO_NODE;
-      pass = Pass.FREE;
+      pass.forTunnelOf(principal)
+          .ifPresentOrElse(
+              seated -> pass = seated,
+              () -> end(Problem.Code.UNAVAILABLE, principal + " has too many connections"));
       return;
     }
     connection.expedite();
@@ -160,7 +163,7 @@ public final class Session implements Client {
   void openTunnel(int to) {
     Optional<NodeStatus> target = node.directory().node(to).filter(_ -> to != node.id());
     if (target.isPresent()) {
-      tunnel = new Tunnel(node, connection, target.get().info().address());
+      tunnel = new Tunnel(node, connection, pass.principal(), target.get().info().address());
     } else {
       end(Problem.Code.UNAVAILABLE, "this node has no route to node " + to);
     }

@@ -21,10 +21,10 @@ public final class Tunnel implements Connection.Listener {
   private boolean welcomed;
   private long excessBytes;
 
-  public Tunnel(NodeContext node, Connection client, Address address) {
+  public Tunnel(NodeContext node, Connection client, String principal, Address address) {
     this.client = client;
     this.target = node.peers().connect(address, this);
-    target.send(PeerMessage.CODEC.encode(new PeerMessage.Tunnelled()));
+    target.send(PeerMessage.CODEC.encode(new PeerMessage.Tunnelled(principal)));
     node.marks().hit("relay.tunnel_opened");
   }
 
