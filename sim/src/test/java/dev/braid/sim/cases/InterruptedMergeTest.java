@@ -12,7 +12,13 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimGroup;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import org.junit.jupiter.params.provider.EnumSource;
+import dev.braid.sim.world.Machine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -103,6 +109,71 @@ class InterruptedMergeTest {
       assertThat(traffic.sends()).allMatch(Sent::isSaved);
       assertThat(traffic.acknowledgements().longest()).isLessThan(5_000);
     }
+  }
+
+  /** A leader that is cut off goes on believing that it leads. */
+  @ParameterizedTest(name = "{0} at {1}")
+  @MethodSource("crashes")
+  void aMergeCompletesAfterAPartition(Party party, Step step) {
+    holdASale();
+    List<SimNode> victims = victims(party);
+    boolean[] cut = {false};
+    at(
+        step,
+        () -> {
+          cut[0] = true;
+          victims.forEach(node -> shop.world.network().isolate(node.machine()));
+          long cutNanos = party == Party.EVERY_NODE ? SECOND : 6 * SECOND;
+          shop.world.after(cutNanos, shop.world.network()::heal);
+        });
+
+    shop.cluster.await("the partition", () -> cut[0]);
+    shop.run(20);
+    shop.close();
+
+    assertThat(shop.hasItsStartingRanges()).isTrue();
+    assertThat(sale.acknowledgements().longest()).isLessThan(5_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Step.class)
+  void aTopicIsDeletedAndCreatedAgainDuringAMerge(Step step) {
+    holdASale();
+    pauseAt(step, Party.HOME);
+    sale.stop();
+    mates.stop();
+    shop.admin.call(new Operation.DeleteTopic(Shop.TOPIC), Result.Done.class);
+    shop.admin.createTopic(Shop.TOPIC, 1, TopicSettings.DEFAULT);
+    Sent sent = shop.cluster.producer(Shop.TOPIC).send(HOT, "order");
+    shop.run(5);
+
+    assertThat(sent.isSaved()).isTrue();
+    assertThat(shop.cluster.isWhole()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Step.class)
+  void aGroupThatIsCreatedDuringAMergeMissesNothing(Step step) {
+    holdASale();
+    pauseAt(step, Party.ANOTHER_LOG);
+    SimGroup late =
+        shop.cluster.group(Shop.TOPIC, "late", new GroupSettings(GroupSettings.END, true));
+    late.owedSince(shop.world.now());
+    new Crew(shop.cluster, late).hire(2, MILLISECOND);
+    shop.run(10);
+    shop.close();
+  }
+
+  /** Runs until that step, and holds the merge there for half a second. */
+  private void pauseAt(Step step, Party party) {
+    Machine machine = victims(party).getFirst().machine();
+    at(
+        step,
+        () -> {
+          machine.pause();
+          shop.world.after(SECOND / 2, machine::resume);
+        });
+    shop.cluster.await("the step", machine::isPaused);
   }
 
   private void holdASale() {
