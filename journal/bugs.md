@@ -169,3 +169,6 @@
 | A request to freeze lanes that came twice, directly and through a third node, called off its own merge, at every attempt. | 1 of 100,000 swarm seeds. | No script yet: that seed passed with only this fix. |
 | A group that was created again some seconds after its delete got a sub-key that was still in the old group's call. A failure beside a slow call stopped the whole slice. | Review. | `HungCallsTest` |
 | Large poison messages filled a worker's buffer, and it handled nothing else. A worker whose executor rejected every call kept its slices. | Review. | `FullBufferTest`, `HandlerIT` |
+| Values that end in their own CRC-32C all looked alike: a clone's was acknowledged unstored, and a new one passed for a failed one's retry ([review-writes.md](review-writes.md)). | A review. | `ClonedProducerTest`, `FailedSendsOrderTest` |
+| A paused sub-key forgot the second of two equal refused messages, and one with half a surrogate pair was never paused. | A review. | `FailedSendsOrderTest` |
+| Tunnels did not count against `max-connections`. | A review. | `TunnelLimitTest` |

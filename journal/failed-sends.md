@@ -18,7 +18,7 @@ blocked on a full buffer got the failed send's room, and was stored after a gap 
 The first option fixes both reported cases and was the first plan. It leaves the application a race that it cannot win: another thread may send
 between the failure and the retry. Only the first and last were worked out in detail; the table is reasoning, not measurement.
 
-A retry is recognised by a CRC-32C of key, sub-key, headers and value, so the plain `send` is all that it needs. It gets a new ID. Reusing the old one
+A retry is recognised by a [fingerprint](review-writes.md) of key, sub-key, headers and value, so the plain `send` is all that it needs. It gets a new ID. Reusing the old one
 would let handlers drop the second copy after an "unknown", but two distinct messages with equal contents would then share an ID, and one would be lost.
 
 **Price.** An application that ignores failures finds those sub-keys refused until it calls `resume`; the error says so. A retry with a changed header is not

@@ -170,7 +170,7 @@ final class BufferedProducer implements Producer {
   private boolean isUnreported(Message message) {
     return failing != null
         && !failing.future.isDone()
-        && failing.indexedAs.equals(SubKey.of(message));
+        && failing.indexedAs.equals(PausedSubKeys.subKeyOf(message));
   }
 
   private boolean hasRoomFor(Message message) {
@@ -185,7 +185,7 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized void resume(String key, String subKey) {
-    paused.resume(new SubKey(key, subKey));
+    paused.resume(PausedSubKeys.asStored(key, subKey));
   }
 
   /** Returns its unanswered sends: those that the core holds, and those on their way to it. */

@@ -22,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A message counts as sent again if its key, sub-key, headers and value are the same. It gets a
  * new ID, so after an {@linkplain SendException.Outcome#UNKNOWN unknown} outcome it may be stored
- * twice.
+ * twice. A new message that equals a failed one cannot be told from its retry, so put something
+ * unique in each, or send the failed ones again in order before any new one.
  */
 public interface Producer extends AutoCloseable {
   /**

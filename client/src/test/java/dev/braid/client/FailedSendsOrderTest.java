@@ -8,6 +8,7 @@ import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
 import dev.braid.client.core.MapFetcher;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Message;
@@ -21,6 +22,8 @@ import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -112,6 +115,23 @@ class FailedSendsOrderTest {
     assertThat(wire.appended).containsExactlyElementsOf(events);
   }
 
+  /** With "dimmed" in place of the second "on", it is the control. */
+  @ParameterizedTest
+  @ValueSource(strings = {"dimmed", "on"})
+  void equalMessagesThatWereRefusedAreEachAwaited(String fourth) {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    List<String> events = List.of("installed", "on", "off", fourth, "removed");
+    var first = producer.send(event("installed"));
+    runTasks();
+    timeOut(first);
+    events.stream().skip(1).forEach(event -> sendQuietly(producer, event));
+
+    events.forEach(event -> sendQuietly(producer, event));
+    runTasks();
+
+    assertThat(wire.appended).containsExactlyElementsOf(events);
+  }
+
   @Test
   void resumingASubKeyAcceptsTheGap() {
     Producer producer = connect(ProducerOptions.DEFAULT);
@@ -124,6 +144,36 @@ class FailedSendsOrderTest {
     runTasks();
 
     assertThat(wire.appended).containsExactly("captured");
+  }
+
+  /** All such values of one length have the same CRC-32C. */
+  @Test
+  void valuesThatEndInTheirOwnChecksumAreToldApart() {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var first = producer.send(withTrailer("captured"));
+    runTasks();
+    timeOut(first);
+
+    assertThatThrownBy(() -> producer.send(withTrailer("refunded")))
+        .hasMessageContaining("resume()");
+  }
+
+  /** UTF-8 stores half of a surrogate pair as '?'. The whole pair is the control. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 5})
+  void aSubKeyThatIsCutMidCharacterIsPausedToo(int length) {
+    String subKey = "gift\uD83C\uDF81".substring(0, length);
+    Message captured = Message.of("merchant", subKey, "captured".getBytes(UTF_8));
+    Message refunded = Message.of("merchant", subKey, "refunded".getBytes(UTF_8));
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var first = producer.send(captured);
+    runTasks();
+    timeOut(first);
+
+    assertThatThrownBy(() -> producer.send(refunded)).hasMessageContaining("resume()");
+    assertThat(producer.send(captured)).isNotDone();
+    producer.resume("merchant", subKey);
+    assertThat(producer.send(captured)).isNotDone();
   }
 
   /** Returns the first attempt. */
@@ -143,6 +193,13 @@ class FailedSendsOrderTest {
 
   private static Message event(String name) {
     return Message.of("merchant", "order", name.getBytes(UTF_8));
+  }
+
+  private static Message withTrailer(String name) {
+    byte[] body = name.getBytes(UTF_8);
+    ByteBuffer value = ByteBuffer.allocate(body.length + 4).order(ByteOrder.LITTLE_ENDIAN);
+    value.put(body).putInt(Checksum.of(body, 0, body.length));
+    return Message.of("merchant", "order", value.array());
   }
 
   /** What was appended until now is lost in the outage. */

@@ -1,19 +1,22 @@
 package dev.braid.sim;
 
 import static dev.braid.protocol.port.Clock.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.ProducerCore;
 import dev.braid.client.core.Send;
+import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Host;
 import dev.braid.sim.cluster.SimCluster;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,12 +74,28 @@ class ClonedProducerTest {
     assertOnlyTheFirstIsAcknowledged("a");
   }
 
+  /** All such values of one length have the same CRC-32C. */
+  @Test
+  void valuesThatEndInTheirOwnChecksumAreToldApart() {
+    first.send(withTrailer("a"));
+    second.send(withTrailer("x"));
+
+    assertOnlyTheFirstIsAcknowledged(withTrailer("a"));
+  }
+
+  private static String withTrailer(String value) {
+    byte[] body = value.getBytes(ISO_8859_1);
+    ByteBuffer bytes = ByteBuffer.allocate(body.length + 4).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.put(body).putInt(Checksum.of(body, 0, body.length));
+    return new String(bytes.array(), ISO_8859_1);
+  }
+
   private void assertOnlyTheFirstIsAcknowledged(String... values) {
     assertThat(first.saved).containsExactly(values);
     assertThat(second.saved).as("acknowledged to the second").isEmpty();
     assertThat(second.failures).isNotEmpty().allMatch(reason -> reason.contains("clone"));
     assertThat(cluster.admin().read(lane))
-        .map(delivery -> new String(delivery.message().value(), UTF_8))
+        .map(delivery -> new String(delivery.message().value(), ISO_8859_1))
         .containsExactly(values);
   }
 
@@ -114,7 +133,7 @@ class ClonedProducerTest {
     }
 
     private Send sendOf(String value) {
-      Message message = Message.of("merchant", "order", value.getBytes(UTF_8));
+      Message message = Message.of("merchant", "order", value.getBytes(ISO_8859_1));
       byte[] record = Records.encode(new MessageId(7, counter++), message);
       return new Send(record, host.loop().nanos() + 10 * SECOND) {
         @Override

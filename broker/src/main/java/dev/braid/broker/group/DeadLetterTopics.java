@@ -100,7 +100,7 @@ final class DeadLetterTopics {
         };
     int digest = 0;
     for (byte[] record : records) {
-      digest = Records.digest(digest, record, 0);
+      digest = Records.digest(digest, record, 0, record.length);
       intake.accept(
           sender,
           new Request.Append(

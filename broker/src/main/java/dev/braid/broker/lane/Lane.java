@@ -86,10 +86,11 @@ public final class Lane {
    * Whether an append has the next number, but follows other records than those saved. Its sender
    * will resend from its first, and learn from the digest in the answer that it has a clone.
    */
-  boolean isFork(long producer, long sequence, long floor, int digest, byte[] bytes, int recordAt) {
+  boolean isFork(
+      long producer, long sequence, long floor, int digest, byte[] bytes, int at, int length) {
     return sequence > floor
         && sequence == nextSequence(producer)
-        && digest != Records.digest(lastDigest(producer), bytes, recordAt);
+        && digest != Records.digest(lastDigest(producer), bytes, at, length);
   }
 
   Verdict admit(

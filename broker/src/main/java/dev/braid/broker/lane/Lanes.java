@@ -163,7 +163,7 @@ public final class Lanes {
               return;
             }
             long producer = Records.producer(frame, at);
-            if (lane.isFork(producer, sequence, floor, digest, frame, at)) {
+            if (lane.isFork(producer, sequence, floor, digest, frame, at, length)) {
               outcomes.onAppend(Verdict.OUT_OF_ORDER);
               return;
             }

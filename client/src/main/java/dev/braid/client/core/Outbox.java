@@ -69,7 +69,7 @@ final class Outbox {
 
   void add(Send send) {
     send.sequence = nextSequence++;
-    lastDigest = Records.digest(lastDigest, send.record, 0);
+    lastDigest = Records.digest(lastDigest, send.record, 0, send.record.length);
     send.digest = lastDigest;
     send.doubts = 0;
     send.resent |= isHeldUp(); // It will arrive in a burst that is not heat.

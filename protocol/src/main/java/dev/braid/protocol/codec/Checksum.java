@@ -3,7 +3,7 @@ package dev.braid.protocol.codec;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** CRC-32C, the one checksum that Braid uses. */
+/** CRC-32C, by which Braid detects damage. */
 public final class Checksum {
   private Checksum() {}
 

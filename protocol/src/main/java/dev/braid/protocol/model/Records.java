@@ -8,6 +8,7 @@ import dev.braid.protocol.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.zip.CRC32;
 
 /**
  * A record is a message with its ID, in the one form that it keeps from producer to disk to worker.
@@ -67,12 +68,23 @@ public final class Records {
   }
 
   /**
+   * The record's checksum above the CRC-32 of the rest of it. One CRC cannot tell records apart: it
+   * is the same for all values of one length that end in their own CRC of that polynomial.
+   */
+  public static long fingerprint(byte[] bytes, int from, int length) {
+    CRC32 crc = new CRC32();
+    crc.update(bytes, from + 4, length - 4);
+    return (long) checksum(bytes, from) << Integer.SIZE | crc.getValue();
+  }
+
+  /**
    * Extends the digest of a producer's run of appends by one record. As in Raft's log matching,
    * equal digests at one sequence number mean equal records up to it. So two processes with one
    * producer ID, such as clones of a VM, cannot take each other's appends for their own.
    */
-  public static int digest(int previous, byte[] bytes, int from) {
-    return previous * 0x9E3779B1 + checksum(bytes, from);
+  public static int digest(int previous, byte[] bytes, int from, int length) {
+    long fingerprint = fingerprint(bytes, from, length);
+    return previous * 0x9E3779B1 + (int) (fingerprint >>> Integer.SIZE) + (int) fingerprint;
   }
 
   public static long producer(byte[] bytes, int from) {

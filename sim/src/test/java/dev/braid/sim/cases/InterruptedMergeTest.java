@@ -7,17 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimGroup;
 import dev.braid.sim.cluster.SimNode;
-import dev.braid.protocol.model.GroupSettings;
-import dev.braid.protocol.wire.Operation;
-import dev.braid.protocol.wire.Result;
-import org.junit.jupiter.params.provider.EnumSource;
 import dev.braid.sim.world.Machine;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A merge across logs takes one seal, and completes whoever crashes and whenever. */
