@@ -13,6 +13,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Fencing](fencing.md): reused node IDs, re-created topics and late commands
 - [A review of the write path](review-writes.md): messages that looked alike, and tunnels that nobody counted
 - [A review of the logs](review-logs.md): stale witnesses and stalled repairs
+- [A review of compaction](review-storage.md): four ways for a nearly full disk to stop a replica
 - [A hole in the log](holes.md): power cut or damage, and why no command revives a log from one copy
 - [Lost and full disks](lost-and-full-disks.md): two empty replicas, and a reserve that followers keep
 - [Replacing a replica](membership.md): four voters and not two, and MicroRaft's ring

@@ -172,3 +172,5 @@
 | Values that end in their own CRC-32C all looked alike: a clone's was acknowledged unstored, and a new one passed for a failed one's retry ([review-writes.md](review-writes.md)). | A review. | `ClonedProducerTest`, `FailedSendsOrderTest` |
 | A paused sub-key forgot the second of two equal refused messages, and one with half a surrogate pair was never paused. | A review. | `FailedSendsOrderTest` |
 | Tunnels did not count against `max-connections`. | A review. | `TunnelLimitTest` |
+| A replica whose refill did not fit kept, for ever, the deleted messages that took up the room: if its disk was not quite full, or its peers had merged past its last segment ([review-storage.md](review-storage.md)). | A review. | `TightDiskTest.aReturningNode…`, `aFullNodeCatchesUp…` |
+| Rewrites of several replicas at once, or a fetch of a peer's segment, filled the disk. The blocked write then held up every delete. | A review. | `TightDiskTest.replicasThatShare…`, `aFullFollowerFetches…` |

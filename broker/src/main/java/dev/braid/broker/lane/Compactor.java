@@ -6,6 +6,7 @@ import dev.braid.log.Marks;
 import dev.braid.log.Segment;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.Checkpoint;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
 import java.util.ArrayDeque;
@@ -62,6 +63,7 @@ public final class Compactor {
   private final Replica replica;
   private final Archive archive;
   private final Lanes lanes;
+  private final RewriteBudget budget;
   private final Loop loop;
   private final LogSettings settings;
   private final Marks marks;
@@ -69,16 +71,24 @@ public final class Compactor {
   private final Map<Segment, Usage> usages = new LinkedHashMap<>();
   private final ArrayDeque<Segment> toExamine = new ArrayDeque<>();
   private List<Segment> segments = List.of();
+  private RetainedRuns ofPeer = RetainedRuns.UNKNOWN;
   private long reviewAt;
   private long compactAt;
   private boolean examining;
   private boolean compacting;
   private DiskSpace space;
 
-  public Compactor(Replica replica, Lanes lanes, Loop loop, LogSettings settings, Marks marks) {
+  public Compactor(
+      Replica replica,
+      Lanes lanes,
+      RewriteBudget budget,
+      Loop loop,
+      LogSettings settings,
+      Marks marks) {
     this.replica = replica;
     this.archive = replica.archive();
     this.lanes = lanes;
+    this.budget = budget;
     this.loop = loop;
     this.settings = settings;
     this.marks = marks;
@@ -100,6 +110,14 @@ public final class Compactor {
     examineNext();
     deleteEmpty();
     compactNext();
+  }
+
+  /** Also drops what a peer's later checkpoint has dropped. It takes one at a time. */
+  public void anticipate(int log, Checkpoint later) {
+    if (later.nextSegment() > ofPeer.nextSegment() && toExamine.isEmpty()) {
+      ofPeer = RetainedRuns.of(new Lanes(log, later.state()), later.nextSegment());
+      segments.forEach(this::markStale);
+    }
   }
 
   /** Follows the archive, which also changes as segments close and as they are repaired. */
@@ -168,7 +186,9 @@ public final class Compactor {
 
   private boolean isRetained(IndexFile.Row row) {
     Lane lane = lanes.get(row.lane());
-    return lane != null && lane.index().retains(row.segment());
+    return lane != null
+        && lane.index().retains(row.segment())
+        && !ofPeer.hasDropped(row.lane(), row.segment());
   }
 
   private boolean hasPassed(long nanos, long since) {
@@ -196,6 +216,9 @@ public final class Compactor {
     Optional<Compaction.Plan> plan = planRewrite().or(this::planMerge);
     if (plan.isPresent()) {
       compacting = true;
+      budget.charge(
+          archive,
+          plan.get().sources().stream().mapToLong(it -> usages.get(it).retainedBytes).sum());
       // A quarter of a refill's pace, since every replica on the disk may be compacting at once.
       new Compaction(
               replica,
@@ -209,6 +232,7 @@ public final class Compactor {
 
   private void onCompacted(Compaction.Plan plan, boolean replaced) {
     compacting = false;
+    budget.release(archive);
     if (replaced) {
       marks.hit(plan.sources().size() > 1 ? "log.segments_merged" : "log.segment_rewritten");
     } else {
@@ -223,8 +247,9 @@ public final class Compactor {
 
   /** Of the segments that are due, the one that frees most for each byte copied. */
   private Optional<Compaction.Plan> planRewrite() {
+    long available = budget.availableBytes(space);
     return usages.entrySet().stream()
-        .filter(it -> isDue(it.getValue()))
+        .filter(it -> isDue(it.getValue()) && it.getValue().retainedBytes <= available)
         .max(
             Comparator.comparingDouble(
                 it -> (double) it.getValue().garbageBytes / it.getValue().retainedBytes))
@@ -236,13 +261,7 @@ public final class Compactor {
     return !usage.stale
         && usage.garbageBytes > 0
         && usage.retainedBytes > 0
-        && hasPassed(graceNanos, usage.garbageSince)
-        && fits(usage.retainedBytes);
-  }
-
-  /** A rewrite may borrow from the reserve, which it then more than repays. */
-  private boolean fits(long bytes) {
-    return bytes <= space.freeBytes() / 4;
+        && hasPassed(graceNanos, usage.garbageSince);
   }
 
   private Optional<Compaction.Plan> planMerge() {

@@ -7,6 +7,7 @@ import dev.braid.broker.group.StretchReader;
 import dev.braid.broker.lane.Compactor;
 import dev.braid.broker.lane.Evictions;
 import dev.braid.broker.lane.Lanes;
+import dev.braid.broker.lane.RewriteBudget;
 import dev.braid.broker.lead.LeaderClock;
 import dev.braid.broker.lead.Proposals;
 import dev.braid.broker.lead.Term;
@@ -14,6 +15,7 @@ import dev.braid.log.DiskSpace;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import java.util.Optional;
 import java.util.function.Function;
@@ -25,6 +27,7 @@ final class LaneLog implements StateMachine {
   private final Replica replica;
   private final Roster roster;
   private final DirectoryCopy directoryCopy;
+  private final RewriteBudget rewrites;
   private final Evictions evictions = new Evictions();
   private Lanes lanes;
   private Compactor compactor;
@@ -36,11 +39,13 @@ final class LaneLog implements StateMachine {
       int id,
       Function<StateMachine, Replica> replicas,
       Roster roster,
-      DirectoryCopy directoryCopy) {
+      DirectoryCopy directoryCopy,
+      RewriteBudget rewrites) {
     this.node = node;
     this.id = id;
     this.roster = roster;
     this.directoryCopy = directoryCopy;
+    this.rewrites = rewrites;
     this.lanes = new Lanes(id, new byte[0]);
     this.appliedAt = node.nanos();
     this.replica = replicas.apply(this);
@@ -99,10 +104,20 @@ final class LaneLog implements StateMachine {
 
   @Override
   public void compact(DiskSpace space) {
+    compactor().tick(space);
+  }
+
+  @Override
+  public void anticipate(Checkpoint later) {
+    compactor().anticipate(id, later);
+  }
+
+  private Compactor compactor() {
     if (compactor == null) {
-      compactor = new Compactor(replica, lanes, node.loop(), node.settings().log(), node.marks());
+      compactor =
+          new Compactor(replica, lanes, rewrites, node.loop(), node.settings().log(), node.marks());
     }
-    compactor.tick(space);
+    return compactor;
   }
 
   @Override

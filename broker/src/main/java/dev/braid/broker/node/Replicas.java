@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
 import dev.braid.broker.group.Roster;
+import dev.braid.broker.lane.RewriteBudget;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.log.ReplicaContext;
@@ -43,6 +44,7 @@ public final class Replicas {
   private final DirectoryCopy directoryCopy;
   private final Map<Integer, Hosted> hosted = new TreeMap<>();
   private final Map<Integer, LaneLog> laneLogs = new TreeMap<>();
+  private final RewriteBudget rewrites = new RewriteBudget();
   private Controller controller;
 
   public Replicas(NodeContext node, Roster roster, DirectoryCopy directoryCopy) {
@@ -135,7 +137,7 @@ public final class Replicas {
       controller = new Controller(node, replicas, directoryCopy::beatSoon);
       replica = controller.replica();
     } else {
-      laneLogs.put(log, new LaneLog(node, log, replicas, roster, directoryCopy));
+      laneLogs.put(log, new LaneLog(node, log, replicas, roster, directoryCopy, rewrites));
       replica = laneLogs.get(log).replica();
       replica.setReserveBytes(node.tuning().diskReserveBytes());
     }

@@ -154,7 +154,7 @@ final class OpenLog implements Raft.Owner {
       join();
     }
     lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
-    scrubber.tick(applier.members().all(), space().isFull());
+    scrubber.tick(applier.members().all(), space());
     server.tick();
     machine.compact(space());
     if (leadership != null) {
@@ -162,6 +162,13 @@ final class OpenLog implements Raft.Owner {
       leadership.reviewSpace(applier.members(), space());
       onChange();
     }
+  }
+
+  /** Starts to free the space of whatever a peer's later checkpoint no longer needs. */
+  void makeRoomFor(Checkpoint later) {
+    int end = Math.min(later.nextSegment(), archive.durable().nextSegment());
+    scrubber.shrinkTo(new LogMessage.Segments(0, end, later.segments()));
+    machine.anticipate(later);
   }
 
   /** Once it has joined. */

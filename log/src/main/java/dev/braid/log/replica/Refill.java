@@ -160,6 +160,7 @@ final class Refill {
       folder.bulk.read(files -> isHere(files, next.part), here -> fetchUnless(here, next.part));
     } else {
       context.marks().hit("log.refill_out_of_space");
+      open.ifPresent(it -> it.makeRoomFor(checkpoint));
       outOfSpace = true;
       download = null;
       giveUpAt = context.nanos() + Download.PATIENCE_NANOS;

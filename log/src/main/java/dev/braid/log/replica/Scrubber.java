@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
@@ -76,7 +77,7 @@ final class Scrubber {
     context.send(peer, new LogMessage.ListSegments(0, archive.durable().nextSegment()));
   }
 
-  private void shrinkTo(LogMessage.Segments peers) {
+  void shrinkTo(LogMessage.Segments peers) {
     archive.retainOnly(peers.segments(), peers.end());
     for (Segment ours : archive.latest().segments()) {
       List<Segment> theirs = Segment.overlapping(peers.segments(), ours.number(), ours.end());
@@ -92,15 +93,15 @@ final class Scrubber {
     return toReplace.values().stream().mapToInt(Set::size).sum();
   }
 
-  void tick(List<ReplicaId> members, boolean diskFull) {
+  void tick(List<ReplicaId> members, DiskSpace space) {
     toReplace.keySet().removeIf(segment -> !archive.holds(segment));
     boolean hasPeers = !members.equals(List.of(context.self()));
     if (repair != null) {
       repair.tick();
     } else if (hasPeers && !toReplace.isEmpty() && context.nanos() >= repairAt) {
-      repair(peersAmong(members));
+      repair(peersAmong(members), space);
     }
-    if (hasPeers && diskFull && context.nanos() >= askAt) {
+    if (hasPeers && space.isFull() && context.nanos() >= askAt) {
       askWhatIsLeft(peersAmong(members));
     }
     if (context.nanos() >= scrubAt) {
@@ -112,7 +113,7 @@ final class Scrubber {
     return members.stream().filter(member -> !member.equals(context.self())).toList();
   }
 
-  private void repair(List<ReplicaId> peers) {
+  private void repair(List<ReplicaId> peers, DiskSpace space) {
     // At random, so that a file that nobody has does not hold up the rest.
     Segment segment =
         List.copyOf(toReplace.keySet()).get(context.host().random().nextInt(toReplace.size()));
@@ -120,7 +121,13 @@ final class Scrubber {
     ReplicaId source = peers.get(attempts % peers.size());
     repair =
         new SegmentRepair(
-            context, archive, source, segment, damaged, ok -> onRepairEnded(segment, damaged, ok));
+            context,
+            archive,
+            source,
+            segment,
+            damaged,
+            space,
+            ok -> onRepairEnded(segment, damaged, ok));
   }
 
   private void onRepairEnded(Segment segment, Set<Segment.Part> damaged, boolean replaced) {

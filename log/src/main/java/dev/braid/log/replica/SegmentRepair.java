@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
@@ -20,6 +21,7 @@ final class SegmentRepair {
   private final ReplicaId source;
   private final Segment segment;
   private final Set<Segment.Part> damaged;
+  private final DiskSpace space;
   private final Consumer<Boolean> done;
   private final long startedAt;
   private final ArrayDeque<Segment.Part> lacking = new ArrayDeque<>();
@@ -36,12 +38,14 @@ final class SegmentRepair {
       ReplicaId source,
       Segment segment,
       Set<Segment.Part> damaged,
+      DiskSpace space,
       Consumer<Boolean> done) {
     this.context = context;
     this.archive = archive;
     this.source = source;
     this.segment = segment;
     this.damaged = Set.copyOf(damaged);
+    this.space = space;
     this.done = done;
     this.startedAt = context.nanos();
     context.send(source, new LogMessage.ListSegments(segment.number(), segment.end()));
@@ -74,7 +78,17 @@ final class SegmentRepair {
           .filter(part -> damaged.contains(part) || !archive.holds(it))
           .forEach(lacking::add);
     }
-    fetchNext();
+    if (fits(lacking.stream().mapToLong(Segment.Part::bytes).sum())) {
+      fetchNext();
+    } else {
+      done.accept(false);
+    }
+  }
+
+  /** A write to a full disk would block the queue, and with it every delete that could help. */
+  private boolean fits(long bytes) {
+    return bytes
+        <= Math.max(space.availableBytes(), Math.min(space.freeBytes(), space.reserveBytes()) / 2);
   }
 
   private void fetchNext() {

@@ -2,6 +2,7 @@ package dev.braid.log.replica;
 
 import dev.braid.log.DiskSpace;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 
 /** What a log carries. It changes only in {@link #apply}, in the same way on every replica. */
@@ -20,6 +21,9 @@ public interface StateMachine {
 
   /** At each tick: a chance to drop or rewrite the closed segments that it needs less of. */
   default void compact(DiskSpace space) {}
+
+  /** A peer's checkpoint does not fit on this disk. What it has dropped may be compacted away. */
+  default void anticipate(Checkpoint later) {}
 
   /** This replica leads, and has applied all that earlier leaders committed. */
   void onLeading();
