@@ -35,11 +35,14 @@ The tests are in `ClonedProducerTest` and `FailedSendsOrderTest`.
 
 - **The merge across logs**, at each of its five steps: under a partition of the home log's leader, of another's, or of every node; with the topic deleted and created again; and with a group created at the end.
   These 25 cases are now in `InterruptedMergeTest`.
-- **By reading only:** presumed abort under deposed leaders and duplicate reservations; `UNSETTLED`; digests and stamps after a row is forgotten or a lane retired; trimming against a merged child's catalog version;
+- **By reading only:** presumed abort under deposed leaders; `UNSETTLED`; digests and stamps after a row is forgotten or a lane retired; trimming against a merged child's catalog version;
   the check of each request in a tunnel; the charges for replies in `NettyConnection`.
+
+**What it missed.** A repeated request to freeze called off its own merge. The reviewer read that as safe, which it was, and did not see that it could recur for ever. A seed found it.
 
 ## Suspected, and not tested
 
-Both would be one tenant delaying another. Relayed appends are in no principal's queue at the leader. Appends to lanes that do not exist share the 16 MiB in which a log holds appends during a seal.
+Each would be one tenant delaying another. Relayed appends are in no principal's queue at the leader. Appends to lanes that do not exist share the 16 MiB in which a log holds appends during a seal.
+A relayed append to a retired lane is answered with a whole map, however full the relay's connection is.
 
-Nothing was run on real processes, or with wrong clocks.
+No attack was run on real processes, or with wrong clocks.
