@@ -18,6 +18,7 @@ The scorecard, as the median and the worst over the seeds.
 | `one-broker-loses-cpu` | 12 | 37 / 81 | 33 / 86 | 0 / 9 | 0 / 1 |
 | `one-broker-loses-packets` | 12 | 63 / 275 | 57 / 205 | 8 / 9 | 1 / 1 |
 
+On ten new seeds, with the final rule, the four rows were 275 / 505, 43 / 51, 30 / 67 and 60 / 198 ms, and `every-broker-is-full` made no seal.
 The stalls, `skew` and `random-limited` are unchanged. The second row is the price: that broker sat just under 50 ms, and a seal there costs a few more.
 Shedding ends a bad spell within a second. It does not save the second in which it acts.
 
@@ -35,6 +36,24 @@ A lossy leader shed all its lanes, and its log, now idle, kept that leader (`Slo
 A log that took two lanes got their backlog too, and shed them again (`ReliefTest`, two seeds of three). It now waits 5 s, as a new leader does.
 
 With every disk slow, one long fsync made a log look twice as slow as the rest (`SlowLeaderTest`). Takers are now compared with its least delay of the interval.
+
+## Catching up during a sale
+`catch-up-in-sale` did not show the 815 ms that had been reported, but it missed: 57 to 115 ms in each of the 6 s of the drain, to acknowledgement as much as to delivery.
+The machine went from 15 busy cores to 29, and no fsync took over 12 ms. The read window went by commit time, which leaves out the queues in clients and I/O threads, and it never went below one read for each log.
+It now also shrinks when producers report more delay than the leader measures, down to a quarter of a read.
+
+Single runs, with the outage cut to 26 s, and a floor of an eighth:
+
+| shrinks above | starts at | worst second, ms | drain, s | most CPU stolen in a second |
+| --- | --- | --- | --- | --- |
+| never | 1 | 172 | 3.7 | **23%**, so no fair control |
+| 3 ms | 1 | 46 | 3.2 | 2% |
+| 1 ms | a quarter | 37 | 4.4 | 1% |
+| 3 ms | an eighth | 40 | 3.6 | 5% |
+
+We kept 2 ms, above what producers reported before the reads, since a relay's hop would otherwise count. Starting below one failed three of `DrainPaceTest`'s bounds.
+The reported delay alone, without subtracting the commit, throttled reads for good on disks that were merely slow.
+**The kept settings have not been run on real processes**, at full length or on `slow-drain`, whose 5 s they may cost.
 
 ## Not built
 - **Reports from workers.** The leader already knows each slice's backlog, and a slow worker is no reason to move a lane.

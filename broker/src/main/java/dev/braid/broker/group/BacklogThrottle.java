@@ -68,10 +68,22 @@ final class BacklogThrottle {
   }
 
   void onReadEnded(long id) {
-    reads.remove(id);
+    Long begunAt = reads.remove(id);
+    long pauseNanos = begunAt == null ? 0 : window.pauseAfter(term.nanos() - begunAt);
+    if (pauseNanos > 0) {
+      term.schedule(pauseNanos, this::wakeWaiting);
+    }
     window.onReadingFor(term.nanos() - readAt);
     readAt = term.nanos();
     wakeWaiting();
+  }
+
+  void onQueueing(int millis) {
+    if (isAtRest()) {
+      window.onQueueingAtRest(millis);
+    } else if (window.onQueueing(millis)) {
+      term.mark("group.yielded");
+    }
   }
 
   void onCommit(long nanos) {

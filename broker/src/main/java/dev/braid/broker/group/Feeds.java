@@ -86,6 +86,11 @@ public final class Feeds {
   }
 
   /** The entry in flight has just been committed. */
+  /** At each tick: the delay that this log's producers see outside its commits. */
+  public void onQueueing(int millis) {
+    throttle.onQueueing(millis);
+  }
+
   public void onCommitted() {
     throttle.onCommit(term.nanos() - term.proposals().confirmedAt());
   }

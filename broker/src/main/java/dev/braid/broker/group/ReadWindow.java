@@ -4,7 +4,10 @@ import dev.braid.protocol.port.Clock;
 
 /**
  * How many reads of backlogs one log may have under way. It starts at one, grows while reads go on,
- * and halves when commits are repeatedly slower than usual.
+ * and halves when commits are repeatedly slower than usual, as on a busy disk.
+ *
+ * <p>It also shrinks while producers see queueing delay, as on a machine that is short of CPU or
+ * network. That may take it below one, which means a pause after each read (as in LEDBAT).
  *
  * <p>Commits may be slow for other reasons. So if they stay slow at one read, reading stops for a
  * few of them, and what they take then becomes the usual.
@@ -12,6 +15,15 @@ import dev.braid.protocol.port.Clock;
 final class ReadWindow {
   /** Two for each replica, so that none waits to be asked. */
   private static final int MOST_READS = 6;
+
+  /** However long the queueing lasts, a backlog is read for this share of the time. */
+  private static final double LEAST_READS = 0.25;
+
+  /** How much the reads may add to the queueing that producers saw before them. */
+  private static final int TARGET_MILLIS = 2;
+
+  /** For each tick of queueing. The signal changes every second tick, so that halves it. */
+  private static final double DECREASE = 0.7;
 
   /** It grows by one in this time, which lets the reading code be compiled before it is busy. */
   private static final double GROWTH_NANOS = 300 * Clock.MILLISECOND;
@@ -35,6 +47,9 @@ final class ReadWindow {
 
   private final Clock clock;
   private double size = 1;
+  private double usualQueueingMillis;
+  private boolean queueing;
+  private long pausedUntil = Long.MIN_VALUE;
   private long heldUntil = Long.MIN_VALUE;
   private long usualNanos;
   private long commits;
@@ -48,14 +63,36 @@ final class ReadWindow {
   }
 
   int size() {
-    if (leftInPause > 0) {
+    if (leftInPause > 0 || clock.nanos() < pausedUntil) {
       return 0;
     }
-    return clock.nanos() < heldUntil ? 1 : (int) size;
+    return clock.nanos() < heldUntil ? 1 : Math.max(1, (int) size);
   }
 
   void onReadingFor(long nanos) {
-    size = Math.min(MOST_READS, size + nanos / GROWTH_NANOS);
+    if (!queueing) {
+      // Below one, a step of a whole read would be far too large.
+      size = Math.min(MOST_READS, size + Math.min(1, size) * nanos / GROWTH_NANOS);
+    }
+  }
+
+  void onQueueingAtRest(int millis) {
+    usualQueueingMillis += (millis - usualQueueingMillis) / USUAL_COMMITS;
+    queueing = false;
+  }
+
+  /** Returns whether it yielded. */
+  boolean onQueueing(int millis) {
+    queueing = millis > usualQueueingMillis + TARGET_MILLIS;
+    size = queueing ? Math.max(LEAST_READS, size * DECREASE) : size;
+    return queueing;
+  }
+
+  /** A read took this long. Returns how long the next must wait. */
+  long pauseAfter(long readNanos) {
+    long nanos = size < 1 ? (long) (readNanos * (1 / size - 1)) : 0;
+    pausedUntil = Math.max(pausedUntil, clock.nanos() + nanos);
+    return nanos;
   }
 
   /** No backlog is being read. */
@@ -93,7 +130,7 @@ final class ReadWindow {
 
   private void shrink() {
     slowAtOne = size < 2 ? slowAtOne + 1 : slowAtOne;
-    size = Math.max(1, size / 2);
+    size = Math.max(Math.min(1, size), size / 2);
     if (slowAtOne == COMMITS_BEFORE_PAUSE) {
       slowAtOne = 0;
       leftInPause = COMMITS_IN_PAUSE;

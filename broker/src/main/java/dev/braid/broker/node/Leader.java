@@ -11,6 +11,7 @@ import dev.braid.broker.lane.PageReader;
 import dev.braid.broker.lane.PageRequest;
 import dev.braid.broker.lead.Housekeeper;
 import dev.braid.broker.lead.Term;
+import dev.braid.broker.seal.LogDelay;
 import dev.braid.broker.seal.Meter;
 import dev.braid.broker.seal.Meters;
 import dev.braid.broker.seal.SealPlanner;
@@ -34,6 +35,7 @@ final class Leader {
   private static final long KEEP_NANOS = Clock.SECOND;
 
   private final Term term;
+  private final LogDelay delay;
   private final Feeds feeds;
   private final SealPlanner planner;
   private final Intake intake;
@@ -46,6 +48,7 @@ final class Leader {
   Leader(Term term, Roster roster, DirectoryCopy directoryCopy, Supplier<Routes> leaderHint) {
     Meters meters = new Meters(term.node().loop());
     this.term = term;
+    this.delay = meters.delay();
     this.feeds = new Feeds(term, roster, meters::messagesPerSecond);
     this.planner =
         new SealPlanner(term, meters, feeds, directoryCopy::quietestLogs, directoryCopy::beatSoon);
@@ -90,6 +93,7 @@ final class Leader {
     housekeeper.adopt();
     feeds.tick();
     planner.tick();
+    feeds.onQueueing(delay.queueingMillis());
     intake.tick();
     if (term.nanos() >= keepAt) {
       keepAt = term.nanos() + KEEP_NANOS;

@@ -26,6 +26,7 @@ public final class LogDelay {
   private final Clock clock;
   private long backlogAt;
   private final Int2ObjectHashMap<TopicDelay> topics = new Int2ObjectHashMap<>();
+  private int queueingMillis;
   private int latestMillis;
   private int millis;
   private int peakMillis;
@@ -52,6 +53,12 @@ public final class LogDelay {
     for (TopicDelay topic : topics.values()) {
       least = topic.endPeriod(now) ? Math.min(least, topic.millis()) : least;
     }
+    queueingMillis =
+        topics.values().stream()
+            .filter(topic -> topic.judgedAt() == now)
+            .mapToInt(TopicDelay::queueingMillis)
+            .min()
+            .orElse(0);
     topics.values().removeIf(topic -> now - topic.judgedAt() > MEMORY_NANOS);
     if (least < Integer.MAX_VALUE || topics.isEmpty()) {
       least = topics.isEmpty() ? 0 : least;
@@ -73,6 +80,11 @@ public final class LogDelay {
         .filter(topic -> topics.get(topic).isOverloaded())
         .sorted()
         .toList();
+  }
+
+  /** See {@link TopicDelay#queueingMillis}. The least of any topic, or 0 if none has sends. */
+  public int queueingMillis() {
+    return queueingMillis;
   }
 
   int standingMillisOf(int topic) {

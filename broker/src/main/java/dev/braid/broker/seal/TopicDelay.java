@@ -53,6 +53,7 @@ final class TopicDelay {
   private final int[] recentMillis = new int[(int) (INTERVAL_NANOS / LogDelay.PERIOD_NANOS)];
   private long periods;
   private int millis;
+  private int queueingMillis;
   private long judgedAt;
   private long aboveSince = NEVER;
 
@@ -61,23 +62,30 @@ final class TopicDelay {
   }
 
   /** A report of 0 means that the producer has no recent measurement. */
-  void add(long measuredMillis, int reportedMillis) {
+  void add(long measuredMillis, int reportMillis) {
     measured.add(measuredMillis);
-    if (reportedMillis > 0) {
-      reported.add(reportedMillis);
+    if (reportMillis > 0) {
+      reported.add(reportMillis);
     }
   }
 
   /** Ends a period, unless it has too few samples. Says whether it did. */
   boolean endPeriod(long now) {
-    int median = measured.takeMedian();
-    if (median > 0) {
-      millis = Math.max(median, reported.takeMedian());
-      recentMillis[(int) (periods++ % recentMillis.length)] = millis;
-      judgedAt = now;
-      aboveSince = millis > TARGET_MILLIS ? (aboveSince == NEVER ? now : aboveSince) : NEVER;
+    if (measured.total < MIN_SAMPLES) {
+      return false;
     }
-    return median > 0;
+    int measuredMedian = measured.takeMedian();
+    int reportedMedian = reported.takeMedian();
+    millis = Math.max(measuredMedian, reportedMedian);
+    recentMillis[(int) (periods++ % recentMillis.length)] = millis;
+    queueingMillis = Math.max(0, reportedMedian - measuredMedian);
+    judgedAt = now;
+    if (millis <= TARGET_MILLIS) {
+      aboveSince = NEVER;
+    } else if (aboveSince == NEVER) {
+      aboveSince = now;
+    }
+    return true;
   }
 
   int millis() {
@@ -87,6 +95,11 @@ final class TopicDelay {
   /** The least of the last interval, which one slow fsync does not raise. */
   int standingMillis() {
     return Arrays.stream(recentMillis).min().orElseThrow();
+  }
+
+  /** The part that the leader cannot see: in the network, and waiting for CPU on either side. */
+  int queueingMillis() {
+    return queueingMillis;
   }
 
   long judgedAt() {
