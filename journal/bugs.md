@@ -174,3 +174,4 @@
 | Tunnels did not count against `max-connections`. | A review. | `TunnelLimitTest` |
 | A replica whose refill did not fit kept, for ever, the deleted messages that took up the room: if its disk was not quite full, or its peers had merged past its last segment ([review-storage.md](review-storage.md)). | A review. | `TightDiskTest.aReturningNode…`, `aFullNodeCatchesUp…` |
 | Rewrites of several replicas at once, or a fetch of a peer's segment, filled the disk. The blocked write then held up every delete. | A review. | `TightDiskTest.replicasThatShare…`, `aFullFollowerFetches…` |
+| A connection between two nodes was replaced only after 2 s of unanswered frames, and any pause of 2 s started that count again. So a dead letter, which is retried every 3 s, was sent into a dead connection for ever. Only one pause is excused now. | The whole system, 1 of 100,000 seeds. | `DeadLetterTest.aConnectionThatDiesSilentlyBetweenTheTwoLeadersIsReplaced` |

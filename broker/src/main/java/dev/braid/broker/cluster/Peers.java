@@ -291,6 +291,7 @@ public final class Peers {
     private long unansweredSince;
     private long sendClockAt;
     private long forwardUntil = Long.MIN_VALUE;
+    private boolean pausedUnanswered;
     private boolean welcomed;
     private boolean warned;
     private PeerMessage.Introduce introducedAs;
@@ -338,8 +339,12 @@ public final class Peers {
 
     void send(byte[] frame) {
       long now = host.loop().nanos();
-      unansweredSince =
-          unansweredSince == 0 || now - sentAt > SILENCE_NANOS ? now : unansweredSince;
+      // The last frame before a pause may have needed no answer. That excuses one pause, or a
+      // sender that retries slowly would never find that the connection is dead.
+      if (unansweredSince == 0 || (now - sentAt > SILENCE_NANOS && !pausedUnanswered)) {
+        pausedUnanswered = unansweredSince != 0;
+        unansweredSince = now;
+      }
       sentAt = now;
       if (now - unansweredSince > SILENCE_NANOS) {
         hangUp();
@@ -370,6 +375,7 @@ public final class Peers {
     private void dial() {
       dialledAt = host.loop().nanos();
       unansweredSince = dialledAt;
+      pausedUnanswered = false;
       sendClockAt = dialledAt;
       welcomed = false;
       connection = connect(address, this);

@@ -67,6 +67,26 @@ class DeadLetterTest {
     assertThat(fraud.group.redeliveries()).isEqualTo(seenByFraud);
   }
 
+  /** The two leaders have nothing else to say to each other, and an append is retried every 3 s. */
+  @Test
+  void aConnectionThatDiesSilentlyBetweenTheTwoLeadersIsReplaced() {
+    deadLetterAfter(2);
+    List<Integer> apart = logsWhoseLeadersShareNone();
+    shop.admin.move(lane().id(), apart.getFirst());
+    LaneInfo letters =
+        shop.admin.move(shop.admin.openLanes(DEAD_LETTERS).getFirst().id(), apart.getLast());
+    parkOrder(1);
+    shop.run(3);
+    shop.world
+        .network()
+        .blackHole(
+            shop.cluster.leaderOf(lane().log()).machine(),
+            shop.cluster.leaderOf(letters.log()).machine());
+    shop.producers.getFirst().send("shop", "bad");
+
+    shop.cluster.await("the second is a dead letter", () -> parked().letters() == 2);
+  }
+
   @Test
   void aDeadLetterSaysWhereItCameFrom() {
     deadLetterAfter(2);
@@ -273,6 +293,28 @@ class DeadLetterTest {
             .findFirst()
             .orElseThrow();
     return lane.log() == apart ? lane : shop.admin.move(lane.id(), apart);
+  }
+
+  /** Neither is led by the controller's leader, which hears from every node. */
+  private List<Integer> logsWhoseLeadersShareNone() {
+    List<LogInfo> logs = shop.admin.view().logs();
+    List<LogInfo> others =
+        logs.stream().filter(log -> log.leader() != logs.getFirst().leader()).toList();
+    return others.stream()
+        .flatMap(one -> others.stream().map(other -> List.of(one, other)))
+        .filter(
+            pair ->
+                logs.stream()
+                    .noneMatch(log -> pair.stream().allMatch(it -> hasVoter(log, it.leader()))))
+        .findFirst()
+        .orElseThrow()
+        .stream()
+        .map(LogInfo::id)
+        .toList();
+  }
+
+  private static boolean hasVoter(LogInfo log, int node) {
+    return log.voters().stream().anyMatch(voter -> voter.node() == node);
   }
 
   private List<SimNode> stopTheLogOf(LaneInfo lane) {
