@@ -29,3 +29,8 @@ The queues are in `net`, since the simulator computes for free and so has no tim
 - The lane and group limits are the cluster's, not each principal's. One owner can use them up.
 - An idle group still costs a visit to each of its lanes in each tick.
 - Rights are still checked after a request is decoded, though decoding is now bounded.
+
+## A mistake
+
+Throttling added a third reason not to read a socket, and we folded all three into one `setAutoRead`. But a socket that had moved to the loop counted as halted, so an I/O thread
+that resumed its paused sockets could stop that peer's for good. `NetworkTest.orderHoldsWhileConnectionsMoveToTheLoop` caught it, on a busy machine.

@@ -262,8 +262,11 @@ final class IoThread {
               });
     }
 
+    /** A halted socket may have moved to the loop, and is no longer this thread's to stop. */
     void readIfAllowed() {
-      socket.config().setAutoRead(!isPaused && !isThrottled && !isHalted);
+      if (!isHalted) {
+        socket.config().setAutoRead(!isPaused && !isThrottled);
+      }
     }
 
     private void halt() {
