@@ -107,6 +107,7 @@ With the fixes of fb9d1e1 applied to that code, 25 of the 33 pass. At fb9d1e1 it
 | --- | --- |
 | 12914, 68225, 68661 | Two nodes start unmounted, and then one is destroyed. The other fences itself after it was vouched for, and waits for the lost one |
 | 73449 | A promotion is uncommitted, a voter is destroyed, and the learner restarts as having lost data |
-| 53938, 68863 | A released sub-key never finishes its replay |
+| 53938 | A dead letter is sent into a dead connection for ever (since fixed) |
+| 68863 | Releasing 125 sub-keys at once takes just over the 60 s allowed: 124 were done |
 | 58080 | A merge across logs is retried for ever |
 | 72140 | A follower takes 4.1 MiB of an 8 MiB reserve |
