@@ -5,6 +5,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.MemberChange.Step;
@@ -186,6 +187,52 @@ class MembershipTest {
 
     cluster.node(4).replica.direct(new LogInfo(Cluster.LOG, old, old, 1_000, 1, 1), 101);
     assertThat(cluster.node(4).replica.mayBeDeleted()).isTrue();
+  }
+
+  @Test
+  void aLearnerWhoseAdditionWasTruncatedIsDeleted() {
+    beginReplacement();
+    awaitLetter(letter -> carries(letter, Step.ADD_LEARNER));
+    Replica learner = cluster.node(4).replica;
+    cluster.await("the learner has its addition", () -> learner.views().size() == 2);
+    cluster.isolate(cluster.node(4));
+    long added = learner.views().getLast().index();
+    List<ReplicaId> old = cluster.nodes.stream().limit(3).map(node -> node.id).toList();
+
+    learner.direct(new LogInfo(Cluster.LOG, old, old, 0, 1, 1), 100);
+    assertThat(learner.mayBeDeleted()).as("while the leader that added it leads").isFalse();
+
+    learner.direct(new LogInfo(Cluster.LOG, old, old, added, 2, 2), 101);
+    assertThat(learner.mayBeDeleted()).as("if the next leader has the addition").isFalse();
+
+    learner.direct(new LogInfo(Cluster.LOG, old, old, 0, 2, 2), 102);
+    assertThat(learner.mayBeDeleted()).as("if the next leader lacks it").isTrue();
+  }
+
+  /**
+   * Node 3 is gone, and only node 1 gets the promotion. It needs three votes of four, and its
+   * longer log keeps node 2 from being elected. The learner loses power as soon as it has answered.
+   */
+  @Test
+  void aLearnerThatRestartsJustAfterCatchingUpCanBeVouchedFor() {
+    beginReplacement();
+    Node learner = cluster.node(4);
+    cluster.node(3).machine.losePower();
+    awaitLetter(letter -> letter.from() == learner && acknowledgesAll(letter));
+    learner.machine.losePower();
+    cluster.lose = letter -> carries(letter, Step.PROMOTE);
+    cluster.world.runFor(SECOND);
+    cluster.heal();
+    learner.start();
+    cluster.world.runFor(SECOND);
+    learner.run(learner.replica::vouch);
+
+    cluster.write(1);
+  }
+
+  private boolean acknowledgesAll(Cluster.Letter letter) {
+    return letter.message() instanceof LogMessage.Appended appended
+        && appended.lastIndex() == letter.to().replica.report().lastIndex();
   }
 
   private void beginReplacement() {

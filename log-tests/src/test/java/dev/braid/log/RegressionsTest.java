@@ -113,4 +113,36 @@ class RegressionsTest {
       node.start();
     }
   }
+
+  @Test
+  void aNewLeaderWhoseOnlyFollowerIsFullRefusesMessagesAtOnce() {
+    Cluster cluster = new Cluster(ROOMY);
+    Node full = cluster.node(3);
+    full.replica.setReserveBytes(full.disk.freeBytes() + 1);
+    cluster.lose = letter -> letter.from() == full && letter.message() instanceof LogMessage.RequestVote;
+    cluster.node(1).machine.losePower();
+
+    cluster.await("node 2 leads", cluster.node(2)::isServing);
+
+    assertThat(cluster.node(2).replica.availableBytes()).isZero();
+  }
+
+  /** The vouch was given before anyone knew that another disk had been admitted as that node. */
+  @Test
+  void aFenceRevokesAVouchAndASecondVouchRestartsTheLog() {
+    Cluster cluster = new Cluster(ROOMY);
+    Node fenced = cluster.node(2);
+    cluster.node(3).machine.losePower();
+    fenced.machine.kill();
+    fenced.start();
+    fenced.run(fenced.replica::vouch);
+    cluster.write(1);
+
+    fenced.run(fenced.replica::distrust);
+    cluster.world.runFor(5 * SECOND);
+    assertThat(fenced.replica.report().detail()).endsWith("waits to hear from nodes [3]");
+
+    fenced.run(fenced.replica::vouch);
+    cluster.write(1);
+  }
 }

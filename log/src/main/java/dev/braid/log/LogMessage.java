@@ -25,9 +25,14 @@ public sealed interface LogMessage {
       int term, Point previous, long commitIndex, long flow, boolean gap, List<byte[]> frames)
       implements OfRaft {}
 
-  /** The entries up to {@code lastIndex} are synced. */
+  /**
+   * The entries up to {@code lastIndex} are synced.
+   *
+   * @param intact a restart would not find its disk marked as empty or damaged
+   */
   @Tag(2)
-  record Appended(int term, long lastIndex, long flow, Standing standing, DiskSpace space)
+  record Appended(
+      int term, long lastIndex, long flow, Standing standing, DiskSpace space, boolean intact)
       implements OfRaft {}
 
   /**

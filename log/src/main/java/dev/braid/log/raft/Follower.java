@@ -1,6 +1,7 @@
 package dev.braid.log.raft;
 
 import dev.braid.log.DiskSpace;
+import dev.braid.log.LogMessage;
 import dev.braid.log.Standing;
 
 /** What a leader knows of a follower. */
@@ -11,6 +12,7 @@ public final class Follower {
   long unfitAt = Long.MIN_VALUE;
   DiskSpace space = DiskSpace.UNKNOWN;
   boolean loading;
+  private boolean intact;
 
   /** The last entries that it was due were not sent, because its disk is full. */
   boolean noRoom;
@@ -19,6 +21,15 @@ public final class Follower {
   int unansweredTerm;
 
   long unansweredFlow;
+
+  void onAppended(LogMessage.Appended appended, long now) {
+    heardAt = now;
+    standing = appended.standing();
+    unfitAt = standing.fit() ? unfitAt : now;
+    space = appended.space();
+    intact = appended.intact();
+    onAnswer(appended.flow());
+  }
 
   /** A connection keeps its order, so an answer to anything later settles them too. */
   void onAnswer(long flow) {
@@ -31,6 +42,10 @@ public final class Follower {
 
   public boolean hasBeenFitSince(long nanos) {
     return standing.fit() && unfitAt < nanos;
+  }
+
+  public boolean isIntact() {
+    return intact;
   }
 
   public DiskSpace space() {

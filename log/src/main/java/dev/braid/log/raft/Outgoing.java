@@ -76,7 +76,8 @@ final class Outgoing implements Transport {
                   success.getLastLogIndex(),
                   success.getFlowControlSequenceNumber(),
                   owner.standing(),
-                  owner.space()));
+                  owner.space(),
+                  owner.isIntact()));
       case AppendEntriesFailureResponse _ when probedByGap -> onGap(to, term);
       case AppendEntriesFailureResponse failure ->
           sendOnceDurable(

@@ -50,6 +50,9 @@ public final class Raft {
 
     DiskSpace space();
 
+    /** Whether its disk is free of the marker of a loss, which a new replica starts with. */
+    boolean isIntact();
+
     /** Tells this replica's requests for votes from those that it made before a restart. */
     long nonce();
 
@@ -348,11 +351,7 @@ public final class Raft {
 
   private void onAppended(ReplicaId from, LogMessage.Appended appended) {
     if (isLeader() && appended.term() == state.term()) {
-      follower(from).heardAt = context.nanos();
-      follower(from).standing = appended.standing();
-      follower(from).space = appended.space();
-      follower(from).unfitAt = appended.standing().fit() ? follower(from).unfitAt : context.nanos();
-      follower(from).onAnswer(appended.flow());
+      follower(from).onAppended(appended, context.nanos());
     }
     if (isLeader() && wouldCommitOnAMinority()) {
       context.marks().hit("log.commit_awaits_three");

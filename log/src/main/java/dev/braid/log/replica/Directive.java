@@ -36,6 +36,19 @@ record Directive(LogInfo info, long version) {
             .noneMatch(it -> it.all().contains(replica) && it.index() >= info.membersIndex());
   }
 
+  /**
+   * Whether the entry that adds a replica can never commit. A leader reports its members only once
+   * it has committed an entry of its own term, so an entry of an earlier term that it had not
+   * applied by then has been truncated.
+   *
+   * @param lastTerm the term of the last entry in the log that has these views
+   */
+  boolean provesNeverAdded(ReplicaId replica, List<Members> views, int lastTerm) {
+    return lastTerm < info.term()
+        && views.stream()
+            .noneMatch(it -> it.all().contains(replica) && it.index() <= info.membersIndex());
+  }
+
   /** Where a log with these members should be; or nothing, if the directory is too old to say. */
   List<ReplicaId> wantedOf(List<ReplicaId> members) {
     // A directory that has yet to hear of a member would have it replaced by the one it replaced.

@@ -59,6 +59,11 @@ final class Inquiry {
     return floor != null && !last.isBehind(floor);
   }
 
+  /** Whether the next inquiry, after a restart, could be one that no vouch may end. */
+  boolean isLossMarked() {
+    return trust.isMarked();
+  }
+
   void ask(List<Members> own, List<ReplicaId> hints) {
     if (context.nanos() >= askAt) {
       askAt = context.nanos() + RETRY_NANOS;

@@ -62,7 +62,7 @@ final class Membership {
     ReplicaId learner = members.learners().getFirst();
     if (!wanted.contains(learner)) {
       change(MemberChange.Step.REMOVE, learner);
-    } else if (hasCaughtUp(learner) && canSpareAVoter(members)) {
+    } else if (isReadyToVote(learner) && canSpareAVoter(members)) {
       promoting = learner;
     }
   }
@@ -101,6 +101,14 @@ final class Membership {
                     .allMatch(
                         it -> it.equals(leaving) || it.equals(context.self()) || hasCaughtUp(it)))
         .isPresent();
+  }
+
+  /**
+   * A promotion makes the learner's vote necessary if a voter is gone. So its disk must no longer
+   * count as empty, or after a restart it would wait for that voter, and nobody could vouch for it.
+   */
+  private boolean isReadyToVote(ReplicaId learner) {
+    return hasCaughtUp(learner) && raft.follower(learner).isIntact();
   }
 
   private boolean hasCaughtUp(ReplicaId peer) {

@@ -271,6 +271,7 @@ final class OpenLog implements Raft.Owner {
         && applier.applied().term() == tail.term()
         && tail.durableIndex() >= soleCopyIndex()) {
       leadership = new Leadership(context, raft, tail);
+      leadership.reviewSpace(applier.members(), space());
       servingTerm = tail.term();
       context.marks().hit("log.elected");
       LOG.info("log {}: leading in term {}", context.log(), servingTerm);
@@ -317,6 +318,11 @@ final class OpenLog implements Raft.Owner {
   @Override
   public DiskSpace space() {
     return owner.space();
+  }
+
+  @Override
+  public boolean isIntact() {
+    return !inquiry.isLossMarked();
   }
 
   @Override

@@ -88,8 +88,8 @@ public final class Replica {
 
   /**
    * Whether the directory has dropped it, and it is no member: either its own log has no entry that
-   * makes it one, or its removal is committed. A learner may be a voter in a leader's log. A
-   * founder is dropped only once it has been removed, or its log has been founded afresh.
+   * makes it one and may commit, or its removal is committed. A learner may be a voter in a
+   * leader's log. A founder is dropped only once it has been removed, or its log founded afresh.
    */
   public boolean mayBeDeleted() {
     ReplicaId self = context.self();
@@ -98,7 +98,8 @@ public final class Replica {
     }
     List<Members> views = views();
     return views.stream().noneMatch(it -> it.index() > 0 && it.all().contains(self))
-        || directive.provesRemoved(self, views);
+        || directive.provesRemoved(self, views)
+        || directive.provesNeverAdded(self, views, open.tail.last().term());
   }
 
   /** Passes on what the node knows of itself. */
