@@ -318,3 +318,18 @@ Where the new faults hold back, because the seed would be outside the promises:
 | With one fault at a time, ordinary clocks are within 1 s, and the producer window is at least 12 s | A clock that stays wrong is a second fault, and a send that outlives the window fails as "unknown" by design |
 | `RESERVE` allows 4 MiB of an 8 MiB reserve to be used, where it first allowed 1.5 of 2 | "Give or take those in flight": a follower that was catching up took 1.7 MB. Both of bug 9's mutants are still found within 100 seeds |
 | Commands are delayed only once the faults begin, and the second topic's worker is fast once they end | Otherwise the set-up itself timed out, and a worker that took 48 ms a message needed over 60 s |
+
+## The simulated operator repeats a revoked vouch (not yet checked by a second reader)
+
+**Change.** After a node is destroyed, `Operator` vouches for the others once, as before. It now vouches a second time, 2 s later, for a node that was fenced in those 2 s, and for no other.
+No check, limit, workload or seed has changed, and the rule for when a vouch is true is the same.
+
+**The seeds.** 3 of 100,000 (12914, 68225 and 68661, at 5154804). Nodes 2 and 3 start on empty mount points. The controller's leader appends the admission of node 3's empty disk, and cannot commit it.
+Node 3 gets its volume back, and node 2 is destroyed. The operator vouches, the controller elects a leader and commits the admission, and so node 3 is fenced within 0.1 s of the vouch. It then waits for node 2.
+
+**Why the system is right to wait.** By the guarantees, a disk that has been fenced counts as rolled back, so with node 2 gone only one replica has survived, and promise 1 offers no recovery without an operator.
+The vouch was given before anyone knew of the other disk. In these seeds that disk took no part, but node 3 cannot know that: a twin that is still running may vote and acknowledge as soon as it is admitted.
+Keeping a vouch across a fence would also let `trust-disk` defeat fencing. So the vouch is revoked, the replica reports that it waits, and the runbook now says when to vouch again.
+
+**What would still fail.** A node that needs a second vouch for any other reason, or a third. All three seeds run as before up to the second vouch, and then pass every check.
+`RegressionsTest.aFenceRevokesAVouch…` holds both halves: the wait, and the recovery.

@@ -113,6 +113,13 @@ public final class SimNode {
             .anyMatch(it -> it.log() == log && it.role() == NodeReport.Role.LEADER);
   }
 
+  /** How often it has learnt that another disk was admitted in place of its own. */
+  public long timesFenced() {
+    Map<String, Long> marks = new TreeMap<>();
+    addAllMarks(marks);
+    return marks.getOrDefault("node.fenced", 0L);
+  }
+
   void addAllMarks(Map<String, Long> marks) {
     earlierMarks.forEach((mark, count) -> marks.merge(mark, count, Long::sum));
     addMarks(marks);

@@ -138,6 +138,22 @@ public final class Operator {
   }
 
   /**
+   * A vouch may let the controller commit the admission of a disk that was used before it. That
+   * fences this disk and revokes the vouch, so the runbook says to vouch again.
+   */
+  private void vouchAndRepeatIfFenced(SimNode node) {
+    long fenced = node.timesFenced();
+    vouchIfTrue(node);
+    world.after(
+        2 * SECOND,
+        () -> {
+          if (node.timesFenced() > fenced) {
+            vouchIfTrue(node);
+          }
+        });
+  }
+
+  /**
    * Waits for the answers to its commands, and does what the loss of a node asks of an operator.
    */
   void settle() {
@@ -151,7 +167,7 @@ public final class Operator {
       // A replica that restarted while another was gone waits for this.
       cluster.await("the rest are running", () -> left.stream().allMatch(SimNode::isRunning));
       world.runFor(2 * SECOND);
-      left.forEach(this::vouchIfTrue);
+      left.forEach(this::vouchAndRepeatIfFenced);
     }
     commands.awaitAnswers();
     if (lostOne) {
