@@ -176,5 +176,6 @@
 | Rewrites of several replicas at once, or a fetch of a peer's segment, filled the disk. The blocked write then held up every delete. | A review. | `TightDiskTest.replicasThatShare…`, `aFullFollowerFetches…` |
 | A connection between two nodes was replaced only after 2 s of unanswered frames, and any pause of 2 s started that count again. So a dead letter, which is retried every 3 s, was sent into a dead connection for ever. Only one pause is excused now. | The whole system, 1 of 100,000 seeds. | `DeadLetterTest.aConnectionThatDiesSilentlyBetweenTheTwoLeadersIsReplaced` |
 | A learner was promoted before it had deleted its loss marker, and lost power. With one voter gone for good, the promotion needed its vote, and nobody could vouch for it. A leader now promotes only a learner that says the marker is gone. | 1 of 100,000 swarm seeds. | `MembershipTest.aLearnerThatRestartsJustAfterCatchingUp…` |
+| A learner was promoted before it had deleted its loss marker, and lost power. With one voter gone for good, the promotion needed its vote, and nobody could vouch for it. A leader now promotes only a learner that says the marker is gone. | 1 of 100,000 swarm seeds. | `MembershipTest.aLearnerIsNotPromotedWhileItsDiskCountsAsEmpty` |
 | A new leader took messages until its first tick, even if its only follower was full. Each election could spend more of that follower's reserve: 1.2 MB in the seed. | 1 of 100,000 swarm seeds. | `RegressionsTest.aNewLeaderWhoseOnlyFollowerIsFull…` |
 | A learner whose addition was truncated waited for a removal that would never be written, and kept its node unready. A later leader's report now proves that the addition cannot commit. | Review. | `MembershipTest.aLearnerWhoseAdditionWasTruncatedIsDeleted` |

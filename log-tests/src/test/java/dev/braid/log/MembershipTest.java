@@ -210,22 +210,22 @@ class MembershipTest {
   }
 
   /**
-   * Node 3 is gone, and only node 1 gets the promotion. It needs three votes of four, and its
-   * longer log keeps node 2 from being elected. The learner loses power as soon as it has answered.
+   * Node 3 is gone, and the learner loses power before it has deleted its loss marker. If node 1
+   * restarted with a promotion, it would need the learner's vote, and would refuse node 2 its own.
    */
   @Test
-  void aLearnerThatRestartsJustAfterCatchingUpCanBeVouchedFor() {
+  void aLearnerIsNotPromotedWhileItsDiskCountsAsEmpty() {
     beginReplacement();
     Node learner = cluster.node(4);
     cluster.node(3).machine.losePower();
     awaitLetter(letter -> letter.from() == learner && acknowledgesAll(letter));
     learner.machine.losePower();
-    cluster.lose = letter -> carries(letter, Step.PROMOTE);
+    cluster.world.runFor(500 * MILLISECOND);
+    cluster.node(1).machine.kill();
+    List<Node> restarted = List.of(cluster.node(1), learner);
+    restarted.forEach(Node::start);
     cluster.world.runFor(SECOND);
-    cluster.heal();
-    learner.start();
-    cluster.world.runFor(SECOND);
-    learner.run(learner.replica::vouch);
+    restarted.forEach(node -> node.run(node.replica::vouch));
 
     cluster.write(1);
   }
