@@ -111,3 +111,6 @@ With the fixes of fb9d1e1 applied to that code, 25 of the 33 pass. At fb9d1e1 it
 | 68863 | Releasing 125 sub-keys at once takes just over the 60 s allowed: 124 were done |
 | 58080 | A merge across logs is retried for ever |
 | 72140 | A follower takes 4.1 MiB of an 8 MiB reserve |
+
+73449 and 72140 were bugs, and have their rows in [bugs.md](bugs.md). Most of what 72140 took was by design: a full follower may spend an eighth of its free space to catch up, in each of its logs.
+In 12914, 68225 and 68661 the node was right to wait, and the simulated operator now [repeats a revoked vouch](test-changes.md#the-simulated-operator-repeats-a-revoked-vouch-not-yet-checked-by-a-second-reader).

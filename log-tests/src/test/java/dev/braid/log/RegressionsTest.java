@@ -119,7 +119,8 @@ class RegressionsTest {
     Cluster cluster = new Cluster(ROOMY);
     Node full = cluster.node(3);
     full.replica.setReserveBytes(full.disk.freeBytes() + 1);
-    cluster.lose = letter -> letter.from() == full && letter.message() instanceof LogMessage.RequestVote;
+    cluster.lose =
+        letter -> letter.from() == full && letter.message() instanceof LogMessage.RequestVote;
     cluster.node(1).machine.losePower();
 
     cluster.await("node 2 leads", cluster.node(2)::isServing);
