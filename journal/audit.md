@@ -20,7 +20,7 @@ an eighth [after the fix for second sales](#after-the-fix-for-second-sales), and
 | 2, `UNKNOWN` | A sub-key is delivered in one producer's send order, failed sends included | `SEND_ORDER` |
 | 2 | It is delivered in acknowledgement order, across producers; so too in a group that is not strict | `ACKNOWLEDGEMENT_ORDER` |
 | 2, `Producer` | No gaps: if a send fails, so do those queued behind it | `NO_GAPS` |
-| design | A range changes hands only once it is returned, or its lease has run out | `ONE_WORKER_AT_A_TIME` |
+| design | A range changes hands only once it is returned, or its lease has run out | `ONE_CALL_AT_A_TIME` |
 | 3 | All ancestors' messages come before a child's, across a group's workers | `PARENTS_FIRST` |
 | 4 | A retry never stores a second copy | `STORED_ONCE` |
 | 4, `Producer` | Every delivery has the ID given at the send: the producer's, and its count from 0 | `SAME_ID` |
@@ -52,7 +52,7 @@ Their seven promises are those above. These are their further claims.
 | 2 | Order is that of first deliveries, across a worker's crash | Yes, by the rules of order |
 | 2 | After a crash, slices replay in order from their committed progress | No: only that replays are intact, and never overlap |
 | 2 | A failed send fails all that producer's unanswered sends to the lane | In part: `NO_GAPS` looks within one sub-key |
-| 2 | A worker checks its 2 s lease before each call | In part: `ONE_WORKER_AT_A_TIME`, with workers that crash or lose a leader, but never freeze |
+| 2 | A worker checks its 2 s lease before each call | In part: `ONE_CALL_AT_A_TIME`, with workers that crash or lose a leader, but never freeze |
 | 2 | One sub-key is never split | Yes: `OWNED` |
 | 2 | Nothing comes for about 3 s after a seek or a re-creation; a handler that throws is offered the message for ever | No |
 | 3 | A group that is not strict keeps promise 2 | Yes |
@@ -135,11 +135,38 @@ Listed at 04ae3f0. The seven promises, the driver and the checker are still unch
 | architecture | A late log sheds lanes only to logs that are keeping up | Not checked: the load is too light to aim at it |
 | scale | With 300 nodes, every write is saved 1.1 s after a zone is lost | Not checked: it is a figure from the simulator |
 
+### What the production round added
+
+Listed at a575283, from the design's nine promises and `docs/guarantees.md`. **The driver and the checker were extended**, for the first time: see [how it is judged](#how-it-is-judged).
+
+| where | claim | does the record judge it? |
+| --- | --- | --- |
+| 2 | No sub-key is in two handler calls at once, unless a worker has failed; nor when a worker leaves, or its slice's leader changes | Yes: `ONE_CALL_AT_A_TIME`, with batches, concurrent calls, calls of 3 s, and workers that crash or close. No worker is frozen or cut off from every node |
+| 2 | A batch holds a sub-key's messages in order; after a crash, slices replay in order | Yes: `REPLAY_ORDER`. Not that a replay starts at the committed progress, which a client cannot see |
+| 2 | A handler that throws is offered the message again, and its sub-key waits; a failed batch is bisected | Yes, for messages that fail once: only a call that returned counts as a delivery. Not that other sub-keys go on |
+| 2 | A failed send pauses its sub-key until `resume` | Yes: `PAUSED_AFTER_FAILURE`. Not the other way out, which is to resend the failed messages |
+| 3 | Ancestors are handled first, also by batch and concurrent handlers | Yes: `PARENTS_FIRST` now requires that the ancestors' calls have **ended** |
+| 1 | No wall clock deletes anything; a clock that jumps harms nothing | In part: two running clocks jump by an hour, which is far less than the retention |
+| 1 | A replacement loses nothing | Yes, for one destroyed machine, with no second fault during it |
+| 1 | One disk acts as a node; a log never reopens from one copy; read errors; full disks; quotas; a limit on lag; deletes; seeks | No |
+| 2 | `handlerTimeout`; asynchronous handlers; the wait after a seek | No |
+| 4 | Cloned producers; commands run at most once; the bound on remembered producers | No |
+| 5 | It covers a leader that clients cannot reach, and a cut link between nodes | In part: `BRIEF`, when a node is cut off one way or both. No single link is cut, and no node is cut from clients alone |
+| 7 | A merge across logs freezes its parents, and is committed or called off | By its effect: `OWNED`, `LINEAGE` and `BRIEF`. No fault is aimed at one |
+| **8** | Nothing grows with age; disk use follows retention | **No, none of it.** A run lasts five minutes, trims nothing, and records no heap, file or checkpoint |
+| **9** | No client, topic or group can stop a node or harm another | **Almost none of it.** There is one topic, no TLS and no hostile client. Three groups crash, throw or stall beside the two that `QUIET` times. `docs/guarantees.md` has no section for this promise |
+| exceptions | Skipping, dead letters and their release | No |
+
 ## How it is judged
 
 Eight producers (two give up after 700 ms, and one relays) send 1,000 messages a second for 500 quiet merchants, and 2,500 more for a hot
 one in 6 s of every 17. Three groups of ten 1 ms workers read them: one strict, one not, and one whose workers crash every 7 s.
 At the end every lane is read whole. All clients share one clock.
+
+From run 40 there is more. A ninth producer sends 100 a second, gives up after 700 ms, and never resumes a failed sub-key. Two more strict groups have three workers each: one takes batches,
+four calls at a time, and loses a worker to a crash every 7 s; the other makes 32 calls at a time, and closes a worker every 7 s. In both, one message in 1,009 fails once, and one in 20,011 takes 3 s, which is
+longer than a lease. Only such a slow call may be overlapped, by another worker, and only if its own was crashed or a node failed meanwhile. The last fault, a frozen node, is new too.
+So times are not strictly comparable with earlier runs'. `CheckerTest` shows that each new rule catches a doctored history, and that each excuse is no wider than this.
 
 Promise 6 is held to **each second's** p99, after 5 s of warm-up. A key is excused only if the failed node led its lane or a recent
 parent, and until 5 s after that node was last seen leading during the fault. While two or more nodes are failing, and for 10 s after,

@@ -24,6 +24,7 @@ public final class Checker {
     summarize(facts, verdict);
     new Storage(facts, verdict).check();
     new Ordering(facts, verdict).check();
+    new Calls(facts, verdict).check();
     new Ownership(facts, verdict).check();
     new Timing(facts, verdict, timed).check();
     history.all(Trouble.class).forEach(it -> verdict.require(Rule.RECOVERS, false, it::what));
@@ -36,7 +37,7 @@ public final class Checker {
     Map<Seal.Kind, Long> seals =
         facts.history().all(Sealed.class).stream()
             .collect(groupingBy(it -> it.seal().kind(), TreeMap::new, counting()));
-    int calls = facts.history().all(Handled.class).size();
+    long calls = facts.history().all(Handled.class).stream().filter(it -> !it.threw()).count();
     int firsts = facts.firsts().values().stream().mapToInt(Map::size).sum();
     verdict.note(
         "sends %s, stored %d, deliveries %d and %d again, seals %s"

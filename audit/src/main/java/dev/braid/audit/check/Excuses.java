@@ -25,7 +25,7 @@ final class Excuses {
   static final long LEAD = SECOND;
 
   /** How long after a majority's return the times are judged again. No document gives one. */
-  private static final long RECOVERY = 10 * SECOND;
+  static final long RECOVERY = 10 * SECOND;
 
   private record Spell(int log, long from, long until) {}
 

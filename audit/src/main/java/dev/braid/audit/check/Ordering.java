@@ -3,9 +3,10 @@ package dev.braid.audit.check;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.braid.audit.history.Event.Answer;
+import dev.braid.audit.history.Event.Copy;
+import dev.braid.audit.history.Event.Group;
 import dev.braid.audit.history.Event.Handled;
 import dev.braid.audit.history.Event.Sent;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,30 +16,20 @@ import java.util.function.BinaryOperator;
 
 /** Promises 2 and 3. */
 record Ordering(Facts facts, Verdict verdict) {
-  private static final Comparator<Handled> BY_TIME = Comparator.comparingLong(Handled::began);
+  private static final Comparator<Handled> BY_END = Comparator.comparingLong(Handled::ended);
 
   void check() {
     for (List<Sent> order :
-        facts.sent().values().stream().collect(groupingBy(Ordering::orderOf)).values()) {
+        facts.sent().values().stream().collect(groupingBy(Facts::orderOf)).values()) {
       for (int later = 1; later < order.size(); later++) {
         for (Sent earlier : order.subList(0, later)) {
           checkPair(earlier, order.get(later));
         }
       }
     }
-    facts.history().all(Handled.class).stream()
-        .filter(it -> facts.sent().containsKey(it.copy().serial()))
-        .sorted(BY_TIME)
-        .collect(groupingBy(it -> it.group() + orderOf(facts.sent().get(it.copy().serial()))))
-        .values()
-        .forEach(this::checkTurns);
-    facts.firsts().entrySet().stream()
-        .filter(group -> group.getKey().strict())
-        .forEach(group -> checkParentsFirst(group.getValue().values()));
-  }
-
-  private static String orderOf(Sent sent) {
-    return "/" + sent.key() + "/" + sent.subKey();
+    facts.firsts().keySet().stream()
+        .filter(Group::strict)
+        .forEach(group -> checkParentsFirst(facts.deliveriesTo(group)));
   }
 
   private void checkPair(Sent earlier, Sent later) {
@@ -50,6 +41,12 @@ record Ordering(Facts facts, Verdict verdict) {
             Rule.NO_GAPS,
             facts.stored().containsKey(earlier.serial()),
             () -> later + " was stored without " + earlier);
+      }
+      if (earlier.answer() != Answer.SAVED && earlier.answered() < later.called()) {
+        verdict.require(
+            Rule.PAUSED_AFTER_FAILURE,
+            !facts.stored().containsKey(later.serial()) || facts.isResumedBetween(earlier, later),
+            () -> later + " was admitted after " + earlier);
       }
     } else if (earlier.answer() == Answer.SAVED && earlier.answered() <= later.called()) {
       checkDelivered(Rule.ACKNOWLEDGEMENT_ORDER, earlier, later);
@@ -66,28 +63,22 @@ record Ordering(Facts facts, Verdict verdict) {
     }
   }
 
-  private void checkTurns(List<Handled> calls) {
-    for (int i = 1; i < calls.size(); i++) {
-      Handled first = calls.get(i - 1);
-      Handled second = calls.get(i);
-      verdict.require(
-          Rule.ONE_WORKER_AT_A_TIME,
-          first.ended() <= second.began(),
-          () -> second + " during " + first);
-    }
-  }
-
-  private void checkParentsFirst(Collection<Handled> firsts) {
+  /** No call gets a child's message until a call has succeeded with each of its ancestors'. */
+  private void checkParentsFirst(List<Handled> deliveries) {
+    Map<Copy, Handled> done = new HashMap<>();
+    deliveries.stream()
+        .filter(it -> !it.threw())
+        .forEach(it -> done.merge(it.copy(), it, BinaryOperator.minBy(BY_END)));
     Map<Long, Handled> lastOfLane = new HashMap<>();
-    firsts.forEach(it -> lastOfLane.merge(it.copy().lane(), it, BinaryOperator.maxBy(BY_TIME)));
+    done.forEach((copy, it) -> lastOfLane.merge(copy.lane(), it, BinaryOperator.maxBy(BY_END)));
     Map<Long, Optional<Handled>> known = new HashMap<>();
-    for (Handled child : firsts) {
+    for (Handled child : deliveries) {
       lastOfAncestors(child.copy().lane(), lastOfLane, known)
           .ifPresent(
               last ->
                   verdict.require(
                       Rule.PARENTS_FIRST,
-                      last.began() < child.began(),
+                      last.ended() < child.call(),
                       () -> child + " before its ancestor's " + last));
     }
   }
@@ -103,7 +94,7 @@ record Ordering(Facts facts, Verdict verdict) {
                     Optional.ofNullable(lastOfLane.get(parent)).ifPresent(out);
                     lastOfAncestors(parent, lastOfLane, known).ifPresent(out);
                   })
-              .max(BY_TIME));
+              .max(BY_END));
     }
     return known.get(lane);
   }

@@ -2,6 +2,7 @@ package dev.braid.audit.drive;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.braid.audit.drive.Ledger.Style;
 import dev.braid.audit.history.Event.Group;
 import dev.braid.audit.history.History;
 import dev.braid.client.Braid;
@@ -12,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 
 /** Puts load on a cluster, and records what its clients see. Someone else causes the faults. */
@@ -30,18 +32,26 @@ public final class Driver {
     try (Braid braid = Braid.builder().seeds(seeds).threads(4).build();
         Braid hasty = Braid.builder().seeds(seeds).timeout(LOOK_TIMEOUT).build()) {
       braid.admin().createTopic(topic, STARTING_LANES, TopicSettings.DEFAULT);
-      Ledger crashing = new Ledger(braid, topic, new Group("crashing", true, false), history);
+      BiFunction<Group, Style, Ledger> start =
+          (group, style) -> new Ledger(braid, topic, group, style, history);
+      Ledger crashing = start.apply(new Group("crashing", true, false), Style.SERIAL);
+      Ledger batches = start.apply(new Group("batches", true, false), Style.BATCHES);
+      Ledger concurrent = start.apply(new Group("concurrent", true, false), Style.CONCURRENT);
       List<Ledger> ledgers =
           List.of(
               crashing,
-              new Ledger(braid, topic, new Group("strict", true, true), history),
-              new Ledger(braid, topic, new Group("loose", false, true), history));
+              batches,
+              concurrent,
+              start.apply(new Group("strict", true, true), Style.SERIAL),
+              start.apply(new Group("loose", false, true), Style.SERIAL));
       Watcher watcher = new Watcher(hasty.admin(), topic, history);
       Shop shop = new Shop(braid, topic, history);
       System.out.println("trading");
-      try (ScheduledExecutorService chores = Executors.newScheduledThreadPool(2)) {
+      try (ScheduledExecutorService chores = Executors.newScheduledThreadPool(4)) {
         every(chores, LOOK_EVERY_MILLIS, watcher::look);
         every(chores, CRASH_EVERY_MILLIS, crashing::crashOne);
+        every(chores, CRASH_EVERY_MILLIS, batches::crashOne);
+        every(chores, CRASH_EVERY_MILLIS, concurrent::closeOne);
         shop.trade(seconds, goOn);
         shop.close();
       }

@@ -5,6 +5,7 @@ import static dev.braid.audit.history.History.SECOND;
 
 import dev.braid.audit.history.Event.Answer;
 import dev.braid.audit.history.Event.Hiccup;
+import dev.braid.audit.history.Event.Resumed;
 import dev.braid.audit.history.Event.Sent;
 import dev.braid.audit.history.History;
 import dev.braid.client.Braid;
@@ -30,6 +31,11 @@ import java.util.stream.IntStream;
  */
 final class Shop {
   private static final int PRODUCERS = 8;
+
+  /** One more producer, with orders of its own. It never resumes a sub-key that has failed. */
+  private static final int NEVER_RESUMES = PRODUCERS;
+
+  private static final int NEVER_RESUMED_PER_SECOND = 100;
   private static final int QUIET_MERCHANTS = 500;
   private static final int HOT_MERCHANTS = 3;
   private static final int QUIET_PER_SECOND = 1_000;
@@ -45,10 +51,11 @@ final class Shop {
 
   private final History history;
   private final List<Producer> producers;
-  private final long[] counters = new long[PRODUCERS];
+  private final long[] counters = new long[PRODUCERS + 1];
   private final SplittableRandom random = new SplittableRandom(1);
   private final Order[] quietOrders = new Order[OPEN_ORDERS];
   private final Order[] hotOrders = new Order[OPEN_ORDERS];
+  private final Order[] neverResumedOrders = new Order[OPEN_ORDERS];
   private final Map<Long, Sent> unanswered = new ConcurrentHashMap<>();
   private long serial;
 
@@ -68,13 +75,15 @@ final class Shop {
   Shop(Braid braid, String topic, History history) {
     this.history = history;
     this.producers =
-        IntStream.range(0, PRODUCERS).mapToObj(i -> braid.producer(topic, options(i))).toList();
+        IntStream.rangeClosed(0, NEVER_RESUMES)
+            .mapToObj(i -> braid.producer(topic, options(i)))
+            .toList();
     producers.forEach(producer -> producer.ready().join());
   }
 
   private static ProducerOptions options(int producer) {
     return switch (producer) {
-      case 0, 1 -> ProducerOptions.DEFAULT.withDeadline(IMPATIENCE);
+      case 0, 1, NEVER_RESUMES -> ProducerOptions.DEFAULT.withDeadline(IMPATIENCE);
       case 2 -> ProducerOptions.DEFAULT.withDirectConnections(2);
       default -> ProducerOptions.DEFAULT;
     };
@@ -90,11 +99,23 @@ final class Shop {
         history.add(new Hiccup(before, History.now()));
       }
       for (long i = due(QUIET_PER_SECOND, tick); i > 0; i--) {
-        send(pick(quietOrders, "quiet-" + random.nextInt(QUIET_MERCHANTS)), false);
+        send(
+            pick(quietOrders, "quiet-" + random.nextInt(QUIET_MERCHANTS)),
+            random.nextInt(PRODUCERS),
+            false);
+      }
+      for (long i = due(NEVER_RESUMED_PER_SECOND, tick); i > 0; i--) {
+        send(
+            pick(neverResumedOrders, "quiet-" + random.nextInt(QUIET_MERCHANTS)),
+            NEVER_RESUMES,
+            false);
       }
       if (tick % SALE_EVERY >= SALE_EVERY - SALE) {
         for (long i = due(SALE_PER_SECOND, tick); i > 0; i--) {
-          send(pick(hotOrders, "hot-" + tick / SALE_EVERY % HOT_MERCHANTS), true);
+          send(
+              pick(hotOrders, "hot-" + tick / SALE_EVERY % HOT_MERCHANTS),
+              random.nextInt(PRODUCERS),
+              true);
         }
       }
     }
@@ -112,10 +133,9 @@ final class Shop {
     return orders[slot];
   }
 
-  private void send(Order order, boolean hot) {
-    int another = random.nextInt(PRODUCERS);
+  private void send(Order order, int producerIfIdle, boolean hot) {
     if (order.inFlight.getAndIncrement() == 0) {
-      order.producer = another;
+      order.producer = producerIfIdle;
     }
     order.events++;
     Producer producer = producers.get(order.producer);
@@ -134,7 +154,8 @@ final class Shop {
         future.whenComplete(
             (savedAs, error) -> {
               settle(sent, answerOf(id, savedAs, error));
-              if (error != null) {
+              if (error != null && order.producer != NEVER_RESUMES) {
+                history.add(new Resumed(producer.id(), order.key, order.subKey, History.now()));
                 producer.resume(order.key, order.subKey);
               }
               order.inFlight.decrementAndGet();

@@ -43,13 +43,27 @@ public sealed interface Event {
   /** A message as it came back. Its serial is -1 if its keys or value were not as sent. */
   record Copy(long serial, MessageId id, long lane, long offset) {}
 
-  /** One call of a handler. */
-  record Handled(String group, long worker, Copy copy, long began, long ended) implements Event {}
+  /**
+   * One message in one call of a handler.
+   *
+   * @param call when the call began, which also identifies it
+   * @param began when the call reached this message, which orders the messages of a batch
+   * @param ended when the call ended
+   */
+  record Handled(
+      String group, long worker, Copy copy, long call, long began, long ended, boolean threw)
+      implements Event {}
+
+  /** The driver is about to abort a worker. Its calls may run on. */
+  record Crashed(String group, long worker, long at) implements Event {}
+
+  /** The driver is about to accept a gap, by {@code Producer.resume}. */
+  record Resumed(long producer, String key, String subKey, long at) implements Event {}
 
   /** A message that was found by reading its lane, after the last fault. */
   record Stored(Copy copy) implements Event {}
 
-  /** A group that read the topic. It is {@code timed} unless the driver crashed its workers. */
+  /** A group that read the topic. It is {@code timed} unless the driver disturbed its workers. */
   record Group(String name, boolean strict, boolean timed) implements Event {}
 
   /** The first sight of a lane, or of another description under the same ID. */

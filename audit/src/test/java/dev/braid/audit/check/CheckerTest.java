@@ -8,11 +8,13 @@ import dev.braid.audit.history.Event;
 import dev.braid.audit.history.Event.Answer;
 import dev.braid.audit.history.Event.Born;
 import dev.braid.audit.history.Event.Copy;
+import dev.braid.audit.history.Event.Crashed;
 import dev.braid.audit.history.Event.Fault;
 import dev.braid.audit.history.Event.Group;
 import dev.braid.audit.history.Event.Handled;
 import dev.braid.audit.history.Event.Led;
 import dev.braid.audit.history.Event.Owners;
+import dev.braid.audit.history.Event.Resumed;
 import dev.braid.audit.history.Event.Sealed;
 import dev.braid.audit.history.Event.Sent;
 import dev.braid.audit.history.Event.Stored;
@@ -35,6 +37,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A small, true history passes. For every rule, a doctored copy of it breaks that rule. */
 class CheckerTest {
   private static final long T = 100 * SECOND;
+  private static final long LATER = T + SECOND;
   private static final LaneInfo ROOT = lane(10_001, Range.ALL, 0);
   private static final LaneInfo LEFT = lane(20_001, Range.ALL.part(0, 2), 1, ROOT.id());
   private static final LaneInfo RIGHT = lane(30_002, Range.ALL.part(1, 2), 1, ROOT.id());
@@ -91,6 +94,69 @@ class CheckerTest {
     assertThat(broken()).containsExactly(Rule.LINEAGE);
   }
 
+  @Test
+  void aBatchMayHoldASubKeysMessagesOnlyInOrder() {
+    call(2, LATER, LATER + 10, false, first, pipelined, handedOn);
+    assertThat(broken()).isEmpty();
+    call(2, LATER + 20, LATER + 30, false, pipelined, first);
+    assertThat(broken()).containsExactly(Rule.REPLAY_ORDER);
+  }
+
+  @Test
+  void aCallThatThrewHasDeliveredNothing() {
+    events.remove(first.handled());
+    call(1, T + 1, T + 2, true, first);
+    assertThat(broken()).contains(Rule.STORED_IS_DELIVERED);
+    call(1, LATER, LATER + 10, false, first);
+    assertThat(broken()).contains(Rule.SEND_ORDER);
+  }
+
+  @Test
+  void aChildMayNotBeginWhileItsAncestorsLastCallRuns() {
+    events.remove(handedOn.handled());
+    call(2, handedOn.handled().began(), LATER, false, handedOn);
+    assertThat(broken()).containsExactly(Rule.PARENTS_FIRST);
+  }
+
+  @Test
+  void aSlowCallMayBeOverlappedOnlyIfItsOwnWorkerCrashed() {
+    overlapASlowCallOfWorker1(2);
+    events.add(new Crashed("g", 2, LATER));
+    assertThat(broken()).containsExactly(Rule.ONE_CALL_AT_A_TIME);
+    events.add(new Crashed("g", 1, LATER));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void aSlowCallMayBeOverlappedOnlyIfANodeFailedDuringIt() {
+    overlapASlowCallOfWorker1(2);
+    events.add(new Fault(0, SECOND, "partition", List.of(2)));
+    assertThat(broken()).containsExactly(Rule.ONE_CALL_AT_A_TIME);
+    events.add(new Fault(LATER, LATER + 5 * SECOND, "partition", List.of(2)));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void nothingExcusesAWorkerThatOverlapsItself() {
+    overlapASlowCallOfWorker1(1);
+    events.add(new Fault(LATER, LATER + 5 * SECOND, "partition", List.of(2)));
+    assertThat(broken()).containsExactly(Rule.ONE_CALL_AT_A_TIME);
+  }
+
+  @Test
+  void onlyItsOwnProducerResumesASubKey() {
+    doctor(Rule.PAUSED_AFTER_FAILURE);
+    events.add(new Resumed(2, "k", "a", pipelined.sent().called()));
+    assertThat(broken()).containsExactly(Rule.PAUSED_AFTER_FAILURE);
+    events.add(new Resumed(1, "k", "a", pipelined.sent().called()));
+    assertThat(broken()).isEmpty();
+  }
+
+  private void overlapASlowCallOfWorker1(long by) {
+    call(1, LATER, LATER + 3 * SECOND, false, first);
+    call(by, LATER + 2 * SECOND, LATER + 2 * SECOND + 10, false, first);
+  }
+
   private void doctor(Rule rule) {
     switch (rule) {
       case ACKNOWLEDGED_IS_STORED, DELIVERED_IS_STORED -> events.remove(warmUp.stored());
@@ -103,11 +169,15 @@ class CheckerTest {
         events.removeAll(List.of(first.stored(), first.handled()));
         answer(first, Answer.UNKNOWN, first.sent().answered());
       }
-      case ONE_WORKER_AT_A_TIME -> handleAt(pipelined, first.handled().began() + 1);
+      case PAUSED_AFTER_FAILURE -> answer(first, Answer.UNKNOWN, pipelined.sent().called() - 1);
+      case REPLAY_ORDER -> {
+        call(2, LATER, LATER + 10, false, first);
+        call(2, LATER + 20, LATER + 30, false, handedOn);
+      }
+      case ONE_CALL_AT_A_TIME -> handleAt(pipelined, first.handled().began() + 1);
       case PARENTS_FIRST -> handleAt(handedOn, grandchild.handled().ended() + 1);
       case STORED_ONCE -> events.add(new Stored(new Copy(1, first.sent().id(), MERGED.id(), 9)));
-      case SAME_ID ->
-          events.add(new Handled("g", 1, new Copy(1, new MessageId(9, 9), ROOT.id(), 1), 0, 0));
+      case SAME_ID -> events.add(handled(1, new Copy(1, new MessageId(9, 9), ROOT.id(), 1), 0));
       case ANSWERED -> answer(handedOn, Answer.NONE, T + SECOND);
       case NOT_WRITTEN_IS_TRUE -> answer(handedOn, Answer.NOT_WRITTEN, T + SECOND);
       case BRIEF -> answer(grandchild, Answer.SAVED, T + 6 * SECOND);
@@ -126,14 +196,26 @@ class CheckerTest {
         new Life(
             new Sent(serial, id, "k", subKey, false, at, at + 1, at + MILLISECOND, Answer.SAVED),
             new Stored(copy),
-            new Handled("g", 1, copy, at + MILLISECOND, at + MILLISECOND + 10));
+            handled(1, copy, at + MILLISECOND));
     events.addAll(List.of(life.sent(), life.stored(), life.handled()));
     return life;
   }
 
   private void handleAt(Life life, long began) {
     events.remove(life.handled());
-    events.add(new Handled("g", 2, life.handled().copy(), began, began + 10));
+    events.add(handled(2, life.handled().copy(), began));
+  }
+
+  private static Handled handled(long worker, Copy copy, long began) {
+    return new Handled("g", worker, copy, began, began, began + 10, false);
+  }
+
+  /** Adds one more call, with these messages in its batch. */
+  private void call(long worker, long began, long ended, boolean threw, Life... batch) {
+    for (int i = 0; i < batch.length; i++) {
+      Copy copy = batch[i].handled().copy();
+      events.add(new Handled("g", worker, copy, began, began + i, ended, threw));
+    }
   }
 
   private void answer(Life life, Answer answer, long at) {
