@@ -5,7 +5,8 @@ code and tests, and the bench's checker, were not read. (The client's public pac
 There was no README or `docs/guarantees.md` yet. A second outsider listed what they add, and made [the second check](#the-second-check).
 A third did the same after the next round of work: [the last check](#the-last-check). A fourth repeated it [after the crash's fix](#after-the-crashs-fix),
 a fifth [after the third round](#after-the-third-round), a sixth [after its last two fixes](#after-the-last-two-fixes), a seventh [after the fourth round](#after-the-fourth-round),
-an eighth [after the fix for second sales](#after-the-fix-for-second-sales), and a ninth [after the fifth round](#after-the-fifth-round).
+an eighth [after the fix for second sales](#after-the-fix-for-second-sales), a ninth [after the fifth round](#after-the-fifth-round),
+and a tenth, who extended it, [after the production round](#after-the-production-round).
 
 `audit/run` repeats it on one machine. [Its README](../audit/README.md) has the plan of faults for several.
 
@@ -218,6 +219,10 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 37 | 04ae3f0, **with no fsync** | as 9 | 75,000 | Failed, as it should: 31,879 of 59,886 lost |
 | 38 | 04ae3f0 | as 29 | 185,000 | **Passed**, `QUIET` too: 27 ms at worst in 99 s. No send failed |
 | 39 | 04ae3f0 | as 2, at the lowest priority and a load of about 25 | 277,500 | safe |
+| 40 | a575283 | as 4, with the extended load, and a frozen node at the end | | **No verdict.** Another job was started on its machines by mistake, and released them before the driver had ended |
+| 41 | 0d315de | as 40 | 548,000 | Safe; worst write in a single fault 1.3 s. **Failed** `QUIET` in 20 of 233 s |
+| 42 | 0d315de, **with two bugs planted in the client** | three machines: one node frozen for 3 s | 79,500 | Failed, as it should: `ONE_CALL_AT_A_TIME` 16 times, and `PAUSED_AFTER_FAILURE` 157 |
+| 43 | 0d315de, **with no fsync** | as 9 | 79,500 | Failed, as it should: 32,733 of 62,029 lost |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -431,6 +436,31 @@ The cluster ended healthy, on three nodes, whose logs show no crash.
 - On a busy machine the warm-up waits up to 20 s for a spare core, and so does the hand-back: it came up to 30 s after a start in `faults-at-splits`.
 - Run 39's times are not judged, since its machine was overloaded, and every second was bad. When node 3 was killed, node 4 won both its logs 6 s after its own restart, and they fell over 10 s behind.
   Some of those writes then waited through the killing of all nodes, for 22 s in all.
+
+### After the production round
+
+A tenth outsider extended the audit, tried it once on a single node with no fault, and made the runs from 40 on, once each. The faults' marks were written afterwards, from the times at which they were caused.
+The client's `Scheduler` was read only after run 41, to plant run 42's bugs.
+
+**In run 41, promises 1 to 5 and 7 held, as far as [the record judges them](#what-the-production-round-added). Promise 6 did not**: 20 bad seconds, and 987 ms at worst, against 21 and 76 ms in run 36.
+It says nothing of promise 8, and next to nothing of 9.
+
+All 541,791 acknowledged messages were stored once and delivered in order to five groups, through 16 splits, 12 moves and 37 merges. None of the 5,380 that were "not written" was stored.
+Batches reached 500 messages, and 4,240 deliveries were replays. Calls of a sub-key overlapped 50 times, each with a 3 s call of a worker that had been crashed; none needed a node's failure as its excuse.
+The cluster ended healthy, and no node logged an error. With several nodes failing at once, writes waited up to 7.1 s.
+
+| bad seconds of run 41 | worst p99 | what happened |
+| --- | --- | --- |
+| 50, 51 | 987 ms | **Finding 3 is probably back.** As node 3 was cut off from its peers, one direct producer, and no other, waited 1.1 s on the log that node 2 led. Node 2's own partition had healed 6 s before, so it may still have been relaying through node 3 |
+| 52, 55 | 70 ms | Node 3 was still cut off, and all producers were slow on the logs that had lost it as a follower |
+| 46, 47, 135, 136, 269, 270 | 201 ms | All producers were slow on every log, in a sale. The driver itself was held up for 59 to 104 ms in each pair, so its machine may be the cause |
+| 215, 216, 218 to 220 | 97 ms | A sale, just after node 4 was destroyed. Nearly all the late messages were on logs that had only two replicas left |
+| 100, 111, 125, 203, 258 | 96 ms | Stalls of 0.05 to 0.6 s on one to three logs. Not traced |
+
+The machines had 3 to 8% of their CPU stolen, and no older code ran beside this, so it does not show whether the code or the machines made the difference.
+
+Run 42 shows that the new rules catch real bugs. In its client, a slice was returned while a call still had its messages (`HeldSlice.isInUse`), and a failed send paused nothing (`PausedSubKeys.isPaused`).
+No other rule noticed either. `REPLAY_ORDER` has caught only doctored histories.
 
 ### Where the audit itself was wrong
 
