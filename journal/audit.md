@@ -155,7 +155,7 @@ Listed at a575283, from the design's nine promises and `docs/guarantees.md`. **T
 | 5 | It covers a leader that clients cannot reach, and a cut link between nodes | In part: `BRIEF`, when a node is cut off one way or both. No single link is cut, and no node is cut from clients alone |
 | 7 | A merge across logs freezes its parents, and is committed or called off | By its effect: `OWNED`, `LINEAGE` and `BRIEF`. No fault is aimed at one |
 | **8** | Nothing grows with age; disk use follows retention | **No, none of it.** A run lasts five minutes, trims nothing, and records no heap, file or checkpoint |
-| **9** | No client, topic or group can stop a node or harm another | **Almost none of it.** There is one topic, no TLS and no hostile client. Three groups crash, throw or stall beside the two that `QUIET` times. `docs/guarantees.md` has no section for this promise |
+| **9** | No client, topic or group can stop a node or harm another | **Almost none of it.** There is one topic, no TLS and no hostile client. Three groups crash, throw or stall beside the two that `QUIET` times. `docs/guarantees.md` says that this promise is not yet kept in full |
 | exceptions | Skipping, dead letters and their release | No |
 
 ## How it is judged

@@ -319,6 +319,17 @@ Where the new faults hold back, because the seed would be outside the promises:
 | `RESERVE` allows 4 MiB of an 8 MiB reserve to be used, where it first allowed 1.5 of 2 | "Give or take those in flight": a follower that was catching up took 1.7 MB. Both of bug 9's mutants are still found within 100 seeds |
 | Commands are delayed only once the faults begin, and the second topic's worker is fast once they end | Otherwise the set-up itself timed out, and a worker that took 48 ms a message needed over 60 s |
 
+## The audit was extended (by its tenth outsider; no second reader yet)
+
+It was changed before any of its runs, and not between them. [audit.md](audit.md#how-it-is-judged) has the new load.
+
+| Change | Strictness |
+| --- | --- |
+| Two more groups, one more producer, and a frozen node after the old faults | More load. The old rates, faults, limits and seed are the same, but the new producer draws from that seed, so the keys differ |
+| `ONE_WORKER_AT_A_TIME` is `ONE_CALL_AT_A_TIME`. It compares a call with every running one, and excuses a call of over 2 s whose worker may have failed | The excuse is promise 2's own. It is for the new slow calls; the old groups' take 1 ms |
+| `PARENTS_FIRST` compares the end of an ancestor's call, not its start, with every call of a child | Stricter |
+| The driver resumes a failed sub-key (30ba164, by the producer's author) | Read by this outsider: as strict. The new producer covers the pause itself |
+
 ## The simulated operator repeats a revoked vouch (not yet checked by a second reader)
 
 **Change.** After a node is destroyed, `Operator` vouches for the others once, as before. It now vouches a second time, 2 s later, for a node that was fenced in those 2 s, and for no other.
