@@ -54,7 +54,7 @@ class ProducerOutageTest {
     var saved = new WeakReference<>(send(WORKING_KEY, 0));
     runTasks();
     byte[] record = Records.encode(new MessageId(producer.id(), 1), message(WORKING_KEY, 0));
-    answer(new Reply.Saved(WORKING_LANE, 1, Records.digest(0, record, 0, record.length)));
+    answer(new Reply.Saved(WORKING_LANE, 1, Records.digest(0, record, 0, record.length), false));
 
     System.gc();
     assertThat(saved.get()).isNull();

@@ -77,6 +77,7 @@ public final class Intake {
   private final Redirects redirects;
   private final TopicQuotas quotas;
   private final Map<Long, Queue> queues = new LinkedHashMap<>();
+  private final AppendRate rate;
   private final Marks.Durations saves;
   private final Marks.Tally savedBytes;
   private long heldBytes;
@@ -86,6 +87,7 @@ public final class Intake {
     this.meters = meters;
     this.planner = planner;
     this.leaderHint = leaderHint;
+    this.rate = new AppendRate(term.tuning());
     this.redirects = new Redirects(term);
     this.quotas = new TopicQuotas(term);
     this.saves = term.node().marks().durations("intake.save");
@@ -94,6 +96,7 @@ public final class Intake {
 
   /** The append's record must have been validated. */
   public void onAppend(Client client, Request.Append append) {
+    rate.onAppend(term.nanos());
     admit(new Arrival(client, append));
   }
 
@@ -350,7 +353,7 @@ public final class Intake {
       if (took > SLOW_NANOS) {
         client.send(new Reply.Took(append.lane(), took / Clock.MILLISECOND));
       }
-      client.send(new Reply.Saved(append.lane(), sequence, digest));
+      client.send(new Reply.Saved(append.lane(), sequence, digest, rate.isBusy(term.nanos())));
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * <p>A packet and its answer are most of what a message costs, so the key that is flooding the
  * machines pays a little latency to leave them free for the rest. Nobody else waits, and nor does
- * that key while its sends are too far apart to meet.
+ * that key while no leader is busy, or its sends are too far apart to meet.
  */
 final class Linger {
   static final long NANOS = 20 * Clock.MILLISECOND;

@@ -50,6 +50,9 @@ public final class ProducerCore implements Link.Listener {
   /** Above every sequence number used so far, so that any lane can be started afresh. */
   private long sequences;
 
+  /** Split keys linger until then, because a leader has said that it is busy. */
+  private long lingerUntil;
+
   private boolean ticking;
   private String stoppedBecause;
   private long mapFetches;
@@ -131,7 +134,7 @@ public final class ProducerCore implements Link.Listener {
   }
 
   private boolean mayLinger(Send send) {
-    return !send.resent && !router.relays() && map.isSplit(send.position);
+    return loop.nanos() < lingerUntil && !send.resent && !router.relays() && map.isSplit(send.position);
   }
 
   /** Fails whatever is unanswered, and every later send. */
@@ -290,6 +293,7 @@ public final class ProducerCore implements Link.Listener {
     if (!map.isSplit(outbox.first().position)) { // Or it may have lingered on purpose.
       leaders.onDelay(outbox.log(), trips.queuedNanos(now - outbox.first().sentAt), now);
     }
+    lingerUntil = saved.busy() ? now + Clock.SECOND : lingerUntil;
     outbox.saveBelow(next);
     trips.onAnswer(now - outbox.progressAt);
     outbox.progressAt = now;

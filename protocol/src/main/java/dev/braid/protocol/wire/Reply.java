@@ -23,9 +23,10 @@ public sealed interface Reply {
    * The producer's appends to this lane are saved, up to and including {@code sequence}.
    *
    * @param digest that of the append saved under this number, which may be a clone's
+   * @param busy whether the leader asks that the sends of split keys linger, to share packets
    */
   @Tag(3)
-  record Saved(long lane, long sequence, int digest) implements Reply {}
+  record Saved(long lane, long sequence, int digest, boolean busy) implements Reply {}
 
   @Tag(4)
   record Refused(long lane, long sequence, int round, Refusal refusal) implements Reply {

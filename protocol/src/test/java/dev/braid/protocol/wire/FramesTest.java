@@ -58,7 +58,7 @@ class FramesTest {
         Request.CODEC,
         new Request.Relay(3, Request.CODEC.encode(new Request.Locate(1))),
         "03 06 04 0402");
-    pinned(Reply.CODEC, new Reply.Saved(10_001, 5, 9), "03 a29c01 0a 12");
+    pinned(Reply.CODEC, new Reply.Saved(10_001, 5, 9, true), "03 a29c01 0a 12 01");
     Routes routes =
         new Routes(
             List.of(new Routes.ToLane(2, 1, new Range(0, 64))),

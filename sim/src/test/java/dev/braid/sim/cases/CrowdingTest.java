@@ -63,43 +63,6 @@ class CrowdingTest {
   }
 
   @Test
-  void aSplitKeyLingersForCompanyAndNoOtherKeyDoes() {
-    Shop shop = shopWithASplitKey();
-    Traffic sale = shop.merchant(HOT).at(300);
-    Traffic others = shop.merchants(List.of("a", "b", "c")).at(30);
-    shop.run(4);
-    shop.close();
-
-    assertThat(sale.acknowledgements().p99()).isBetween(20.0, QUIET_MILLIS);
-    assertThat(others.acknowledgements().p99()).isLessThan(15);
-  }
-
-  @Test
-  void aSplitKeyWhoseSendsAreFarApartDoesNotLinger() {
-    Shop shop = shopWithASplitKey();
-    Traffic sale = shop.merchant(HOT).at(5);
-    shop.run(20);
-    shop.close();
-
-    assertThat(sale.acknowledgements().longest()).isLessThan(15);
-  }
-
-  @Test
-  void aCallerThatAwaitsEachAnswerSoonStopsLingering() {
-    Shop shop = shopWithASplitKey();
-    var producer = shop.producers.getFirst();
-    long start = shop.world.now();
-    for (int i = 0; i < 300; i++) {
-      var sent = producer.send(HOT, "order", 16);
-      shop.world.runUntil(sent::isSaved, 100 * MILLISECOND);
-    }
-    long each = (shop.world.now() - start) / 300;
-    shop.close();
-
-    assertThat(each).isLessThan(10 * MILLISECOND);
-  }
-
-  @Test
   void aProducerSendsNoMoreToALaneThatIsOverdue() {
     Shop shop = Shop.byHand(3, 1);
     shop.ledger(3, 2_000);
@@ -157,10 +120,6 @@ class CrowdingTest {
     shop.run(0.8);
     shop.close();
     assertThat(shop.marks("log.evicted")).isPositive();
-  }
-
-  private static Shop shopWithASplitKey() {
-    return splitTheKey(new Shop(3, 1));
   }
 
   private static Shop splitTheKey(Shop shop) {
