@@ -344,3 +344,8 @@ Keeping a vouch across a fence would also let `trust-disk` defeat fencing. So th
 
 **What would still fail.** A node that needs a second vouch for any other reason, or a third. All three seeds run as before up to the second vouch, and then pass every check.
 `RegressionsTest.aFenceRevokesAVouch…` holds both halves: the wait, and the recovery.
+## Lingering (not yet checked by a second reader)
+
+A split key now lingers only while a leader is busy. `CrowdingTest`'s three tests of lingering ran on idle brokers, where one would now fail and two could not.
+They and `LingeringTest.aSplitKeysSendLingersOnlyOnce` are now in `LingeringTest`, on brokers with a lower limit, steady disks and a sale in the background.
+None injects a fault. The bounds are the same, or stricter: 20 to 30 ms for the split key, and 12 ms for other keys, where it was 15.

@@ -134,7 +134,10 @@ public final class ProducerCore implements Link.Listener {
   }
 
   private boolean mayLinger(Send send) {
-    return loop.nanos() < lingerUntil && !send.resent && !router.relays() && map.isSplit(send.position);
+    return loop.nanos() < lingerUntil
+        && !send.resent
+        && !router.relays()
+        && map.isSplit(send.position);
   }
 
   /** Fails whatever is unanswered, and every later send. */

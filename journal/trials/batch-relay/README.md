@@ -1,0 +1,1 @@
+The loser of [lingering and batching](../../batching.md): a split key's sends in batches through one relay, which runs on the I/O threads. It applies to commit 31e7f79, with its tests and documents.
