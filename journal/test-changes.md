@@ -349,3 +349,38 @@ Keeping a vouch across a fence would also let `trust-disk` defeat fencing. So th
 A split key now lingers only while a leader is busy. `CrowdingTest`'s three tests of lingering ran on idle brokers, where one would now fail and two could not.
 They and `LingeringTest.aSplitKeysSendLingersOnlyOnce` are now in `LingeringTest`, on brokers with a lower limit, steady disks and a sale in the background.
 None injects a fault. The bounds are the same, or stricter: 20 to 30 ms for the split key, and 12 ms for other keys, where it was 15.
+
+## A second reading of the second round
+
+Of every test, checker and workload that was changed or deleted after 6f46935, and of the reproductions against their originals, by someone who wrote none of them. It covers the sections above that are marked as unchecked.
+New tests were read only where a later commit removed one of their assertions. The last commit read was f0ae075.
+
+**Eased, and now restored.** The reader made these changes, and each passes.
+
+| Test | What had happened | Now |
+| --- | --- | --- |
+| `RecreatedTopicIT`, `ResentAfterFailureIT`, `SharedRelayIT` | Never copied in, and not recorded | Copied in with their scenarios and bounds, as slow tests |
+| Seeds with small disks | At the end they also expired or deleted the other topics, which hid any failure to compact. Not recorded | Only the topic that filled the disks is freed. 1,000 seeds pass |
+| `SplittingTest.aKeyThatKeepsGrowing…` | With a lower limit for a lane, nothing checked that a group keeps up on the defaults | `onDefaultLimits…` has the old load and bound. Three levels of splits are still shown only with the lower limit |
+| `CrowdingTest.aHeavyLane…` | Its disks became steady, but only the light lanes' bound was halved. The original still fails: 699 ms against 600 | The heavy lane's bound is halved too |
+| `SequencesTest` | Lost its producer with ID 0. Not recorded | Restored |
+
+**Eased, and still so.**
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `catch-up-in-sale.yaml` | Lost `hot_recovered_s: 1`, in the commit that slowed backlog reads | **Not recorded, and no reason is given.** The reader could not run it. Treat that figure as missed until a run shows otherwise |
+| `Clicks.enlargeDisks` | Added after 16 of 6,000 seeds stopped | **The test was changed, and not the system.** A log with one replica lost and another full cannot commit the delete that would free it. It needs an operator |
+| `RESERVE` | 4 MiB of the reserve may be used, where 1.5 could | **Raised after a failure.** It is a smaller share, and the guarantee names no amount, but nothing derives the 4 |
+| `HandlerCallsTest.aBacklogStaysWithinTheBuffer` | May overrun by two messages | Not recorded. The option's documentation was weakened in the same commit, so the test matches it. The old bound still passes |
+| `Workers.settle` | Replaces a worker that has yet to join | Not recorded. Sound, since faults now outlast a join's 60 s, but a first worker that never joins goes unnoticed. 600 seeds pass without it |
+| `SlowHandlersTest` | Its 20 ms rows assert nothing | The requirement said so in advance |
+| The operator's second vouch | Three seeds failed without it | Sound: a fence must revoke a vouch, it is repeated only then, and a test holds the wait |
+
+**As strict or stricter:** all the rest. These were not recorded:
+
+- `StrainTest` went with its class, and `SheddingTest.aNewLeaderSheds…` has both its cases. `SeedsTest` follows a renamed mark.
+- The runner excuses deliveries behind a slow call only for that sub-key, and only under the new `slow-call` fault.
+- The audit now excuses an overlap of two calls, but only if the first lasted 2 s and a worker or node failed meanwhile. Its old groups' calls take 1 ms. Its check of parents is stricter.
+
+Slow tests, which include most reproductions on real processes and `EndlessElectionsTest`, are not run by CI.

@@ -137,6 +137,7 @@ class SequencesTest {
     record Row(long next, long lastMillis) {}
     Random random = new Random(seed);
     long[] producers = random.longs(1 + random.nextInt(300)).toArray();
+    producers[0] = 0;
     long[] lanes =
         random.longs(1 + random.nextInt(20), 1, 1L << 36).map(it -> Ids.of(it, 1)).toArray();
     Sequences sequences = new Sequences();

@@ -61,10 +61,6 @@ final class Orders {
     change(drawSettings());
   }
 
-  void cutRetention() {
-    change(TopicSettings.DEFAULT.withRetention(Duration.ofSeconds(1)).withSplitting(!oneLane));
-  }
-
   /** One change at a time, so that it is known which is the last. */
   private void change(TopicSettings settings) {
     next = settings;

@@ -111,7 +111,7 @@ public final class SystemScenario implements Target {
     workers.settle();
     operator.refunds().settle();
 
-    clicks.ifPresent(it -> freeSpace(it, commands, orders, operator));
+    clicks.ifPresent(it -> freeSpace(it, commands));
     operator.settle();
     workers.settle();
     operator.refunds().settle();
@@ -131,11 +131,8 @@ public final class SystemScenario implements Target {
     return marks(operator);
   }
 
-  /** Topics share segments, so what one of them keeps may keep the others' messages too. */
-  private void freeSpace(Clicks clicks, Commands commands, Orders orders, Operator operator) {
+  private void freeSpace(Clicks clicks, Commands commands) {
     clicks.freeSpace(commands);
-    orders.cutRetention();
-    operator.refunds().recreate();
     if (nemesis.hasLostADisk()) {
       clicks.enlargeDisks();
     }

@@ -58,7 +58,7 @@ class CrowdingTest {
     shop.run(6);
     shop.close();
 
-    assertThat(flood.acknowledgements().longest()).isLessThan(1_000);
+    assertThat(flood.acknowledgements().longest()).isLessThan(500);
     light.forEach(each -> assertThat(each.acknowledgements().longest()).isLessThan(300));
   }
 

@@ -319,16 +319,31 @@ class SplittingTest {
   void aKeyThatKeepsGrowingSplitsThreeLevelsDeepWithinAMinute() {
     Shop shop = withLanesLimitedTo(500);
     Crew ledger = shop.ledger(80, 8 * MILLISECOND);
+    Traffic sale = growTwoHundredFold(shop);
+
+    assertThat(shop.lanesOf(HOT)).anyMatch(lane -> lane.origin().depth() >= 3);
+    assertThat(sale.deliveriesTo(ledger).longest()).as("it kept up").isLessThan(1_000);
+    assertThat(shop.producers).allMatch(producer -> producer.core().mapFetches() == 0);
+  }
+
+  @Test
+  void onDefaultLimitsItsGroupKeepsUpWithAKeyThatKeepsGrowing() {
+    Shop shop = new Shop(3, 3);
+    Crew ledger = shop.ledger(80, 8 * MILLISECOND);
+    Traffic sale = growTwoHundredFold(shop);
+
+    assertThat(sale.deliveriesTo(ledger).longest()).isLessThan(1_000);
+    assertThat(shop.producers).allMatch(producer -> producer.core().mapFetches() == 0);
+  }
+
+  private static Traffic growTwoHundredFold(Shop shop) {
     Traffic sale = shop.merchant(HOT).at(25);
     for (int second = 0; second < 40; second++) {
       sale.rampTo(25 * StrictMath.pow(200, (second + 1) / 40.0), 1);
     }
     shop.run(3);
     shop.close();
-
-    assertThat(shop.lanesOf(HOT)).anyMatch(lane -> lane.origin().depth() >= 3);
-    assertThat(sale.deliveriesTo(ledger).longest()).as("it kept up").isLessThan(1_000);
-    assertThat(shop.producers).allMatch(producer -> producer.core().mapFetches() == 0);
+    return sale;
   }
 
   /** Its slope is lost in chance over 50 ms, and it used to split only once its worker was full. */
