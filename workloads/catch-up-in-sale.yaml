@@ -16,4 +16,4 @@ surges:
 groups:
   - { name: ledger, workers: 40, cost_us: 20 }
   - { name: warehouse, workers: 24, cost_us: 5, pauses: [{ at_s: 2, for_s: 120 }] }
-expect: { backlog_drain_s: 20, caught_up_s: 28 }
+expect: { hot_recovered_s: 1, backlog_drain_s: 20, caught_up_s: 28 }
