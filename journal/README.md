@@ -27,6 +27,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Handlers](handlers.md): one scheduler for batches and concurrent calls, and a slice that stays while its calls run
 - [Poison messages](poison.md): bad message, bad worker or outage; and why brokers write the dead letters
 - [A review of groups and workers](review-groups.md): hung calls, runs of poison messages, and a report that stopped a node
+- [A review of the last fixes](review-late-fixes.md): two open stalls, when large poison messages fill a worker's buffer
 - [A node's threads](node-threads.md), and [clocks](clocks.md) that are wrong, or that move
 - [A log's time](log-time.md): why nothing expires by a wall clock, or by a stale directory
 - [Security](security.md), and [the console](console.md)
