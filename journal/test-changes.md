@@ -353,7 +353,7 @@ None injects a fault. The bounds are the same, or stricter: 20 to 30 ms for the 
 ## A second reading of the second round
 
 Of every test, checker and workload that was changed or deleted after 6f46935, and of the reproductions against their originals, by someone who wrote none of them. It covers the sections above that are marked as unchecked.
-New tests were read only where a later commit removed one of their assertions. The last commit read was f0ae075.
+New tests were read only where a later commit removed one of their assertions. The last commit read was d78c67f.
 
 **Eased, and now restored.** The reader made these changes, and each passes.
 
@@ -365,16 +365,18 @@ New tests were read only where a later commit removed one of their assertions. T
 | `CrowdingTest.aHeavyLane…` | Its disks became steady, but only the light lanes' bound was halved. The original still fails: 699 ms against 600 | The heavy lane's bound is halved too |
 | `SequencesTest` | Lost its producer with ID 0. Not recorded | Restored |
 
+`catch-up-in-sale.yaml` lost `hot_recovered_s: 1` in the commit that slowed backlog reads, with no record or reason. acc6759 put it back. The reader did not run it.
+
 **Eased, and still so.**
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `catch-up-in-sale.yaml` | Lost `hot_recovered_s: 1`, in the commit that slowed backlog reads | **Not recorded, and no reason is given.** The reader could not run it. Treat that figure as missed until a run shows otherwise |
 | `Clicks.enlargeDisks` | Added after 16 of 6,000 seeds stopped | **The test was changed, and not the system.** A log with one replica lost and another full cannot commit the delete that would free it. It needs an operator |
 | `RESERVE` | 4 MiB of the reserve may be used, where 1.5 could | **Raised after a failure.** It is a smaller share, and the guarantee names no amount, but nothing derives the 4 |
 | `HandlerCallsTest.aBacklogStaysWithinTheBuffer` | May overrun by two messages | Not recorded. The option's documentation was weakened in the same commit, so the test matches it. The old bound still passes |
 | `Workers.settle` | Replaces a worker that has yet to join | Not recorded. Sound, since faults now outlast a join's 60 s, but a first worker that never joins goes unnoticed. 600 seeds pass without it |
 | `SlowHandlersTest` | Its 20 ms rows assert nothing | The requirement said so in advance |
+| `LingeringTest`, with three cases from `CrowdingTest` | Sends now linger only on busy brokers, so the cases have smaller brokers and a new load | The bounds are the same, and one is tighter. But the disks are now steady, and the sparse producer is watched for 4 s, not 20. They inject no fault |
 | The operator's second vouch | Three seeds failed without it | Sound: a fence must revoke a vouch, it is repeated only then, and a test holds the wait |
 
 **As strict or stricter:** all the rest. These were not recorded:
