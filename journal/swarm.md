@@ -99,6 +99,7 @@ Each has a row in [bugs.md](bugs.md). Most lay between two fixes that were each 
 | Commit | Seeds | Failed |
 | --- | --- | --- |
 | 5154804 | 1 to 100,000 of the log alone: 1,100 simulated hours | none |
+| acc6759 | 1 to 100,000 of the log alone, and 1 to 100,000 of the system, run once | none |
 | 5154804 | 1 to 100,000: 890 simulated hours, in 4 minutes on 400 cores | **33.** None lost, reordered or repeated a message |
 
 With the fixes of fb9d1e1 applied to that code, 25 of the 33 pass. At fb9d1e1 itself only 500 seeds have run, and they passed. These eight were open at that commit:
