@@ -223,6 +223,7 @@ network is tunnelled and now and then loses packets by itself; times there are f
 | 41 | 0d315de | as 40 | 548,000 | Safe; worst write in a single fault 1.3 s. **Failed** `QUIET` in 20 of 233 s |
 | 42 | 0d315de, **with two bugs planted in the client** | three machines: one node frozen for 3 s | 79,500 | Failed, as it should: `ONE_CALL_AT_A_TIME` 16 times, and `PAUSED_AFTER_FAILURE` 157 |
 | 43 | 0d315de, **with no fsync** | as 9 | 79,500 | Failed, as it should: 32,733 of 62,029 lost |
+| 44 | acc6759 | as 40 | 548,000 | Safe; worst write in a single fault 1.0 s. **Failed** `QUIET` in 29 of 233 s |
 
 With fsync, no acknowledged message was lost, doubled or reordered. The cluster served again within 2 s of its nodes' start after a power loss,
 and replaced the destroyed machine's replicas in 32 s.
@@ -461,6 +462,27 @@ The machines had 3 to 8% of their CPU stolen, and no older code ran beside this,
 
 Run 42 shows that the new rules catch real bugs. In its client, a slice was returned while a call still had its messages (`HeldSlice.isInUse`), and a failed send paused nothing (`PausedSubKeys.isPaused`).
 No other rule noticed either. `REPLAY_ORDER` has caught only doctored histories.
+
+### After the production round's last fix
+
+Run 44 repeated run 41 once, on the frozen code. Load, faults, limits and seed were unchanged. The controls were not repeated.
+**Promises 1 to 5 and 7 held, as far as the record judges them. Promise 6 did not**: 29 bad seconds, and 167 ms at worst.
+
+All 541,371 acknowledged messages were stored once and delivered in order to five groups, through 17 splits, 7 moves and 33 merges. None of the 5,784 that were "not written" was stored.
+7,290 deliveries were replays, and all 16 overlaps were with a crashed worker's slow call. The cluster ended healthy, and no node logged an error. With several nodes failing at once, writes waited up to 7.2 s.
+
+| bad seconds of run 44 | worst p99 | what happened |
+| --- | --- | --- |
+| 46, 47, 134 to 136, 268 to 270 | 167 ms | All producers were slow on every log, **at the same three points as in run 41**. The driver was held up at two of them. Its own garbage collection is a suspect, since it keeps the history on its heap; that was not logged |
+| 215 to 218 | 82 ms | **As in run 41**: the first sale after node 4 was destroyed, on logs that had only two replicas left |
+| 79, 80, 82, 85, 86 | 126 ms | Node 1 was losing 10% of its packets. Deliveries were late on logs that it did not lead, mostly log 3; acknowledgements were not. Run 41 had no bad second here |
+| 96, 99, 103 | 119 ms | Node 2 was delayed by 200 ms, or had just recovered. Logs that others led were late |
+| 20 | 96 ms | Node 1 lost power, and the three logs that it did not lead were late |
+| 34, 120, 140, 223, 235, 240, 260, 261 | 82 ms | Stalls of about 0.1 s or less. Not traced |
+
+- Run 41's stall of one producer was not seen. Nothing was done about it, so it is still open.
+- The driver's machine had 12% of its CPU stolen, and the three surviving nodes 1 to 5%.
+- Both runs missed more than most earlier ones. The load is heavier, and the code of 04ae3f0 was not run under it, so **a regression is neither shown nor ruled out**.
 
 ### Where the audit itself was wrong
 

@@ -73,7 +73,11 @@ On the code of 8d91de9 they ran once more, and **seed 75009 failed.** Nothing wa
 0.7 s later the other two lost power, one of them while its syncs took 415 ms. That one took the hole in its log for damage, and nobody may vouch for a damaged disk.
 It is fixed, and scripted in `PowerCutTest`: see [holes.md](holes.md). At e6abafa, seeds 1 to 3,000 and 10,000 of the log alone ran once, and none failed.
 
-On the last code, 04ae3f0, seeds 1 to 100,000 ran once: 309 simulated hours, in 1,070 s. **None failed.**
+On the fifth round's code, 04ae3f0, seeds 1 to 100,000 ran once: 309 simulated hours, in 1,070 s. **None failed.**
+
+With the new fault generator, on the production round's frozen code, acc6759, the auditor ran seeds 1 to 100,000 once: 908 simulated hours, on 400 cores, in 205 s. **None failed.**
+Nor did any of seeds 1 to 100,000 of the log alone (1,104 simulated hours). The run before it, at 5154804, had [33 failures](swarm.md#long-runs). Not all of those were mended in the system:
+for three, [the simulated operator was changed](test-changes.md). A seed's run also changes with the code, so this is a new sample, and no replay of those 33.
 
 Every failing seed that the journal names by number is now a scripted test, which [bugs.md](bugs.md) names.
 
