@@ -35,6 +35,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 
 **Speed and size**
 - [The baseline](baseline.md), and [the measured runs](runs.md), bad ones included
+- [The runs of round two](runs-round-two.md): gray failures, and ledgers that batch, call out or commit slowly
 - [The cost of a message](cost-of-a-message.md): where a flash sale's time goes; and [lingering and batching](batching.md), with the CPU by kind of work
 - [A sale must need no new memory](fresh-memory.md)
 - [When to believe that a lane is hot](noticing.md)
