@@ -56,3 +56,21 @@ We traced none of these.
 - **The hot key runs close to its bound.** In the two runs that missed only `hot_recovered_s`, its worst second was 52 and 59 ms. The second of those had a quiet host.
 - **`gray-failures` through relays** is just over promise 6's 50 ms, in `new_neighbours`. The direct run was not repeated at `acc6759`.
 - `remote-calls`' seed 4 had no excused delivery, where the other seeds' waited 5.6 to 5.9 s behind the hung call. Its sub-key may have had no later message; the runner reported no problem with the fault.
+
+## Short of CPU: a regression
+
+`flash-sale` pinned to 18 cores of an otherwise idle machine, 6f46935 and acc6759 in turn. Two pairs are few, but both point one way. All four were safe.
+
+| seed | commit | other keys' worst second, ms | longest write, ms | generator lag p99, ms | CPU, s per million |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 1 | 6f46935 | 1,171 | 5,833 | 10 | 72.0 |
+| 1 | acc6759 | **14,418** | **17,763** | 125 | 78.8 |
+| 2 | 6f46935 | 565 | 2,538 | 5 | 70.8 |
+| 2 | acc6759 | **1,450** | **13,878** | 47 | 73.6 |
+
+Neither passes, and the new code is much worse. It is not traced. A message costs 4 to 9% more, which on a full machine may be enough. Other suspects are the producer's detours after a second
+of silence, which add connections and resends just when a leader is late, and its new work for each send. So the collapse that [the batching relay](batching.md) was blamed for may not have been the relay's.
+
+## Five minutes of chaos, with the new faults
+
+acc6759, seed 1: 31 faults, among them `bridge`, `cut-clients`, `slow-cpu`, `wrong-clock` and `slow-call`. It was safe and passed. One write waited 7.7 s, when a node was killed while a zone restarted with wrong clocks, and its log had no majority.
