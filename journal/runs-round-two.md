@@ -74,3 +74,13 @@ of silence, which add connections and resends just when a leader is late, and it
 ## Five minutes of chaos, with the new faults
 
 acc6759, seed 1: 31 faults, among them `bridge`, `cut-clients`, `slow-cpu`, `wrong-clock` and `slow-call`. It was safe and passed. One write waited 7.7 s, when a node was killed while a zone restarted with wrong clocks, and its log had no majority.
+
+## Work that this round added to each message
+
+From reading the diff of the producer and `Intake`; none of it is measured. These are the first places to look for the regression above.
+
+- `Hedges.onTick` rewinds an outbox and resends it through a relay once its direct link has been silent for a second. A leader that is only short of CPU looks the same, so this may add load to a full node, against the rule on retries.
+- `NodeRouter.linkFor` looks up a `Home` in a boxed `TreeMap`, and asks `isUnusable`, even for a producer that does not relay. It used to return the direct link at once. `onTick` repeats that for each outbox.
+- `Outbox.add` runs a second CRC over the whole record, and again after each redirect. Only the chaining depends on the lane, so the fingerprint could be computed once for each `Send`.
+- `ProducerCore.onSaved` looks the position up in the map (`isSplit`) for each acknowledgement.
+- `Intake` checks the topic's quotas for each append, and updates the delay signal for each save.
