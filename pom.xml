@@ -16,33 +16,44 @@
 
   <!-- Each module depends only on modules above it. -->
   <modules>
-    <module>protocol</module>
-    <module>net</module>
-    <module>client</module>
-    <module>log</module>
-    <module>broker</module>
-    <module>sim-world</module>
-    <module>view</module>
-    <module>console</module>
-    <module>server</module>
-    <module>cli</module>
+    <module>modules/api</module>
+    <module>modules/protocol</module>
+    <module>testing/sim-world</module>
+    <module>modules/net</module>
+    <module>modules/client</module>
+    <module>modules/client-jar</module>
+    <module>modules/micrometer</module>
+    <module>modules/log</module>
+    <module>modules/broker</module>
+    <module>modules/view</module>
+    <module>modules/console</module>
+    <module>modules/gateway</module>
+    <module>modules/grpc</module>
+    <module>modules/kafka</module>
+    <module>modules/server</module>
+    <module>modules/cli</module>
     <module>examples</module>
-    <module>sim</module>
-    <module>log-tests</module>
-    <module>console-tests</module>
-    <module>bench</module>
-    <module>bench-kafka</module>
-    <module>fuzz</module>
-    <module>system-tests</module>
-    <module>audit</module>
-    <module>architecture</module>
+    <module>testing/sim</module>
+    <module>testing/console-tests</module>
+    <module>bench/runner</module>
+    <module>bench/kafka</module>
+    <module>bench/micro</module>
+    <module>testing/client-tests</module>
+    <module>testing/fuzz</module>
+    <module>testing/system-tests</module>
+    <module>testing/kafka-tests</module>
+    <module>testing/spring-tests</module>
+    <module>testing/audit</module>
+    <module>testing/architecture-tests</module>
   </modules>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <format>false</format>
-    <excludedGroups>slow</excludedGroups>
+    <!-- Nothing compares frames, which hold arrays. Picocli fills in the fields that it annotates. -->
+    <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone>
+    <excludedGroups>slow,campaign</excludedGroups>
     <javac.internals>jdk.compiler/com.sun.tools.javac</javac.internals>
   </properties>
 
@@ -62,6 +73,7 @@
   </dependencyManagement>
 
   <dependencies>
+    <dependency><groupId>org.jspecify</groupId><artifactId>jspecify</artifactId><version>1.0.1</version><scope>provided</scope></dependency>
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.assertj</groupId><artifactId>assertj-core</artifactId><version>3.27.7</version><scope>test</scope></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId><version>1.9.3</version><scope>test</scope></dependency>
@@ -79,7 +91,7 @@
         <plugin>
           <artifactId>maven-javadoc-plugin</artifactId>
           <version>3.12.0</version>
-          <configuration><doclint>all,-missing</doclint><quiet>true</quiet><detectOfflineLinks>false</detectOfflineLinks><excludePackageNames>dev.braid.client.core</excludePackageNames></configuration>
+          <configuration><doclint>all,-missing</doclint><quiet>true</quiet><detectOfflineLinks>false</detectOfflineLinks><excludePackageNames>dev.braid.client.core:dev.braid.client.core.*</excludePackageNames></configuration>
           <executions><execution><goals><goal>jar</goal></goals></execution></executions>
         </plugin>
       </plugins>
@@ -116,7 +128,33 @@
       <properties><skipTests>true</skipTests></properties>
     </profile>
 
-    <!-- `-Dbraid.slow=true` also runs the tests that are tagged slow. -->
+    <!-- `-Dbraid.campaigns` also runs the thousands of seeds that are tagged campaign, as CI does. -->
+    <profile>
+      <id>campaigns</id>
+      <activation><property><name>braid.campaigns</name></property></activation>
+      <properties><excludedGroups>slow</excludedGroups></properties>
+    </profile>
+
+    <!-- `-Dbraid.coverage` leaves JaCoCo reports in target/site: testing/sim's covers the broker, the log and the client. -->
+    <profile>
+      <id>coverage</id>
+      <activation><property><name>braid.coverage</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.jacoco</groupId>
+            <artifactId>jacoco-maven-plugin</artifactId>
+            <version>0.8.16</version>
+            <executions>
+              <execution><id>agent</id><goals><goal>prepare-agent</goal></goals><configuration><includes><include>dev.braid.*</include></includes></configuration></execution>
+              <execution><id>report</id><phase>verify</phase><goals><goal>report-aggregate</goal></goals><configuration><includeCurrentProject>true</includeCurrentProject></configuration></execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
+    <!-- `-Dbraid.slow=true` runs every test, with those that are tagged slow. -->
     <profile>
       <id>slow</id>
       <activation><property><name>braid.slow</name></property></activation>
@@ -132,12 +170,12 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <fork>true</fork>
+              <compilerArgument>${errorprone} -Xep:NullAway:ERROR -Xep:ReferenceEquality:WARN</compilerArgument>
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <!-- Nothing compares frames, which hold arrays. Connections and sends are compared by identity. -->
-                <arg>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF</arg>
+                <arg>-XDstringConcat=inline</arg>
                 <arg>-J-XX:TieredStopAtLevel=1</arg>
                 <arg>-J--add-exports=${javac.internals}.api=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=${javac.internals}.file=ALL-UNNAMED</arg>
@@ -152,8 +190,15 @@
               </compilerArgs>
               <annotationProcessorPaths>
                 <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>2.53.0</version></path>
+                <path><groupId>com.uber.nullaway</groupId><artifactId>nullaway</artifactId><version>0.14.4</version></path>
               </annotationProcessorPaths>
             </configuration>
+            <executions>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration><compilerArgument>${errorprone} -Xep:NullAway:OFF</compilerArgument></configuration>
+              </execution>
+            </executions>
           </plugin>
           <!-- Checks the format of every module. `mvn -N verify -Dformat` mends it. -->
           <plugin>

@@ -9,7 +9,7 @@
     <postgres.platform>linux-amd64</postgres.platform>
   </properties>
   <dependencies>
-    <dependency><groupId>dev.braid</groupId><artifactId>braid-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-client-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.zaxxer</groupId><artifactId>HikariCP</artifactId><version>5.1.0</version></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
     <dependency><groupId>org.postgresql</groupId><artifactId>postgresql</artifactId><version>42.7.13</version><scope>runtime</scope></dependency>

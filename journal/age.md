@@ -54,7 +54,7 @@ log only reports the group. The controller marks it overtaken, and each log then
 
 | option | why not |
 | --- | --- |
-| Forget early under pressure | It shortens the time for which a retry is safe |
+| Forget early, and refuse nobody | Any flood of new producers would shorten the time for which the others can retry |
 | Producers acknowledge their answers, as in RIFL, so that rows can go at once | A short-lived producer never acknowledges its last burst, which is all that it sends |
 | Reserve a row in every lane for each producer that is admitted | A true bound, but 20,000 producers with one key each would be refused for memory that they never use |
 | One expiry time for each producer | A live producer would keep a row for every lane that it ever wrote to |
@@ -62,8 +62,25 @@ log only reports the group. The controller marks it overtaken, and each log then
 
 With the default limit, all 12,000 jobs of that test ran with no failed send. Heap in use, garbage included, peaked at 493 MB of 600.
 
-**Where we depart from "never refuse a known producer".** Known producers could otherwise add rows without limit, one for each lane. So at a quarter over the limit,
-nobody gets a new row. The alternative there is that the node dies.
+### Never refusing a known producer
+
+Known producers can add rows without limit, one for each lane, and splits add lanes. So at first nobody got a new row at a quarter over the limit. A known producer then waited until rows expired, up to 30 s,
+which breaks promise 5. Three things cannot all hold: bounded memory, no refusal, and two minutes' memory of every lane that a producer has used. These options were argued, and the last was built:
+
+| option | why not |
+| --- | --- |
+| Charge each producer at admission for a row in every lane | `ManyProducersIT` needs 9,000 producers times 667 lanes, or 120 MB in each log, against a budget of 89. And it is no bound: a split adds lanes after the charge |
+| Each append names its producer's oldest unanswered send, and the log drops older rows | Far fewer rows, but still no bound: a producer may have a send in flight in every lane, and one old send pins all the rest |
+| A slot table, as in NFSv4.1: a row for each outbox in flight, reused by the next | A true bound, with no early forgetting. But a known producer waits for a slot, a failed send's late copy is no longer fenced by its lane's row, and clones share slots. It is a new protocol |
+| At the ceiling, evict the producer's own oldest row | A producer with one row and two lanes would lose sends in any failover |
+| **At the ceiling, halve that topic's window each second, down to 10 s** | A send that stays in doubt for longer than the shortened window fails as "unknown" |
+
+We had rejected the last for that reason, wrongly. A log that is down adds no rows, so only a producer that is itself cut off for over 10 s can meet it; and before, every known producer waited.
+The ceiling holds 4.2 million rows: at 20,000 new rows a second, the load of `ManyProducersIT`, the window is never cut, and at 100,000 it stays above 20 s.
+Safety rests on the old rule, that a log saves no append stamped before what it has forgotten. That time is now kept for each topic, and a seal's refusal carries it.
+
+Producers outlive their rows, so that they stay known for the whole window. Over the limit, timestamps may be only 10 s ahead, or they would pin their rows.
+In `QuotaTest`, twenty known producers that need three times the limit are never refused, and stay within 1.3 times it.
 
 ## Wide merges
 
@@ -71,7 +88,7 @@ A seal was stored and reported once for each of its parents. It is now stored on
 
 ## The soak
 
-It compares the mean of the last quarter of its retention periods with that of the quarter before, and fails at 25% more. The heap is estimated by following a node's fields.
+It compares the mean of the last quarter of its retention periods with that of the quarter before, and at first failed only at 25% more. The heap is estimated by following a node's fields.
 
 The first 8,673 sales and 413 retention periods of `--days 1500 --sales 7`, at ecf7bf4:
 
@@ -81,8 +98,28 @@ The first 8,673 sales and 413 retention periods of `--days 1500 --sales 7`, at e
 | 3,129 | 3.9 MB | 319 KB | 66 | 742 KB | 215 KB | 69 KB | 541 | 421 KB |
 | 8,631 | 5.4 MB | 329 KB | 64 | 719 KB | 209 KB | 69 KB | 511 | 368 KB |
 
-**The heap is not flat: it gains about 280 bytes a sale,** which is too slow for the 25% rule to catch. Each sale cuts one producer's power, and the simulated network has no TCP keepalive, which real sockets have.
-So we suspect sessions that never close. That has not been confirmed.
+**The leak.** That heap gains about 280 bytes a sale, which was too slow for the 25% rule to catch. We made the estimate attribute each byte to its class, and compared the quarters of a soak of over 1,000 sales. In KB:
+
+| | first | second | third | fourth |
+| --- | ---: | ---: | ---: | ---: |
+| `Session` | 27 | 74 | 120 | 167 |
+| `Broker`'s map of sessions | 9 | 25 | 40 | 56 |
+| `LaneInfo`, for comparison | 425 | 525 | 527 | 526 |
+
+Each sale cuts one producer's power, and the simulated network never told the node. Real nodes did drop such a peer, but on the kernel's default keepalive of over two hours,
+during which it counted against its principal's connections. Accepted sockets now give up after two minutes (`ss -o` shows the timer), and so does the simulator.
+An idle timeout in the protocol would also work, but would need pings from idle producers, which wake the node; keepalive probes are answered by the kernel.
+
+After the fix the only class that grows steadily is the controller's command outcomes, by 3 bytes a sale, up to their limit of 4,096.
+The tolerance now shrinks with the square root of the number of periods, to 5.5% at 500. The leak would have been about 15% there.
+
+The full run, at ea0f91f4, passed: 10,500 sales, 500 retention periods, 10,463 splits, and the forgotten group overtaken 300 times.
+
+| after sales | heap, KB | files | disk, KB | checkpoints, KB | metadata, KB | read at a restart, KB |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 2,100 | 2,954 | 88 | 717 | 162 | 47 | 384 |
+| 6,300 | 3,053 | 84 | 734 | 164 | 53 | 361 |
+| 10,500 | 3,069 | 74 | 725 | 177 | 49 | 423 |
 
 **What it cannot see.** Its segments are small and close often, so it would not have shown segments that multiply over weeks. Computing is free in it, so its restart time says little:
 the bytes that a restart reads say more.
@@ -90,3 +127,28 @@ the bytes that a restart reads say more.
 **What is left.** Messages expire, and lanes retire, at about one generation of lineage each second or two. After a forgotten group is deleted, a family of 300 generations therefore takes five to ten minutes to clear.
 A front is for each family, so a group that is behind in a thousand families has a thousand fronts, each asking once a second.
 Work that runs each second, or with each heartbeat, is still linear in the lanes that are retained: three nodes with 5,300 lanes and 100 messages a second used 0.1 cores each.
+
+## Two hours on real processes
+
+`bench/workloads/two-hours.yaml`: three nodes, 3,000 messages a second, a sale of 40,000 a second every two minutes, a new producer every second, and a retention of five minutes. Every message is checked.
+
+It runs twice, on two VMs. Heap in use is a sawtooth of garbage (27 to 179 MB in a three-minute trial), and shows nothing about a leak. The live heap needs a full collection, whose pause spoils the latencies.
+So one run is left alone and is judged on latency, and the other is collected every 30 s.
+
+The criteria were fixed beforehand. No figure's mean over the last 20 minutes may be 10% above that of the second 20. The medians of the last ten sales must be within 20% of the first ten's.
+
+The full run, at c79de7e, met them. It was safe: 58,330,099 messages were sent, acknowledged and delivered once each, through 60 splits and 60 merges. These are node 1's means for each 20 minutes, and the medians of each ten sales:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| RSS, MB | 555 | 692 | 729 | 731 | 733 | 735 |
+| live heap, MB, in a second run with forced collections | 42.5 | 44.7 | 43.8 | 45.7 | 46.1 | 48.2 |
+| files | 43 | 47 | 48 | 47 | 46 | 46 |
+| disk, MB | 856 | 979 | 981 | 980 | 992 | 976 |
+| time to split, ms | 342 | 348 | 344 | 330 | 337 | 344 |
+| other keys' worst second, ms | 24 | 26 | 17 | 20 | 28 | 23 |
+
+The live heap rose by 5 to 8% on all three nodes. That is within the criterion, but it is a rise, and we did not look at the histograms. Promise 6 missed in 26 of 7,200 seconds, at worst 86 ms; the host stole up to 51% of the CPU.
+The code of this run predates the rewrites of delivery, relays and load control.
+
+In the run that is left alone, RSS rose from 545 to 722 MB by the 27th minute, as G1 grew the heap to its limit of 600 MB; it then stayed there, with 168 MB in use.

@@ -1,5 +1,9 @@
 # One scan for all slices
 
+**Decision.** Slices of one backlog that are close together share each read of the disk, and keep one pace.
+The leader plans reads from the index, and spreads them over all three replicas.
+A slice that is stuck or much slower reads alone, and rejoins when it is close again.
+
 **Problem.** `slow-drain` took 5.7 s against a bound of 5. Each of forty slices read the whole index and then its own scattered
 records, one read at a time. The three replicas allocated up to 2 GB a second each and spent 100 to 200 ms of every second
 collecting, and the lane's leader heard a progress report from each worker every millisecond.
@@ -50,7 +54,7 @@ again, on cold code. That starved the workers, and a starved worker reports ever
 | step | run | other keys' worst p99 in the drain's first second | drained in |
 | --- | --- | --- | --- |
 | before | `slow-drain` | 436 and 1,065 ms | 3.8 and 4.5 s |
-| [less compiling in a sale](../server/src/main/resources/dev/braid/server/node.options) | `slow-drain` | 107 | 3.7 |
+| [less compiling in a sale](../modules/server/src/main/resources/dev/braid/server/node.options) | `slow-drain` | 107 | 3.7 |
 | **a `BacklogThrottle` for each log** | `slow-drain` | 64, then 36 | 4.05 |
 | that, and records' constructors prepared | 2 million, 90,000 a second arriving | 54 | 1.9 |
 | that, and **no read-ahead** | 1.7 million, most of them evicted from the page cache; 60,000 a second | 44 (all other keys together; the run's worst class and second, 72) | 2.2 |

@@ -1,4 +1,8 @@
 # A runner and a checker that are hard to fool
+
+**Decision.** Verdicts come only from the history of what clients saw, sharded by sub-key as it is written.
+The generator keeps the workload's exact rate, even at a cliff.
+Network and disk faults are injected inside the node, through its ports.
 Every claim about Braid comes from `bench`, so the question at each step was how it could flatter the broker.
 
 ## Decisions
@@ -42,7 +46,7 @@ collect once in the warm-up. There are fewer generator threads, which sleep 0.3 
 | --- | ---: | --- |
 | 280,000 a second | 1.6 | its threads take 0.8 cores, where they took 2.4 |
 | 400,000 for 9 s | 3.9 | 1,409 before, on a busier machine |
-| 400,000 for 22 s (`workloads/generator.yaml`) | 7.7, 60 | the brokers fell 12 and 21 s behind |
+| 400,000 for 22 s (`bench/workloads/generator.yaml`) | 7.7, 60 | the brokers fell 12 and 21 s behind |
 
 So the generator keeps up at 400,000 only while the brokers do. Once they stop answering, its producers hold every send,
 and a collection that took 10 ms takes 100 and more.

@@ -2,11 +2,11 @@
 
 | What | How it was found | Now held by |
 | --- | --- | --- |
-| As first designed, a witness told a restarted replica its last *synced* entry. A leader could then commit a later one on the strength of an acknowledgement that the replica had forgotten, and the replica would vote for a log without it. | Spin, before the code was written. | `models/restart.pml`; `RestartTest.aTestimonyCoversWhatIsStillBeingSynced` |
+| As first designed, a witness told a restarted replica its last *synced* entry. A leader could then commit a later one on the strength of an acknowledgement that the replica had forgotten, and the replica would vote for a log without it. | Spin, before the code was written. | `testing/spin-models/restart.pml`; `RestartTest.aTestimonyCoversWhatIsStillBeingSynced` |
 | A leader with a slow disk never handed over. Its request to take over waited for that very disk, and each attempt was given up after 100 ms. | The first run of the guard's own test. | `GuardsTest.aLeadersSlowDiskDelaysNothingAndItHandsOver` |
 | A replica knew only in memory that its disk had been empty or damaged. After one more restart its files looked sound, so an operator's word, or `trust-disk`, let it elect a log that lacked acknowledged entries. It now keeps a file named `loss` until it has caught up. | Reading the code, then a scripted test, which lost 20 entries. | `RestartTest.norAfterItHasCopiedALogAndRestarted`; `StoreTest.damageAmongCommittedEntriesIsRefilledAndCannotBeVouchedFor` |
 | An unreplicated log with a damaged entry cut off everything after it, and served on. It now leaves the files alone, and does not serve. | Reading the code, then a scripted test, which lost 12 entries. | `StoreTest.aLoneReplicaDoesNotServePastDamage` |
-| A replica stood for election, lost its disk, and stood again in the same term on a shorter log. A late vote for the first log elected the second. A vote now names the log that it is for. | Spin, with two restarts, once the model let two followers commit without the leader's disk as the code does. It takes 21 steps; 3,000 random runs had not found it. | `models/restart.pml`; `RestartTest.aVoteCountsOnlyForTheRequestThatItAnswers` |
+| A replica stood for election, lost its disk, and stood again in the same term on a shorter log. A late vote for the first log elected the second. A vote now names the log that it is for. | Spin, with two restarts, once the model let two followers commit without the leader's disk as the code does. It takes 21 steps; 3,000 random runs had not found it. | `testing/spin-models/restart.pml`; `RestartTest.aVoteCountsOnlyForTheRequestThatItAnswers` |
 | Without TLS, 1,500 clients that each sent part of a large frame, and 30 that never read, ran a node out of memory. Each connection was bounded, but not their sum. | Reading the code, then a test on real processes, which killed the node. | `BadInputIT.crowdsThatNeverFinishAFrameOrNeverReadHarmNobodyElse` |
 | `cluster health` flapped: a follower was out of sync if it was 50 ms behind. It now has a second. | A fault test on a busy machine. | Nothing but that test, `FaultsIT.aNodeThatIsGoneForGoodIsReplaced`, and only by chance |
 | MicroRaft, restored from a checkpoint in the last tenth of its snapshot interval, then claimed entries that it never had. A follower that needed one stopped the leader. Default settings were open to it. | The log alone, 2 of 6,000 seeds. | `GuardsTest.aRestoredLeaderDoesNotOfferEntriesThatItNeverLoaded` |
@@ -20,7 +20,7 @@
 | Each log applied retention by itself, so a child could expire before its parent. A new group then read a sub-key's old messages, a gap, and its new ones. Parents now expire first (`Expiry`). | The whole system, 14 of 6,000 seeds, once groups were made to start late. | `RegressionsTest.aChildDoesNotExpireBeforeItsParentInAnotherLog` |
 | If a node was lost for good while a healthy replica was being moved, that log stayed at two copies for ever, and blocked other repairs. The leader would not remove the healthy one, and the controller would not change its mind. | The whole system, about 12 of 1,000 seeds, once nodes could be destroyed. | `RegressionsTest.aNodeThatIsLostInTheMiddleOfADrainIsReplaced` |
 | A new log that lost a founder never formed. No node was ever ready again, and new topics were given lanes in it. Such a log now gets no lanes, and is founded afresh. | The same run, 8 seeds. | `RegressionsTest.aLogThatLosesAFounderBeforeItFormsIsFoundedAfresh` |
-| A send doomed by an earlier failure was told so only when a lagging loop reached it, and a later send of its sub-key was stored meanwhile | `bench run workloads/faults-at-splits.yaml` on an overloaded machine: 2 gaps | `BufferedProducerTest` |
+| A send doomed by an earlier failure was told so only when a lagging loop reached it, and a later send of its sub-key was stored meanwhile | `bench run bench/workloads/faults-at-splits.yaml` on an overloaded machine: 2 gaps | `BufferedProducerTest` |
 | `lane merge` failed if a lane that it had just moved was reserved in its new log but not yet open, as did a split right after `topic create`. The leader asked its copy of the directory, which lags. | The command-line test on a busy machine. | `RegressionsTest.aMergeWaitsForALaneThatIsReservedButNotYetOpen` |
 | Thirty-two flooding connections of one principal saturated the loop and used up its socket buffers, because only each connection had a limit. | A test on real processes. | `SiegeIT.floodsOfRequestsAreCutOff` |
 | The first fix for a node lost during a move took the outgoing voter back on stale news. If the leader had already removed it, the log never settled; and a newcomer that had already been promoted deleted its copy. | The whole system, 3 of 4,000 seeds. | `ReplacementTest` |
@@ -103,7 +103,7 @@
 | Where every broker was slow, as on a starved host, logs with uneven loads split lanes towards one another ([relief.md](relief.md#when-every-broker-is-slow)). | `PageTest` on a starved host; then the nodes' logs. | `ReliefTest.nothingMovesWhenEveryBrokerIsAsSlow` |
 | A founder of a log that had been founded afresh asked back any peer that inquired. A replica left from the first attempt testified, and the log never formed ([idleness.md](idleness.md)). | Seed 601. | `RefoundingTest.aReplicaLeftFromTheFirstAttempt…` |
 | A slow disk that lost power was taken for a damaged one. With another replica gone, nobody could vouch for it, and the log stopped for ever ([holes.md](holes.md)). | Seed 75009 of 100,000. | `PowerCutTest.aSlowDiskThatLosesPower…` |
-| `sim scale` gave a split a negative cost. It compared two seconds, and what an idle controller sends repeats every two. | [Running the docs' commands](fresh-machine.md). | Nothing |
+| `sim scale` gave a split a negative cost. It compared two seconds, and what an idle controller sends repeats every two. | [Running the docs' commands](runs/fresh-machine.md). | Nothing |
 | After an outage, a few producers with long backlogs took seconds to widen their windows, while every node rehearsed and took its logs back ([cold-nodes.md](cold-nodes.md)). | The hour of chaos; then that one fault, cut out. | `WindowTest`, `SpareCoresTest`, `HandBackTest.aNodeGetsNoLog…` |
 | Resending from the failure callback reversed an order, and a `send` that was blocked on a full buffer was stored after a gap ([failed-sends.md](failed-sends.md)). | Following the guarantees' own advice. | `FailedSendsOrderTest`, `ThreadedProducerSeedsTest` |
 | One node that restarted 25 hours ahead deleted a day's messages from every replica, and its time spread to child lanes ([log-time.md](log-time.md)). | A review, with a script. | `WrongClocksTest.aClockThat…DeletesNothing` |
@@ -179,3 +179,49 @@
 | A learner was promoted before it had deleted its loss marker, and lost power. With one voter gone for good, the promotion needed its vote, and nobody could vouch for it. A leader now promotes only a learner that says the marker is gone. | 1 of 100,000 swarm seeds. | `MembershipTest.aLearnerIsNotPromotedWhileItsDiskCountsAsEmpty` |
 | A new leader took messages until its first tick, even if its only follower was full. Each election could spend more of that follower's reserve: 1.2 MB in the seed. | 1 of 100,000 swarm seeds. | `RegressionsTest.aNewLeaderWhoseOnlyFollowerIsFull…` |
 | A learner whose addition was truncated waited for a removal that would never be written, and kept its node unready. A later leader's report now proves that the addition cannot commit. | Review. | `MembershipTest.aLearnerWhoseAdditionWasTruncatedIsDeleted` |
+| A client whose machine lost power kept its session for over two hours, the kernel's default for TCP keepalive; and for ever in the simulator, which had none. Now it is two minutes in both. | The soak's heap gained 280 bytes a sale. A histogram showed `Session`. | `KeepAliveTest`, `WorldTest.keepAliveClosesAnIdleConnection…` |
+| When every machine was short of CPU, a backlog left the producers one message to a packet, so throughput stayed below the load and writes waited 20 s. [Overload now makes batches larger](overload-batching.md). | `flash-sale` on 18 cores. | `PacketShortageTest` |
+| A new message that equalled a failed one passed for its retry, which could leave a gap ([failed-sends.md](failed-sends.md)). | A review. | `FailedSendsOrderTest.aNewMessageIsNotTaken…` |
+| A replaced disk that was admitted again passed for an intact one. With another disk empty, 20 of 20 acknowledged messages were lost ([disk-epochs.md](disk-epochs.md)). | A review. | `StaleWitnessTest.aWipedDiskIsNotClearedByOneThat…`, `rejoin.pml` |
+| With one replica lost and another full and far behind, a log could not commit the delete that would free it ([full-replicas.md](full-replicas.md)). | 16 of 6,000 swarm seeds. | `DiskFillTest.aLogWithOneReplicaLostAndOneFull…` |
+| Nothing bounded how much of a node's reserve its replicas took between them. | Swarm seeds. | The seeds' `RESERVE` check |
+| An admin that could not reach a leader failed, though every node could. It now tunnels. | A review. | `AdminDetourTest` |
+| Large poison messages filled a worker's buffer, and stopped other keys for good; or held the half that retries share, and starved another retry. They are now [evicted](review-late-fixes.md#the-fix). | Review. | `FullBufferTest` |
+| Each page unparked the worker's thread even while it was in the handler, which woke any handler that was itself parked. | A profile of `slow-ledger`. | None: it cost only CPU. |
+| A slice that had just moved was counted twice at its new worker and minus once at its old one, so it moved back, for ever; and its lane never settled enough to rejoin. | `BacklogTest`, after a change of timing. | `BacklogTest.anOpenLaneIsCut…` |
+| A download was paced only between the chunks of one file, so many small files were copied at any speed. | Asking why the seeds missed bug 11. | `PastBugsTest` (`ENDLESS_ELECTIONS`) |
+| A leader admitted messages into its reserve, since it did not count those that it had queued. | Reading, after 3 of 12,000 seeds failed `RESERVE`. | The seeds' `RESERVE` check |
+| A relay that was slow but lost nothing was never replaced, and a write waited 16 s. | `tallyway-tenth`, with half of one broker's CPU stolen. | `LostRelaysTest.aRelayThatIsMerelySlowIsReplaced` |
+| A lossy leader kept its logs in a small sale: bursts of retransmissions passed for a surge, which excused its late echoes for 5 s. | `SlowNetworkTest` on other seeds. | The same; it passed on 16 of 16 seeds, after once failing on 1 of 8 with the fix |
+| A broker that had shed its lanes looked quietest, and was given more; and a move that was declined waited 2 s. | 30 real brokers, one with half its CPU stolen. | `SheddingTest.aLogThatHasShed…`; nothing holds the prompt decline |
+| A group that caught up during a sale filled the machine for a second. | A scaled-down `catch-up-in-sale`. | `ReadWindowTest.besideLiveDelivery…` |
+| With hundreds of live groups on a lane that split, each commit walked every group's questions once for each group. Every loop stalled, and other topics waited for 10 s. | The tenant fuzzer. | `TenantFuzzIT` (`BULK_TO_MANY_GROUPS`) |
+| Appends to a retired lane were each refused with a whole map, and kept the loop full for over a minute after their sender had gone. | The tenant fuzzer. | `TenantFuzzIT` (`UNREAD_REFUSALS`) |
+| A leader metered every open lane every 10 ms, and in every report. 12,000 empty lanes held another topic's p99 at 170 ms. | `steady`, beside a hostile tenant. | Nothing but that run |
+| A handler that ignored one message in five kept succeeding through an outage of its database, so the other four were dead-lettered. | Review. | `DeadLetterTest.anOutageThatSparesSomeMessages…` |
+| In a full cluster, a replica that lacked old segments stayed leader. It could not deliver them, so retention never freed a disk. | [Review](review-restarts.md). | `FullLeaderTest` |
+| A backup's restart ticket was confirmed, and acknowledged entries were lost, if another disk had answered for the holder or its machine had been suspended. | [Review](review-restarts.md). | `TicketTest` |
+| A message that may have been stored was reported as "not written", when its resend failed. | Review. | `FailedSendsOrderTest.aMessageThatMayBeStored…` |
+| Moves copied named producers' marks into a log past its memory budget, and another topic's new producers were refused. | Review. | `ImportedMarksTest` |
+| A log above its ceiling on marks split no lane of that topic, even within itself. | Review. | `NamedProducerTest.aLogAboveTheCeilingStillSplitsItsLanes` |
+| A gRPC producer that had left a frozen gateway waited 2 s more if the next one picked that node as its seed: 4.4 s in all. | `small-sale`, with a leader frozen. | Nothing but that run |
+| A gRPC stream that was cancelled as it opened gave up its memory, but not its connection for the map. | Reading the code. | `GrpcIT.aStreamThatIsCancelled…` |
+| Large ordinary merchants that slow brokers had split lingered for up to 200 ms. | `tallyway-tenth`: other keys' p99 was a flat 100 ms before the sale. | `FrequentKeysTest` |
+| A cold start lowered most logs' estimated capacity, so a sale's 20 children went to six brokers, and a write waited 15 s. | `tenth-zone-lost`, before its fault. | `ChildPlacementTest` |
+| One overloaded leader made producers replace every relay of its district, again and again. | `tenth-sleepers` with TLS: ten brokers were busy together. | `RelayLatenessTest` |
+| A flood through a relay held its I/O thread for tens of milliseconds in each turn. | `steady` beside a hostile tenant. | Nothing in CI, which asserts no speed; see [relays](relays.md) |
+| A topic with a log to itself filled the disks that other logs shared, and stopped their topics. | [A review](review-scheduling.md). | `SharedDiskTest` |
+| A connection's close waited for room in the memory budget, which only that close would have freed. | [A review](review-scheduling.md). | `CloseWithoutMemoryTest` |
+| When many lanes of a log fell out of memory, each read only 32 KB in its turn, and delivery fell ever further behind. One that reached the cached tail could chase it indefinitely. | `bulk` on an overloaded machine; see [catching up](catching-up.md). | `ManyBacklogsTest` |
+| A Kafka connection that closed released its memory, while its records still waited for a search. One producer ran a node out of heap. | [A review](review-ports.md). | `AbandonedWorkTest` |
+| Its lookups of topics also outlived it uncharged, and queued for handshakes without limit. | The same review. | `AbandonedWorkTest` |
+| A gRPC stream whose status could not be written buffered 1 MiB that nothing charged. | The same review. | `GrpcMemoryIT` |
+| A status that arrived out of order, from a worker that had been silent for 4 s, stopped the node with a null pointer | 3 of 48,000 seeds, at 0a2e047f (222879) | `GroupMembersTest` |
+| One large read of a backlog was paid for by a pause of 38 s, in which the rate could not grow, so a group seemed never to catch up | seed 209542, at 0a2e047f | `ReadWindowTest` |
+| `resume` also gave up failures that had yet to be reported, so later sends were stored after a gap that the application had not accepted | [The audit](runs/audit.md) at 141be1f3. It has not been run again since the fix | `FailedSendsOrderTest` |
+| Ending a gRPC stream for lack of memory waited for a task, and the stream went on reading until then | `GrpcMemoryIT` in a full run of CI: 8 MiB held, against a bound of under 8. The cause is inferred, not traced | `GrpcMemoryIT`, unchanged |
+| The Kafka port stored a batch that its client had given up on, after later ones | [A review](review-ports.md) | `LateBatchTest` |
+| A follower that was being refilled stayed throttled when the other follower was lost, so writes waited for the whole copy | seed 70082, at 141be1f3 | `RegressionsTest` of the log |
+| A topic's share of the disk was taken of its leader's free space, so one tight disk refused writes that the other two had room for | seed 84951, at 141be1f3 | `SharedDiskTest` |
+| A leader refused writes for lack of space net of the writes under way, but gave way only by the space that the disk showed | seed 515246, at 1858ea24 | `BriefTest` |
+| In a log whose time was ahead, a new producer's first sends ended as "unknown" if they met a split: one redirect answered them all, and cleared the doubt of only one | seed 905395, at 1858ea24 | `WrongClocksTest` |

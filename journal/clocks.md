@@ -1,5 +1,9 @@
 # Wrong clocks, and clocks that move
 
+**Decision.** Producers stamp sends with the median of the nodes' clocks, which they get in `Welcome`.
+A node's clock stands still within each task, as the simulator's does.
+Forgetting producers by the slowest clock has since been replaced by [a log's uptime](log-time.md).
+
 ## Whose clock forgets a producer
 
 *Since replaced by [a log's uptime](log-time.md), all but the median in `Welcome`.*

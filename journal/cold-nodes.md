@@ -1,7 +1,11 @@
 # Cold nodes
 
-**The problem.** Two fault tests failed on JVMs that had just started. In [the hour of chaos](chaos.md#the-fourth-hour) a write waited 5.5 s beyond the outage,
-after all eight nodes were killed. In [the audit](audit.md), a hand-back made one second miss promise 6.
+**Decision.** A restarted node warms up only while its machine has a core to spare, or after 20 s.
+It takes no log back until it has.
+A producer with a long backlog opens its window to a 64th of it in one step.
+
+**The problem.** Two fault tests failed on JVMs that had just started. In [the hour of chaos](runs/chaos.md#the-fourth-hour) a write waited 5.5 s beyond the outage,
+after all eight nodes were killed. In [the audit](runs/audit.md), a hand-back made one second miss promise 6.
 
 ## After an outage
 
@@ -58,7 +62,7 @@ We logged each step on real processes: four nodes on eight cores, at 2,000 messa
 
 The two later hand-backs came 15 and 25 s after the restart, not 7, so some of the gain may be that alone: `SpareCores` was then too timid, and now takes longer turns.
 We had meant to wait until the compiler was idle. At this load it never was. A gap between a node's hand-backs was not built: two that were 50 ms apart did not overlap.
-On separate machines a rolling restart then [kept within 27 ms](audit.md#after-the-fifth-round), though two hand-backs to a starved machine missed.
+On separate machines a rolling restart then [kept within 27 ms](runs/audit.md#after-the-fifth-round), though two hand-backs to a starved machine missed.
 
 ## The console's port
 

@@ -44,7 +44,8 @@ whatever they have for a range of segment numbers. Merged ranges are aligned, so
 
 What needed a run at once now makes do with a bound, or waits for a read. A group that starts at a time gets a cursor that is too early, and its leader skips the rest without reading it. A limit on bytes is applied in rounds, each from a lower bound.
 
-**What still grows** is the list of segments: about 20 bytes of checkpoint for each 64 MiB. Paging that to disk did not seem worth it.
+**What still grows** is the list of segments: about 20 bytes of checkpoint for each 64 MiB. A node's 520 GB is 7,750 segments, and with 7,646 its three checkpoints were 55 KB each.
+That is 0.3 MB for each TB. Paging it to disk did not seem worth it.
 
 ## On real processes
 
@@ -60,7 +61,50 @@ What needed a run at once now makes do with a bound, or waits for a read. A grou
 
 The second run then deleted a small topic that had messages in every segment. Each node rewrote 8,125 segments in about three minutes, and all 2,500,000 messages of the large topic were then read back.
 Neither run reached the test's end, through faults of the test: the first hit the default timeout while reading back, and the second waited for segments that had nothing to compact. So that read was made by hand, and there is no p99 for the compaction alone.
-Delivery latency was not measured.
+Delivery latency was not measured. The test now measures it, and has run to its end with a twenty-fifth of the data; at full size it has not been run again.
+
+### Restart and refill under load
+
+These runs used the workload runner, which checks every message and takes the p99 of each second, to acknowledgement and to delivery. Each node held 10.2 GB in about 7,600 segments and 24 lanes,
+beside a live topic of 21 lanes with 15,000 messages a second from 200 producers. The page cache was dropped before the restart. All 12.1 million live messages were delivered once, in order.
+
+| | Three 4-core VMs | The same, again | One 8-core VM |
+| --- | ---: | ---: | ---: |
+| Ready after a kill | 2.4 s | 3.9 s | 2.8 s |
+| Refill of a wiped node | 222 s | 235 s | 62 s |
+| Seconds of the refill at 50 ms or more | 4 of the 140 measured | 5 of 235 | **0 of 62** |
+| The worst of them | 99 ms | 85 ms | 31 ms |
+| The same outside the refill, but for the seconds of a kill or transfer | 7 of 57 | 6 of 161 | 2 of 84 |
+| The second in which the node took its log back | 82 ms | 92 and 89 ms | 52 and 92 ms |
+
+On one VM, node 2 kept its data in memory for lack of disk. The refill and node 1, which every commit needed, shared the disk.
+
+**Promise 6 held in one refill of three.** The misses were no more frequent than at other times: the hosts took up to 40% of these VMs' CPU, and with two replicas any stall of either delays a commit.
+A separate probe saw a late fsync or a late wake-up in two of the second run's five. So we did not change the refill, but a quiet host must confirm that.
+
+**A miss that is ours.** Each time that the restarted node took its log back, that second's p99 was over 50 ms. We suspect new connections and code that is not yet compiled, and have not confirmed it.
+
+The refill is stop-and-wait, with an fsync for each 256 KiB and two renames for each segment. Between VMs that gave 50 MB/s, with segments a sixtieth of the usual size.
+
+### A large backlog: the fixed rate stays
+
+A small topic that has a message in every segment leaves the disk only as fast as everything else is rewritten: 25 MiB/s for each replica, or 77 MB/s for a node.
+We built [a duty cycle](trials/compaction-duty-cycle.patch): over a minute's backlog, each pause is only as long as the step before it. We expected that to follow the disk's speed and to yield when it is busy.
+
+Three nodes on one 8-core VM, each with 10.2 GB in segments of the default size, under the same live load. One run each:
+
+| | Fixed rate | Duty cycle |
+| --- | ---: | ---: |
+| Time to rewrite, after the minute's grace | 132 s | 58 s |
+| Worst second's p99 meanwhile | 23 ms | 42 ms |
+| Worst second's p99 in the next 25 s | 21 ms | **247 ms** |
+
+Eight seconds after the duty cycle had finished, the disk stalled for four, with fsyncs of up to 166 ms in a separate probe. We suspect the host's write-back or discards, which a step's own latency does not show. It may also have been a neighbour.
+On the three small VMs, the duty cycle took 80 to 145 s, and the median second's p99 rose from 27 to 38 ms.
+
+It lost: it is only 2.3 times as fast, and it risks promise 6 for every topic. So **"within minutes" is missed for this case**: 22 minutes for 100 GB on a node, and two hours for 520 GB.
+The bottleneck is that the work follows the bytes retained, and only separate files for each topic would change that. The segments with most garbage go first, so a large topic's bytes go early:
+one that fills whole segments needs no rewrite, and 2.4 GB of that kind went in under 10 s. An operator with a fast disk can raise `copy-bytes-per-second`.
 
 `CheckpointGrowthIT` ends with 5 million messages in 20,000 lanes, nearly each a run of its own, and a checkpoint of 1.5 MB. It had passed 33 MiB.
 

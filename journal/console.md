@@ -1,5 +1,9 @@
 # The console and metrics
 
+**Decision.** Each node serves the console and metrics by Netty's HTTP codec, on its port plus 1000.
+Nothing is sampled in the background: the page keeps the history.
+The page and the commands share one module of views, so they cannot disagree.
+
 **The problem.** An operator must see why a lane split and what a group waits for. But a node must start in 2 s and
 idle cheaply, 300 may share a few machines, and looking must not slow a message.
 

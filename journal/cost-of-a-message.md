@@ -1,5 +1,9 @@
 # What a message costs, and where the flash sale's time goes
 
+**Decision.** Nodes tell the JIT to compile branches that have not run, and rehearse a split when they start.
+A burst that only follows a stall is not counted as load.
+Gathering a hot key's sends through one relay saved CPU but no latency, and was not kept.
+
 **Problem.** The first `flash-sale` on a quiet 32-vCPU machine collapsed at about 200,000 of its 280,000 messages a second:
 safe, but seconds late. Brokers, generators and workers share that machine.
 

@@ -53,9 +53,26 @@ Single runs, with the outage cut to 26 s, and a floor of an eighth:
 
 We kept 2 ms, above what producers reported before the reads, since a relay's hop would otherwise count. Starting below one failed three of `DrainPaceTest`'s bounds.
 The reported delay alone, without subtracting the commit, throttled reads for good on disks that were merely slow.
-**The kept settings have not been run on real processes**, at full length or on `slow-drain`, whose 5 s they may cost.
+Those settings did not hold on real processes. Reads from the page cache are so quick that a quarter of one still ran at the workers' pace, and filled the machine for a second.
+The window now also limits messages a second, and starts slowly if another group is live. On one VM of 8 cores, with a sale of 25,000 a second and 1.2 million unread:
 
-## Not built
-- **Reports from workers.** The leader already knows each slice's backlog, and a slow worker is no reason to move a lane.
-- **Deficit round robin in `Proposals`.** It would replace four byte limits. But it gives a heavy lane among 49 light ones 2% of the log, where `CrowdingTest` holds it to a quarter.
-- **One window type.** The producer's restarts at one send and the relay's counts bytes; sharing their code would save about two constants.
+| | other keys' worst second, ms | drain, s | most CPU stolen in a second |
+| --- | --- | --- | --- |
+| a window of reads | 61, 88 | 2.2, 1.9 | 14%, 1% |
+| **and a rate, from a slow start** | 22, 44, 25, **61**, 43, 31 | 2.3, 3.2, 2.3, 2.8, 3.2, 3.3 | 1%, 5%, 2%, 16%, 9%, 12% |
+
+Delivery was rewritten between the two rows, so the gain may not be the rate's alone. `catch-up-in-sale` itself needs 32 cores, and has not been run with this.
+
+A group that drains alone has no rate limit. With one, a scaled-down `slow-drain` took 2.9 s, in one run. On quiet hosts it now takes 1.3, 1.7 and 1.7 s (20, 40 and 35 ms), against 1.6 twice before (45, 50),
+and 1.2 three times with no window at all (37, 34, 57). With 22 to 33% of the CPU stolen in some second it took 2.5 and 2.6 s (46, 59), against 1.7 before (34).
+
+## Workers, principals and headroom
+- **Workers report too.** A lease says how long the node held the status that it echoes, so a worker can time the round trip. A broker that is slow only towards its workers sheds within a second (`SlowLeaderTest`).
+  At first one lease that met a stall could move a lane, on 1 seed of 16; a worker now reports the lesser of its last two.
+- **One vote for each principal,** and the lower median. One of two principals can therefore hide the other's reports, but never what the leader measures.
+- **Headroom, not load.** On 30 real brokers, one with half its CPU stolen shed everything, looked quietest, and was given two children of the next split. Its own moves then went to logs like itself,
+  which declined in silence, for 2 s each time; a write waited 9.6 s. A log now advertises the capacity that it admits by, and declines at once. That run has not been repeated.
+  **The first version made things worse.** Cold JVMs made 24 logs of 30 shed once, each estimate then took over ten minutes to recover, and a sale went to the other six.
+  An estimate now recovers in 20 s if most logs have shed too; and placement goes by load again, leaving out only the outliers.
+  It judges by the 64 logs with the most headroom, so in a larger cluster it will seldom apply.
+  Recovering quickly from any first overload failed `ReliefTest`: the lanes went home, and filled the broker again.

@@ -1,5 +1,9 @@
 # The replication engine: MicroRaft 0.9, behind guards
 
+**Decision.** Consensus is MicroRaft 0.9, behind guards that may only refuse or delay what it would do.
+It is handed its clock, threads and store, so its log is the message store and the broker can be simulated.
+One log carries many lanes.
+
 **The problem.** Braid must sync every write on two of three machines, and still cost less than a Kafka that
 syncs none. Its producers cannot batch: each sends 75 messages a second over 2,000 lanes. We did not want
 to write an election or a commit rule of our own, so we measured three libraries and a floor with no consensus.

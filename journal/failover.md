@@ -1,6 +1,10 @@
 # Who should lead, and how soon
 
-**The problem.** Nothing was ever lost, but the [audit](audit.md) and the [hour of chaos](chaos.md) found waits. We rebuilt each as a
+**Decision.** Each node times pings to three peers, on connections of their own, and reports how fit it is to lead.
+A leader whose peers are all late gives way, but only to a replica whose peers are not.
+Lateness counts for nothing while either loop is stalled, or while a flood explains it.
+
+**The problem.** Nothing was ever lost, but the [audit](runs/audit.md) and the [hour of chaos](runs/chaos.md) found waits. We rebuilt each as a
 case that asserts simulated time (`SlowNetworkTest`, `NodesTest`, `OverlapTest`). All times here are simulated, unless they say otherwise.
 
 ## A leader on a slow network
@@ -111,7 +115,7 @@ The simulator had passed all of these, since computing and deleting are free the
 - A new node was given lanes a second after it started, in the midst of compiling. It now gets neither lanes nor leads for 7 s, unless a leader has nobody better.
 - Deleting a replaced replica held up every sync on the disk, for 10 to 30 ms a segment. Its files are now shaved 4 MB at a time.
 - We expected the wait to mend the rolling restart too, and it did not. In all three runs a node was handed two logs at once, and one of them took three terms to settle.
-  A voter whose candidate is slow stood itself at its next heartbeat. It now waits out the first election, as it did any later one. That cause is inferred. Since then a rolling restart on four machines, under the audit's lighter load, [kept within 28 ms](audit.md#results) (run 29).
+  A voter whose candidate is slow stood itself at its next heartbeat. It now waits out the first election, as it did any later one. That cause is inferred. Since then a rolling restart on four machines, under the audit's lighter load, [kept within 28 ms](runs/audit.md#results) (run 29).
 
 ## Faults at splits, merges and drains
 
@@ -162,12 +166,12 @@ Only the stalled disk is a cause that the logs show; the rest is what else happe
 So we see none in latency: on eight cores, either passes one run in three. But `hot_recovered_s` was 0, 5 and 0 for the old and 5 each time for the new, which we did not trace;
 and at this light load an entry's longer header shows, as 1.49 disk bytes for each of payload against 1.45.
 
-On 32 calm cores the three missed too, with 90, 109 and 82 ms, but only as [that machine's disk stalled](runs.md#a-disk-that-stalls-every-two-minutes). Every other second was within 15 ms.
+On 32 calm cores the three missed too, with 90, 109 and 82 ms, but only as [that machine's disk stalled](runs/round-one.md#a-disk-that-stalls-every-two-minutes). Every other second was within 15 ms.
 There `failover-at-peak` passed with seeds 2 to 5, at 16 to 31 ms. **Seed 1 failed**, with 121 ms at the time of the stall. A second run of it, made to get logs, gave 22; that does not undo the failure. No write waited over 1.3 s.
 
 ## The 51.6 s
 
-[Confirmed](chaos.md): a restart while a second replica was down. We hunted for any other long wait with 200 single faults and 200 overlapping pairs, of 11 kinds, during
+[Confirmed](runs/chaos.md): a restart while a second replica was down. We hunted for any other long wait with 200 single faults and 200 overlapping pairs, of 11 kinds, during
 a sale. No write waited more than 1.3 s after a pair had ended. In a single fault the longest was 1.5 s, or 3.7 s on a network that was up to a second late.
 
 We looked for a way to let the leader's word alone do for a restarted replica. It is not safe: the other two may have elected a leader and committed, unknown to it,

@@ -1,5 +1,9 @@
 # A sale must need no new memory
 
+**Decision.** A node touches its whole heap off the loop once it has work.
+A flood leaves the page cache once every group has read it.
+A large field is copied once, so that a sale makes little garbage.
+
 **Problem.** The first sale on a fresh VM collapsed, and we had been publishing figures from VMs whose memory we had written to
 first. A user's machine will not be so prepared.
 

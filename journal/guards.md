@@ -1,5 +1,9 @@
 # Does each guard's test fail without it?
 
+**Decision.** Each guard around MicroRaft has a scripted test that fails when the guard is removed.
+We checked that on copies of the code, and added no switches to the product.
+Repeat it at any upgrade of MicroRaft.
+
 **Problem.** A guard around [MicroRaft](engine.md) is a line or two, and matters only in a rare order of events. A test can
 pass beside it for ever without reaching it.
 

@@ -1,5 +1,9 @@
 # A hole in the log: power cut, or damage?
 
+**Decision.** Each entry says how far each voter had synced, so recovery can tell damage from a power cut.
+That takes 24 bytes an entry, and no extra fsync.
+No command revives a log from one copy; `braid node export` saves its messages.
+
 **The problem.** Entries share syncs, and a power cut may keep a later write and lose an earlier one. Damage leaves the same hole. The verdict matters
 only when another replica is gone: an operator may vouch for a torn disk, and not for a damaged one. `Recovery` called it damage if a later entry said that the missing one
 was *committed*. But any two disks commit, so a slow third holds such entries unsynced. In seed 75009 that stopped a log for ever, though two of its disks had survived.

@@ -1,5 +1,9 @@
 # The house
 
+**Decision.** Classes that held two ideas were split, and classes named by a metaphor were renamed.
+The simulator's digests showed that behaviour did not change.
+Many have been [renamed again](public-api.md) since; this page keeps the names of its day.
+
 **The problem.** We read the code as a newcomer would, following one message from `send` to the handler, and one split from
 heat to release. The path itself ran one way. But five classes were over 400 lines, several held two ideas, and some names
 meant two things.

@@ -1,5 +1,9 @@
 # An idle node, and its start
 
+**Decision.** An idle log ticks only when it sends heartbeats, and all of a node's timers fire together.
+The controller reconsiders placement only when its metadata changes or a node is lost.
+Logs do not sleep, since a dead leader would then be found only by the next write.
+
 **Problem.** A node with nothing to do took 2.5 to 4.6% of a core, and a cluster took 2.35 s to start. The aims are 2% and 2 s, with no failure noticed later or more readily.
 
 ## Idleness

@@ -42,7 +42,7 @@ that this checkpoint no longer lists, which is a committed fact. That also ends 
 Once trims [closed no segment](compaction.md), there might be no later checkpoint (seed 3413), so a full replica also asks a peer for its list of segments each second.
 A refill starts only if all of it fits: half a replica is of no use, and would fill the node for its other logs.
 
-**Limit.** If one follower is full and far behind, and the other fails, the log stops until either recovers.
+If one follower was full and far behind, and the other failed, the log stopped. [That is fixed](full-replicas.md).
 
 ## A failed fsync
 

@@ -14,7 +14,7 @@ that node deleted a live voter to make room (`ChosenAgainTest`).
 
 ## Options
 
-[membership.pml](../models/membership.pml) has both designs, the controller, and the loss of a node or zone at any step.
+[membership.pml](../testing/spin-models/membership.pml) has both designs, the controller, and the loss of a node or zone at any step.
 
 | Design | Spin |
 | --- | --- |
@@ -42,10 +42,22 @@ A leader reports nothing while it has four voters, so the directory, and the aud
 
 - If the learner fails between its promotion and its answer, writes wait up to 1 s and an election. A learner whose fsyncs all take over 1 s is never promoted.
 - A restarted voter must hear from its log's learner too. The learner may have stood for election on a promotion that nobody else has, and hold a vote that a rolled-back
-  disk has forgotten. Spin does not check this: `restart.pml` has no learner.
+  disk has forgotten. `rejoin.pml` finds two leaders without it.
 - A zone that is lost while an election has *also* interrupted the promotion can leave two of four voters. The log then waits for the zone.
 
 `MembershipTest` loses each node, and the doubled zone, at each of the first 24 messages of each step: 360 runs, with no write over 3 s. `DrainStepsTest` loses each zone of a cluster at each step.
+
+## A zone lost among four voters
+
+The leader writes the removal as soon as the promotion commits, and a new leader as soon as its first entry does (it used to wait for its next tick, up to 100 ms).
+If the old and the new voter's zone is lost after an election in between, two of four voters are left. Nothing is lost, and the log resumes when either of the others returns.
+
+| Option | Why not |
+| --- | --- |
+| Commit the promotion in the doubled zone, and send the third voter both steps at once | The leader still holds only the promotion. It needs three votes, and refuses its own to the shorter log |
+| Pass through a fifth voter | Every path has an even number of voters at some step, and with three zones one of them holds half |
+| Let the two survivors elect | It would be safe: together they meet every quorum of all three memberships. But that is joint consensus, an election rule of our own |
+| Treat a move as a new disk for the same Raft member | There would always be three voters, and [disk epochs](disk-epochs.md) would fence the old one. It is a new membership protocol, and is not built |
 
 ## MicroRaft's ring
 

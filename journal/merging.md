@@ -35,4 +35,8 @@ A cliff at a random moment of the two seconds around the merge (`cliff-at-merge`
 On the first 15 seeds, before a flood was found by CUSUM, one cost 76 ms. We took that for the 150 ms in which a new lane's meter believes nothing.
 The old merge did better in that window (9 and 19 ms), because it had not finished: the key still had its lanes.
 
+`SaleDuringMergeTest` starts a cliff at 14 moments from 300 ms before the merge commits to 200 ms after. No lane-mate's message took over 21 ms.
+With the [new detector](fewer-rules.md) one seed had cost 83 ms: a cliff 12 ms before the merge was lost in the vote's 100 ms, and the merged lane held nothing back until its first step.
+The vote now takes the hottest window from 10 ms up, and a lane knows its handler's cost from its first message.
+
 `seal.pml` has the freeze, and four ways to break it. `InterruptedMergeTest` cuts the power at each step.

@@ -1,5 +1,9 @@
 # Groups have no coordinator
 
+**Decision.** Groups have no coordinator. Each lane's leader assigns, leases and fences its own slices.
+Workers report to nodes, so a new leader or a child lane already knows them.
+A child asks its parents whether they are finished.
+
 **Problem.** The design gives each group a coordinator on some log, yet asks that delivery, and splits, go on while it is
 down, and that its loss excuse nobody. So the lane's leader must be able to assign, lease and fence by itself anyway. A
 coordinator would be a second way to do the same.
@@ -13,7 +17,7 @@ coordinator would be a second way to do the same.
 **Why 2.** A child's worker is already connected, so the first page follows the gate with no handshake. A new leader already
 knows the workers. Followers can send pages straight to them. Nothing has to fail over.
 
-**The price.** Connections and statuses grow with workers times nodes: at 1,000 workers, each node holds 1,000 connections and
+**The price**, until workers came to [sample the nodes](worker-sampling.md). Connections and statuses grow with workers times nodes: at 1,000 workers, each node holds 1,000 connections and
 hears about 1,000 statuses a second. On any one node that is linear. And balance is reached by each leader's small moves, at
 random moments, over a second or two, and not in one step.
 

@@ -1,5 +1,9 @@
 # A node's threads
 
+**Decision.** One loop runs the broker and its peers' sockets.
+A few I/O threads work clients' sockets, and trade with the loop in batches.
+Under load both poll twice a millisecond, and are not woken for each packet.
+
 **The problem.** Producers cannot batch, so a node meets one packet a message, from thousands of sockets. The
 broker is one thread, and a peer's frame must not wait behind those packets.
 

@@ -1,5 +1,9 @@
 # When to believe that a lane is hot
 
+**Decision.** A lane discounted the burst after a lull, unless one key had taken the lane over.
+Each of these rules came from one bad run, which is why they grew too many.
+They have since been [replaced](fewer-rules.md) by a CUSUM detector.
+
 A late split puts a backlog ahead of the lane-mates. A needless one costs a redirect for every producer, and hundreds of them cost
 the cluster. Each rule below came from a run that got it wrong; [the earlier ones](cost-of-a-message.md) are told with their runs.
 

@@ -1,5 +1,9 @@
 # Overload must not feed itself
 
+**Decision.** Every feedback loop by which a slow node attracted more traffic is cut by a window or a budget.
+Windows follow the least RTT of the last two seconds, and shrink only while delay grows.
+Election timeouts were not lengthened.
+
 ## The problem
 At 100 brokers, one busy log lost its leader for three seconds. Each new leader lasted about as long, the trouble spread to the other logs of
 those nodes, and it ended only when the load did. The logs do not say what caused the first stall. They do show one of those nodes sending

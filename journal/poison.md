@@ -27,6 +27,8 @@ None of the options below was built but the chosen one: they differ in what they
 The success must have *begun* after the first failure and *ended* before the retry began, or a slow call from before the outage would vouch for it. Calls are compared by number, so no clock is involved.
 A second worker must also have failed, since a worker with old code fails some messages and not others.
 
+A handler may ignore some messages without its database, and those successes vouched for a whole outage. So successes must now also have made up for the recent failures of new messages (`DeadLetterTest.anOutageThatSpares…`).
+
 The price is that a poison message waits while nothing else is sent. We accept that: it holds up nobody else then, and it is reported.
 
 Slices move only in answer to a failure report. A rule that evacuates failing workers on a timer would, at the end of an outage, pile every slice on the first worker to recover.

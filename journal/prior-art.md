@@ -1,5 +1,9 @@
 # Prior art: splitting a shard by lineage
 
+**Decision.** Positions hash both the key and the sub-key, and many lanes share one replicated log.
+Children are reserved first, the seal names them, and a refusal carries the new route.
+Twenty-seven bugs reported against other systems became tests.
+
 **The problem.** One merchant floods one partition, and every merchant who shares it waits. On Kafka we
 measured that wait at [65 s](trials/kafka/RESULTS.md). Before designing a cure, we read how nine other
 systems reshard, and what went wrong for them.
@@ -50,7 +54,7 @@ at 26 s after midnight, and Shopify's sales are [mostly unscheduled](https://www
 ## 27 reported bugs, as test cases
 
 Each happened to someone else. "Report" marks one whose cause we did not see confirmed. Each is acted out in
-[the simulator](../sim/src/test/java/dev/braid/sim/priorart). On their first run we had two of them ourselves, 12 and 26, and the
+[the simulator](../testing/sim/src/test/java/dev/braid/sim/priorart). On their first run we had two of them ourselves, 12 and 26, and the
 test of 8 found a third bug: see [bugs.md](bugs.md).
 
 | # | Class | What happened | Test |

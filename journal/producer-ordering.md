@@ -1,9 +1,13 @@
 # A producer never has to wait for a seal to settle
 
+**Decision.** One refusal from a sealed lane settles every send to it, and reroutes only that lane's ranges.
+So the unanswered sends of a position are always in one queue, in order.
+Each append carries the lowest number that its producer still waits for.
+
 **Problem.** "Nothing goes to a lane while a send to an overlapping ancestor is unanswered, through nested seals and merges."
 Tracking that is where Pravega reordered events twice (bugs 1 and 2 of the prior art).
 
-**Decision.** Two small rules make the tracking needless.
+**The choice.** Two small rules make the tracking needless.
 1. A sealed lane's refusal carries the producer's next sequence number there. The lane can never change again, so one refusal
    settles *every* send to it: those below are saved, the rest never will be.
 2. The refusal changes only the ranges of the map that pointed at that lane. After a merge, the second parent's range keeps

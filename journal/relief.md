@@ -1,5 +1,9 @@
 # A broker that is full, though no lane is
 
+**Decision.** A broker that is overloaded, though no lane is hot, sheds about half its load to other logs.
+A log that has lately been behind takes no lanes, so nothing moves when every broker is slow.
+Its signal has since become [the delay that clients see](delay.md).
+
 ## The problem
 At full size, 1.2% of sends failed, and one log changed leader 25 times. We first blamed the largest merchant, whose cold split had put 24 lanes on two
 brokers, and took that log for one of the two. **The nodes' logs say otherwise.** Those two changed leader once between them. The 25 changes were in a third log,

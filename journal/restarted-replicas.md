@@ -1,5 +1,9 @@
 # One rule for every disk that comes back
 
+**Decision.** A replica keeps its identity whether its disk is intact, old, damaged or empty.
+It votes and acknowledges only once it has heard from its peers and caught up with them.
+Votes are not stored. A [clean restart](clean-restarts.md) has since gained a shorter way.
+
 **Problem.** The design has two rules: a restarted replica waits to hear from both others; and a disk found empty, old or
 damaged becomes a new replica with a new identity.
 
@@ -7,7 +11,7 @@ damaged becomes a new replica with a new identity.
 the longest rollback, and cutting the log at damage is another. So the second rule adds no safety. It does add a dependence on
 the controller, three membership changes, and a spell with two voters, for every wipe.
 
-**Decision.** A replica keeps its identity. It adopts the highest term that it hears, counts itself as having voted in that
+**The choice.** A replica keeps its identity. It adopts the highest term that it hears, counts itself as having voted in that
 term, and helps elect no log behind the highest last entry that it hears. Votes are therefore not stored at all. New
 identities are used only when a log moves to another node. The Spin model of restarts checks the rule.
 

@@ -29,18 +29,18 @@ For 3, bisecting across workers was rejected: each step costs a timeout, and a c
 
 ## Issue 29, sentence by sentence
 
-These are the sentences that the code does not keep, or keeps with a condition.
+These are the sentences that the code keeps with a condition.
 
 | it says | as built |
 | --- | --- |
 | "A slow call delays only its own sub-key." | Given a free call. Its batch-mates wait too, and so do a sealed lane's children. When it times out, its slice is repeated from its committed progress. |
 | "Find the message at fault without holding up the rest." | Up to 128 failing sub-keys in a slice. A hang is found after two timeouts, and costs two calls for good. |
-| "`bufferBytes` must really bound memory." | It bounds encoded bytes, plus one page. The objects for decoded messages are not counted. |
-| "An outage of the database dead-letters nothing." | If it is total. One that spares some calls, or a handler that ignores some messages without its database, looks like poison. |
+| "`bufferBytes` must really bound memory." | It bounds pages and decoded messages, plus one page. |
+| "An outage of the database dead-letters nothing." | If it fails more than about half of the calls. A milder one looks like poison. |
 | "Show the stuck key, sub-key, offset and exception." | For each slice's oldest message only. A new leader shows nothing until the next failure or timeout. |
 | "A dead-letter topic after N attempts." | N is a minimum: attempts count only between successes. With no other traffic, or for a hang, it never happens. |
 | "Parked sub-keys are capped." | For each lane, so a split raises the cap. |
-| "`slow-ledger` passes with its `expect`." | Not on real processes ([slices.md](slices.md)). |
+| "`slow-ledger` passes with its `expect`." | See [delivery-cost.md](delivery-cost.md#on-real-processes). |
 
 ## What held
 
@@ -55,5 +55,6 @@ By reading, and with no new test:
 
 - A child's deposed leader would take a retired parent to have parked nothing. It would have to hear that within the 2 s of its last lease, and the worker miss its `Revoke`.
 - A run of more than 128 poison sub-keys still looks like an outage, to workers with no other traffic. It is reported, and an operator must act.
-- Poison messages are freed from the buffer by the isolation of their slice. Past 32 in a lane, the only worker of a group keeps them, and 10 could recur.
+- Poison messages are freed from the buffer by the isolation of their slice. Past 32 in a lane they [take turns in it](review-late-fixes.md#the-fix).
+
 - Tunnels were read only on the client's side, and not attacked.

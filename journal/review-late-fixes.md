@@ -1,9 +1,9 @@
 # A review of the last fixes
 The fixes that followed the other reviews were attacked for lost or reordered messages, and for stalls that never end.
-It found no loss or reordering. It reproduced two stalls, both in the rule that shares a worker's buffer (`Inbox.hasRoom`), and **both are open**: the code was frozen.
+It found no loss or reordering. It reproduced two stalls, both in the rule that shares a worker's buffer (`Inbox.hasRoom`), and both are [now fixed](#the-fix).
 Only that rule was tested. Everything else was read, by someone who wrote none of it, which is weaker evidence.
 
-The tests are in [`trials/late-fixes/LateFixesTest.java`](trials/late-fixes/LateFixesTest.java); copy it beside `FullBufferTest` to run it. Four cases fail and six controls pass.
+The tests are now in `FullBufferTest`. Four cases failed and six controls passed.
 Every poison message has 900 KB, and the group has no dead-letter policy.
 
 ## 1. Poison messages that arrive together stop a group's only worker
@@ -26,7 +26,17 @@ Every poison message has 900 KB, and the group has no dead-letter policy.
 - **Likelihood.** Low, as above.
 - **A fix to try.** A slice that is backing off drops its pages when another waits for room. That would also serve the first finding.
 
+## The fix
+One mechanism, `PageAdmission`: a slice that a failing message has put over its share of the buffer is **evicted** when another needs the room. The worker returns it, and its leader isolates the message.
+Slices that wait for room take turns in the order of their grants. A victim must have failed twice under its grant, so the retries' backoff also limits the rate of evictions.
+
+- Eviction alone left 7 of 100 messages unhandled in the case of 60 poisons. A lane with two of them could not be read past the second, which filled its share; and a worker that sees only failures gets no isolation. So failing messages no longer count against a slice's share.
+- Isolating whenever a message has failed on two workers was rejected without a trial: an outage of the database would cut every lane into 65 slices.
+- Dropping only the payload, and fetching it again for each retry, was rejected too: it needs a new request, where returning a slice needs none.
+
 ## Suspected, and not reproduced
+The first two have since been removed: `Archive.discard` waits for both jobs, and an unreadable segment is set aside until the next review.
+
 - `makeRoomFor` starts a repair and a compaction of the same segments, and the two may produce files with the same names. If one fails, its `Archive.discard` can delete files that the other has renamed but not yet installed.
   The scrubber would fetch them again, so this costs one copy for a while.
 - `Compactor.anticipate` does nothing while a segment waits to be examined, and an unreadable segment is queued again and again. On a disk too tight to repair that segment, the refill might never get its room.

@@ -26,12 +26,10 @@ takes a missing segment for a trimmed one. The peer's checkpoint is a committed 
 
 I wrote no new test for these, and ran nothing on real processes.
 
-## Still open
+## Closed since
 
-None of these was reproduced.
-
-- Each rewrite saves the whole checkpoint, and encodes it on the event loop. With 40 MB of deduplication state, a deleted trickle in 8,000 segments would write 320 GB.
-- Repairs are not charged to `RewriteBudget`. Each may take half of what is left of the reserve, so several at once could still fill a disk.
-- If the trims came after the peer's last checkpoint and its log is then idle, the second finding lasts until a segment next closes.
-- `GroupOvertaken` names the group's limit but not the topic's retention. A report that was made before retention was raised can stop the group after it. Nothing is lost, but the group needs a seek.
-- A rewrite and a failed repair can produce the same file name, and the repair's `discard` may delete it just before the rewrite adopts it. The scrubber would fetch it again.
+- Each rewrite saved the whole checkpoint. With 40 MB of deduplication state, a deleted trickle in 8,000 segments would have written 320 GB. Rewrites now share a save until they have copied four times its size (`DividedSegmentsTest`).
+- Repairs were not charged to the node's budget. [They are now](full-replicas.md).
+- `GroupOvertaken` named the group's limit but not the topic's retention, so an old report could stop a group after retention was raised. It now names both.
+- A rewrite and a failed repair can produce the same file name, and the repair could delete it just before the rewrite adopted it. `Archive.discard` now waits until neither is under way.
+- If the trims came after the peer's last checkpoint and its log was then idle, the second finding might last until a segment closed. A script for that passes (`TightDiskTest`): the replica frees enough from its other segments.

@@ -21,7 +21,7 @@ The tests are in `ClonedProducerTest` and `FailedSendsOrderTest`.
   The cost was not measured. With 64 bits, two of a sub-key's 262,144 failures no longer collide by chance either.
 - **4.** Such a refusal may be an early retry or a new message, and the producer cannot know. Awaiting it would stop a sub-key for a message that never comes. So it is admitted in its place, but not awaited.
   That is right for an application that resends in order before it sends anything new. **One that has equal messages and does neither can still leave a gap.**
-  Only a retry that names its failure would close that, and the guarantees now say so.
+  [A retry now names its failure](failed-sends.md#a-retry-names-its-failure), which closes that.
 
 ## A tenant exceeded its limit
 

@@ -1,5 +1,9 @@
 # What grows with the cluster
 
+**Decision.** A survey in the simulator measures what one machine does as the cluster grows; we fixed what grew with a product.
+Producers reach most nodes through one relay in each district, and not through two home nodes.
+The districts have since [become larger](relays.md).
+
 The figures are in [docs/scale.md](../docs/scale.md). This is how they came about.
 
 ## Found by the survey
@@ -17,6 +21,19 @@ Every node also sent every worker the list of nodes at each change. Now about 16
 
 **Wrong suspects.** The scans of the whole directory in `Housekeeper`, `Replicas` and `DirectoryCopy`, those of all workers in `Team`,
 and a producer's whole map each grow with one thing, and are small at 1,000. They stay.
+
+### At Tallyway's ratios
+| what, at 1,000 brokers | before | after | why |
+| --- | --- | --- | --- |
+| creating a topic: the controller sends, KB | 312,972 | 109 | `StartingLanes`: a few runs of logs, from which each node works the lanes out. Every node still holds them all. |
+| a worker's connections | 1,000 | 49 | [Workers sample the nodes](worker-sampling.md). |
+| an idle broker's CPU, ms a second | 36 | 5.1 | The same. |
+| the idle controller's CPU, ms a second | 415 | 138 | The same, and [cheaper idling](idleness.md). |
+
+A year's lineage showed two more costs: each node saved its whole copy of the metadata every second while it changed (now 64 KB a second at most); and each log searched all lanes for its sealed ones (now an index).
+Unchanged placement hints went to every node every 2 s, and now go to eight a second.
+
+**Wrong guess:** that the controller's longest task after the loss of a zone was choosing replacements. With at most 64 in a review it took 359 ms, against 338, and repair took 2 s longer.
 
 ## Relays: districts, not two homes
 The design gave a producer two homes, each relaying to every leader. That bounds a producer's connections, but makes every pair of

@@ -1,5 +1,9 @@
 # Scripted loads in the simulator
 
+**Decision.** Load control is tested by scripted loads in simulated time, on the default tuning.
+Slow workers make a lane hot at a rate that is cheap to simulate.
+Random seeds check safety only.
+
 **The problem.** Random seeds check safety. They do not say whether a lane splits soon enough, merges
 back, or leaves its neighbours alone. The tests in `sim/…/cases` each offer one load and judge the
 delays in simulated time. Workers that take a millisecond make a lane hot at a rate that is cheap to

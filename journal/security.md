@@ -1,5 +1,9 @@
 # Security
 
+**Decision.** A producer's or worker's ID is a hash of its secret, so nobody can send under another's.
+Handshakes have threads of their own, and a principal's connections share one budget.
+Rules are a file on each node, so they work without the controller.
+
 **The problem.** A payments broker cannot be open to its network. Three things make that harder here than usual: a
 ledger drops duplicates by an ID that the client chooses; 12,000 producers each dial every node; and the broker is one thread.
 

@@ -1,5 +1,9 @@
 # Segments are the same on every replica, and MicroRaft never gets a snapshot
 
+**Decision.** The leader marks the entry that closes a segment, so segments are identical on every replica.
+A replica that is far behind fetches a checkpoint and files, and restarts its Raft node from them.
+MicroRaft's own snapshots are empty.
+
 Since this was written, replicas also [compact](compaction.md) closed segments, each by itself.
 
 **Problem.** The log's segments are the message store, so a replica that is far behind needs gigabytes of files, not a

@@ -1,5 +1,9 @@
 # The simulation
 
+**Decision.** Brokers and clients are state machines behind four ports, so the real code runs on one thread in simulated time.
+One seed picks the cluster, the load and the faults, and replays exactly.
+Checks look from outside, and planted bugs show that they can fail.
+
 **The problem.** The faults that lose money need three or four things to go wrong within
 milliseconds of each other. Real processes give a few such moments an hour, and cannot replay one.
 

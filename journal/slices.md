@@ -37,7 +37,7 @@ the hot key's p99 in `cliff-fast-workers` (149 ms, from 28), and the worst secon
 
 32 cores, seed 1, one run each, shortly before this landed. `flash-sale` made the same 53 lanes as before, and passed: 28.3 ms against 48.4, with 40.2 s of broker CPU a million against 38.5.
 
-**`slow-ledger` still fails.** It was safe, and peaked at 234 lanes. But other keys' worst second was 1,638 ms, and the hot key never recovered. Acknowledgements were late too (29 ms at the median for lane-mates, against 9),
+**`slow-ledger` still failed** ([since traced](delivery-cost.md)). It was safe, and peaked at 234 lanes. But other keys' worst second was 1,638 ms, and the hot key never recovered. Acknowledgements were late too (29 ms at the median for lane-mates, against 9),
 so the delay is in the brokers or the machine, which the simulator does not charge for. A message cost 82 µs of broker CPU and 122 µs of client CPU, two and three times the usual: with 400 workers, nearly
 every message is a packet and a wake-up of its own. In a smaller run, a third of the broker's loop went on `Flow.pump`, which scans a lane's index once for each slice.
 

@@ -1,5 +1,9 @@
 # Strict or relaxed lineage
 
+**Decision.** By default a child lane waits for all of its parent.
+A group may opt out, and then waits only for its own range; each sub-key is still in order.
+A group that keeps up pays little for the default.
+
 **The problem.** Promise 3 makes every child wait for all of its parent. If the parent has a hot
 key's backlog, the lane-mates wait for messages that have nothing to do with them. A group may opt
 out (`GroupSettings.strict = false`): a child then waits only for its own range of the parent, and

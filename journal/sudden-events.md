@@ -1,5 +1,9 @@
 # Sudden events
 
+**Decision.** Classes are loaded and linked before the first sale, and a hot method has no lambda in a rare branch.
+The JIT compiles in small pieces.
+Redirects are paced by the sends that wait behind them, and busy logs commit 4 ms apart.
+
 **Problem.** A steady sale kept promise 6, but anything sudden at full load cost other keys 0.15 to 1 s: a cliff, a drain, a crowd that wakes.
 We had blamed "cold code", and stopped there.
 

@@ -20,7 +20,7 @@ Safety is checked throughout, and progress once the faults have healed.
 
 ## What a seed draws
 
-[Swarm testing](https://doi.org/10.1145/2338965.2336763) leaves most features out of each run, because features suppress each other. `FaultPlan` draws one of three styles, and a tenth to six tenths of the 29 kinds of `Fault`.
+[Swarm testing](https://doi.org/10.1145/2338965.2336763) leaves most features out of each run, because features suppress each other. `FaultPlan` draws one of three styles, and a tenth to six tenths of the 30 kinds of `Fault`.
 
 | Style | Seeds | Faults | Judged |
 | --- | --- | --- | --- |
@@ -29,6 +29,8 @@ Safety is checked throughout, and progress once the faults have healed.
 | `SINGLE` | 15% | one at a time, up to 12 s, while an operator works | also that every write takes under 5 s |
 
 - **Aim.** `Triggers` strikes within 100 ms of a log line, a frame, a restart or a command. It knows only their kinds, and favours rare ones, so a new protocol step is covered as soon as it logs or sends anything.
+- **Steps.** A quarter of the seeds also have one fault that strikes at the very moment of a step, before what it sent can arrive (`Steps`). A step is any kind of frame or log line that has not occurred for a second.
+  These come on top of the seed's other faults.
 - **Commands.** `Operator` draws from 11 kinds, and also acts just after faults. In two seeds of three, some attempts are delayed by up to 8 s, so they arrive late and twice.
 - **Founding** is under faults in one seed in eight, with nodes that start late. One in eleven has small disks, which a topic fills for good (`Clicks`).
 - **New checks.** `RETAINED`: nothing is deleted before some retention that was in force has passed, in true time. `BRIEF`, `FENCED` and `RESERVE`. A gap behind any acknowledged message is caught at once.
@@ -39,7 +41,7 @@ A seed costs about 0.45 s of CPU and 33 simulated seconds, where it cost 0.16 s 
 
 ## Finding the old bugs again
 
-A seed counts only if it passes with the fix in place. The rates come from a few hits each, so they are good to a factor of two or three. CI runs the rows marked so; `-Dbraid.slow=true` runs them all.
+A seed counts only if it passes with the fix in place. The rates come from a few hits each, so they are good to a factor of two or three. First seeds change with any change to the code. CI runs the rows marked so; `-Dbraid.slow=true` runs them all.
 
 | Bug | `PastBug` | First seed | One seed in | CI |
 | --- | --- | --- | --- | --- |
@@ -56,24 +58,26 @@ A seed counts only if it passes with the fix in place. The rates come from a few
 | 8. a failed send | in `ThreadedProducerSeedsTest`, on real threads | | | yes |
 | 9. followers and the reserve | `FOLLOWERS_IGNORE_THE_RESERVE` | 92 | 120 | yes |
 | 9. refills and the reserve | `REFILLS_IGNORE_THE_RESERVE` | 30 | 70 | yes |
+| 9. a full replica never rejoins | `FULL_REPLICA_NEVER_REJOINS` | 99 | 600 | |
 | 10. two voters | `TWO_VOTERS` | 182 | 300 | |
-| 11. endless elections | `ENDLESS_ELECTIONS` (log alone) | 4,683,298 | 3,000,000 | |
+| 10. a live voter is deleted | `LIVE_VOTER_DELETED` (log alone) | 294 | 220 | yes |
+| 10. a commit on two of four voters | `COMMIT_ON_TWO_OF_FOUR` (log alone) | 2,625 | 2,500 | |
+| 11. endless elections | `ENDLESS_ELECTIONS` (log alone) | 19 | 90 | yes |
+| 12. a child is not opened across a cut | `CHILD_NOT_OPENED_ACROSS_A_CUT` | 100,355 | 50,000 | |
 | 12. a node that nobody can dial | `UNREACHABLE_NODE_TAKEN_FOR_UP` | 14 | 10 | yes |
 | 12. clients cut from a leader | `CLIENTS_WAIT_OUT_A_CUT` | 195 | 160 | yes |
 | 12. a useless relay | `RELAY_NEVER_REPLACED` | 2,808 | 15,000 | |
 | 13. a late vouch | `LATE_VOUCH_IGNORED` | 250 | 1,300 | |
 | 13. a slow founding | `SLOW_FOUNDING` | 956 | 1,300 | |
 
-**A run of 100,000 seeds would still miss bug 11.** It needs one follower refilling and another down for six minutes, with nothing else in the way. Only one seed in 125 is long enough, and the hunt skips the rest, so it takes about an hour of CPU.
-`RingTest` and `EndlessElectionsTest` hold it.
+Bug 11 once took 3 million seeds, and three of these were never found. No seed was special-cased:
 
-Three mutants were never found, and only scripts hold them:
-
-| Mutant | Seeds tried | Held by |
+| Mutant | Why it was missed | What found it |
 | --- | --- | --- |
-| 10. a live voter is deleted (`Directive.provesRemoved`) | 2,900, and 31,000 of the log | `ChosenAgainTest` |
-| a commit on two of four voters (`Raft.wouldCommitOnAMinority`) | 20,000 of the log | `MembershipTest`, `membership.pml` |
-| 12. a child is not opened across a cut (`Peers.forward`) | 69,000 | `UnopenedChildTest` |
+| Endless elections | The seeds with slow refills had none: a download was paced only between the chunks of one file, and their files have one chunk. That was a bug too | Pacing every chunk. A ring that shrinks with the tail was our first guess, and alone gave one seed in 80,000 |
+| A live voter is deleted | The log's stand-in controller never gave up on a replica, and its nodes deleted by a rule of their own. And the harm needed a second fault | A controller that gives up just after a fault, the real rule, and a check at the deletion itself |
+| A commit on two of four | The referee asked for two copies, however many voters there were | It asks for a majority |
+| An unopened child | Aimed faults struck after the frame had arrived | Faults at steps. **It is still rare**: one hit in 48,000 seeds, so 100,000 may miss it. `UnopenedChildTest` holds it |
 
 ## New bugs
 
@@ -101,8 +105,16 @@ Each has a row in [bugs.md](bugs.md). Most lay between two fixes that were each 
 | 5154804 | 1 to 100,000 of the log alone: 1,100 simulated hours | none |
 | acc6759 | 1 to 100,000 of the log alone, and 1 to 100,000 of the system, run once | none |
 | 5154804 | 1 to 100,000: 890 simulated hours, in 4 minutes on 400 cores | **33.** None lost, reordered or repeated a message |
+| just before 48a278e1 | 12,000 of the system, with the two eased checks restored | **3**, all `RESERVE` ([fixed](full-replicas.md#the-budget)) |
+| just before 32ec06d6 | 1 to 20,000 of the system, and 1 to 20,000 of the log alone | none |
+| 0a2e047f | 200,001 to 248,000, of the system and of the log alone | **4**: three nodes stopped by a stale status, and one backlog paced too slowly. [Both bugs are fixed](bugs.md), and those seeds pass with the fixes |
+| 141be1f3 | 1 to 100,008, of the system and of the log alone, run once | **2, both open.** A write waited 5 s under one fault. None lost, reordered or repeated a message |
 
-With the fixes of fb9d1e1 applied to that code, 25 of the 33 pass. At fb9d1e1 itself only 500 seeds have run, and they passed. These eight were open at that commit:
+The two that are open at 141be1f3:
+- **84951.** A leader's disk is nearly full, but above its reserve. A topic's share of the free space then refuses its writes ("at its quota of bytes"), and the leader does not give way to a replica that has room.
+- **70082.** One node of three loses power, and a send made 0.3 s later is still unanswered after 5 s, though every log has a leader within 1.5 s. It is not traced.
+
+With the fixes of fb9d1e1 applied to 5154804, 25 of the 33 pass. At fb9d1e1 itself only 500 seeds have run, and they passed. These eight were open at that commit:
 
 | Seeds at 5154804 | What happens |
 | --- | --- |

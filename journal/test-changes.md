@@ -54,14 +54,14 @@ The logger's repair, and the change to the archive's test, are by the first auth
 
 ## A second reading
 
-By someone who wrote none of these, of the corrections in [simulation.md](simulation.md) and [audit.md](audit.md) and of the fault
+By someone who wrote none of these, of the corrections in [simulation.md](simulation.md) and [audit.md](runs/audit.md) and of the fault
 workloads. The rest of those, and the flood and merge attacks, are above.
 
 | Commit | Change | Verdict |
 | --- | --- | --- |
 | 38acc90 | Leases are forgotten at a seek | **Weaker, and it hid a bug**: the old group's leases did outlive a seek. This page first passed it. 128fb4a fixes the system, and removes the excuse |
 | 6eed6a1 | A write that a power cut tore counts as durable if its bytes all landed | As strict. It compares the bytes, so it also no longer credits a write that a later tear overwrote |
-| b867145 | A backup holds only what is durable | As strict: a rollback loses at least as much. A copy that includes the page cache is left to `audit/run`, which takes one |
+| b867145 | A backup holds only what is durable | As strict: a rollback loses at least as much. A copy that includes the page cache is left to `testing/audit/run`, which takes one |
 | 016b108 | Frames that a dead process never read stop counting against the sender | As strict. No check changed; frames still in flight count as before, and the sender is still not told of the death |
 | 13409b5 | A silent connection breaks after 15 minutes, not 10 s | Stricter. It found a stall |
 | a82f393 | The operator vouches only once the other nodes are running | No check changed, and a vouch to a node that is down did nothing. Vouching at all is listed above |
@@ -91,7 +91,7 @@ and faults, and what the second reading left. No existing file in `workloads` or
 | `PageTest` no longer takes "16 open lanes" for "6" (fbfffd2) | Stricter |
 | Larger workloads in three scripted tests (0f266c1) | As strict: the gate's 0 to `GATE_NANOS` and the three levels are unchanged. None has a fault |
 | The console test's shop skips what it missed | Easier, in a test of the page that has no fault. It steps round a real weakness, that bursts over-split a key, and says so in [the console](console.md) |
-| The audit's faults on separate machines wait for the load | Still cannot be read: that plan is not in the repository. `audit/run` is unchanged |
+| The audit's faults on separate machines wait for the load | Still cannot be read: that plan is not in the repository. `testing/audit/run` is unchanged |
 | In a spread run, `leader:KEY` is the lane at the middle of the key | The same until the key splits, and for a fault that a seal triggers. After that it is a leader of the key, perhaps not the busiest: a little weaker, and documented |
 
 Other edits follow renamed or reshaped code, or only add. The three changes to `SweepTest` are this reader's: they remove no check, and have had no second one.
@@ -107,7 +107,7 @@ By someone who wrote none of the originals. The second reader's verdicts are [be
 | `RankingTest` is deleted with `Ranking`, for `NetworkTest.aNodesClockStandsStill…` | It covered two sorts, and [the held clock](clocks.md) covers all. The new test fails if the clock is not held |
 | `MapFetcherTest` and `BufferedProducerTest` share `FakeHost` | Not fault tests. The same steps and assertions |
 | Every seed has one more producer, which hears no answers; and three more bugs are planted | Only additions, but every seed now tells another story. [Why](clocks.md) |
-| The runner's outages, which `longest_ack_wait_ms` leaves out, now last until a restarted node answers (15 s at most) and could have heard from both others | **Looser** in that, to match promise 5's stated limit. Stricter in two ways: only sends of the stopped logs are excused, and `bench chaos` now fails on the figure ([chaos.md](chaos.md)). `TimelinessTest`'s outage names its log; its figures are the same |
+| The runner's outages, which `longest_ack_wait_ms` leaves out, now last until a restarted node answers (15 s at most) and could have heard from both others | **Looser** in that, to match promise 5's stated limit. Stricter in two ways: only sends of the stopped logs are excused, and `bench chaos` now fails on the figure ([chaos.md](runs/chaos.md)). `TimelinessTest`'s outage names its log; its figures are the same |
 | `ReliefTest.aFloodThatTriesEveryRelayDoesNotDeposeItsLeader` failed, and its author replaced it with two easier tests | **That was against our rule**, and the independent check caught it. It is restored unchanged beside them, and the system is [mended](relief.md) |
 | `ReliefTest.lanesThatWereShed…` allows one relief, not any number in the first 6 s; `ScaleTest` also bounds forming and connections | Stricter. The survey counts connections 4 s after forming, not 1 s, and so does all that follows 3 s later |
 
@@ -321,7 +321,7 @@ Where the new faults hold back, because the seed would be outside the promises:
 
 ## The audit was extended (by its tenth outsider; no second reader yet)
 
-It was changed before any of its runs, and not between them. [audit.md](audit.md#how-it-is-judged) has the new load.
+It was changed before any of its runs, and not between them. [audit.md](runs/audit.md#how-it-is-judged) has the new load.
 
 | Change | Strictness |
 | --- | --- |
@@ -386,3 +386,125 @@ New tests were read only where a later commit removed one of their assertions. T
 - The audit now excuses an overlap of two calls, but only if the first lasted 2 s and a worker or node failed meanwhile. Its old groups' calls take 1 ms. Its check of parents is stricter.
 
 Slow tests, which include most reproductions on real processes and `EndlessElectionsTest`, are not run by CI.
+
+## Retries name their failure (checked below)
+
+Adapted to `Producer.resend`, with the same sends, orders and assertions: three cases of `FailedSendsOrderTest` that retried outside a callback, and `Application` in the threaded seeds.
+The two original reproductions, and `ResentAfterFailureIT`, are unchanged.
+
+`LingeringTest`'s small brokers have a lane limit of 1,500 in place of 4,000. The linger is now in proportion to the leader's rate, and that limit makes it the 20 ms that the test is about. Its bounds are the same.
+
+## Two eased checks are restored, and the generator is extended (checked below)
+
+| Change | Verdict |
+| --- | --- |
+| `Clicks.enlargeDisks` is gone | Restored. [The system was fixed](full-replicas.md) |
+| `RESERVE` is again 1.5 MiB of a 2 MiB reserve | Restored. The uneven disks and the 250 messages, which came later, stay |
+| `Calls` excuses a worker that crashed or fell silent, and no longer any that has stopped | Stricter |
+| The log's referee requires a majority of the present voters, where it required two; and that no voter is deleted | Stricter |
+| The log's nodes delete a replica by `mayBeDeleted`, and its directory may give up on a replacement and records no four voters | Closer to the real node and controller, and a new fault |
+| `ISOLATED_PAIR`, faults at the moment of a step, and a ring that shrinks with the tail | Every seed tells another story. The quarter of seeds that strike at steps have four times fewer random faults, and no others that are aimed |
+| The log's nodes ask for a restart ticket as they stop | As real nodes do. Rollbacks are unchanged |
+| The mutant that ignores the reserve also removes the follower's own check | It is part of that fix |
+| `TightDiskTest.aFullNodeCatchesUp…` shares its first steps with a new case | The same steps |
+
+## Workers that sample the nodes (checked below)
+
+`SimWorker.watchContactWith` excused a worker's overlapping calls whenever *any* node had not heard from it for 1.6 s. A worker that samples nodes would always be excused, so now only a node that the worker reports to counts. That is stricter.
+Three seeds in ten give workers tiny samples, with which a node may have none. Those seeds add a worker with the default sample when the faults end, as all seeds already did for a group with no worker.
+
+## Relays and warm paths (checked below)
+
+| change | why |
+| --- | --- |
+| `ScaleTest` expects 6 connections for a producer at 64 nodes, not 32 | Districts are now of ten nodes |
+| The survey sends for 2 s before it counts the peers that a broker sends to | Warm connections are dialled in that time. Their keepalives come every 10 s, so the count leaves them out |
+| `SpreadTest` runs each host's `part`, with 45 s to set up | The script's commands changed. Its workload and assertions are the same |
+| `tallyway-tenth` kills a leader at the peak, and expects no write over 3 s | Stricter |
+| The first draft of `aRelayThatIsMerelySlowIsReplaced` failed, and was replaced before it was committed | It slowed both of a producer's two relays, which that producer cannot tell from its own uplink. It now slows three of thirty nodes |
+
+## Load control's mechanisms (checked below)
+
+| Change | Why |
+| --- | --- |
+| `BurstFilterTest`, `CliffHeatTest` and `HeldUpHeatTest` are now cases of `HotLaneDetectorTest` | Their classes are gone. Held-up sends and a failover's backlog now carry their ages, as real ones do |
+| `ReadWindowTest` asserts rates, not pauses; queueing lasts 1 s in it, not 2 | The window limits a rate. Queueing that outlasts the least rate now becomes the base delay |
+| The scorecard's disk stalls end on time | They lasted a multiple of 50 ms, so its stalls "too short to break 50 ms" did. Fault tests keep the old stalls |
+
+## The second reading of those, up to 4afc3cf7
+
+The reader wrote none of the changes, and also read the diff of every test, workload and simulator file since c79de7e. **Three faults had been eased, and are restored.**
+
+| Change | Verdict |
+| --- | --- |
+| Seeds that strike at steps had a quarter of the random faults, and none aimed | **Eased, and restored.** A quarter of the old seeds had been replaced by quieter ones. A step's fault now comes on top of the rest. The rates of the rare rows in [swarm.md](swarm.md) were measured before that |
+| Three seeds in ten gave every group tiny samples, and a fresh worker at the end | **Eased, and restored.** The fresh worker would hide a stuck one, in seeds that had to finish without it. The tiny samples now go to an extra group |
+| Keepalive closed both ends of a connection 2 minutes after a power loss (not listed above) | **Eased, and restored.** The product sets it only on accepted sockets, and TCP sends no probe while data is unacknowledged. Other connections wait 15 minutes again |
+| `Clicks.enlargeDisks`, `RESERVE` | Restored, as claimed: the reserve and the bound are those of e2cf4913. The later workload sends 15 MB where that sent 12, to disks of which 70% are tighter and 30% larger |
+| `Calls`; the log's referee, directory and nodes | Stricter. A majority is still two of three, and is now three of four |
+| `SimWorker` counts only the nodes that a worker reports to | Stricter: it excuses less |
+| `ISOLATED_PAIR`, the smaller ring, tickets in the log's nodes, named producers in half of the seeds | Additions. Sends that go to a named producer are judged by the same promises |
+| The reserve mutant also removes the follower's check; mutants follow renames | As strict. The mutant is the bug as it was |
+| `FailedSendsOrderTest`, `Application`, `TightDiskTest`, `SpreadTest`, `RetainedDataIT` | As strict: the same sends, faults and assertions |
+| `tallyway-tenth`; the soak's tolerance shrinks with its length (not listed above) | Stricter |
+| `aRelayThatIsMerelySlowIsReplaced` | New, so nothing was eased. Its failed draft is a real limit: a producer whose only two relays are both slow keeps them |
+| The survey counts peers after 2 s of sends | **Weaker**, in a test with no fault. The count had reached 35 against a bound of 16, and now leaves out warm connections. Those are bounded only once idle (32) |
+| `ReadWindowTest`'s queueing lasts 1 s, not 2 | **Weaker**, in a test with no fault: the old behaviour is gone on purpose |
+| `LingeringTest`'s lane limit; `WindowTest`; the detector's three tests became one | As strict, for the new rules. None has a fault |
+| The scorecard's disk stalls end on time | Accepted: the stalls are up to 50 ms shorter, but the scorecard has no bound to pass, and they now last as stated. Its figures for disk stalls cannot be compared across 1ad22b3b |
+| The checkpoint fuzzer allows a refusal by format version | As strict: it is a named refusal of a file whose checksum is right |
+
+A mutant with a wrong method name failed only inside a seed, one with an overloaded name changed only the first overload (`Invariant.check`), and rare ones were never built in CI.
+`Mutant` now fails at once unless it changes code, and `MutantTest` builds every `PastBug`. All of them name a class and method that exist.
+
+## The Kafka port (checked below)
+
+`GatewayFaultsTest` was changed before it first landed, after runs that did not finish.
+
+| Change | Why |
+| --- | --- |
+| kafkajs need not make progress while its gateway is frozen, only afterwards; it has 100 retries, not 5 | It never hangs up on a silent broker, so it cannot leave one. All its records must still be stored |
+| The test reads a lane up to the end that it had when the read began, and only through a node that is never frozen | It chased the tail of a live lane, and each read that began at the frozen node took 2 s |
+| The other nodes are held for 200 ms before the freeze; lanes do not split by themselves | Stricter: few batches were caught half way. An automatic seal could have made the test's own fail |
+
+## The audit gains named producers and `resend` (by its eleventh outsider; no second reader yet)
+
+[audit.md](runs/audit.md#after-the-production-rounds-second-session) has the new load. The old rates, faults, limits and seed are the same.
+
+| Change | Strictness |
+| --- | --- |
+| Three more streams of messages, and five more faults after the old ones | More load. The new messages are held to `BRIEF` and not to `QUIET`, since the driver's own crashes delay them |
+| `STORED_ONCE` and `SAME_ID` allow one more copy for each attempt that ended as "unknown" and was passed to `resend` | That is `resend`'s contract. It applies to no other message |
+| `ACKNOWLEDGED_IS_STORED` requires the acknowledged ID; `REPLAY_IS_DUPLICATE` is new | Stricter |
+| A named producer replays 150 confirmed rows, where it first replayed 10 | Stricter: with 10, the audit passed a planted bug |
+
+## The second reading since 4afc3cf7
+
+The reader wrote none of these changes, and read the diff of every test, workload and simulator file that was changed or deleted up to 71098e81. New test files were not read, except `GatewayFaultsTest` and `AbandonedWorkTest`.
+**No fault test that had landed was eased.**
+
+| Change | Verdict |
+| --- | --- |
+| `FaultPlan`: a step's fault comes on top of the rest | Restored, as claimed: those seeds have the usual gap and aim. No seed now leaves a step's fault undisturbed, and whether the rare past bugs are still found as often was not measured |
+| `Workers`: tiny samples go to an extra group | Restored: the other groups get no fresh worker at the end unless they have none. The same churn is shared among one more group in those seeds, so each group sees somewhat less |
+| `SimConnection`: keepalive closes only accepted sockets with nothing in flight | Stricter: dead connections last longer |
+| `Mutant` changes every overload, and fails unless it changes code | Stricter. It shows that the code differs, and not that the bug is the one meant: the seeds that must catch it show that |
+| `Machine`, `SimProcess` and the log's `Node` gain a memory budget, a suspension and a second machine | Additions, whose defaults are the old behaviour |
+| `GatewayFaultsTest`: kafkajs need not progress while its gateway is frozen, and has 100 retries, not 5 | **Weaker than its draft, after runs that failed.** The draft never landed, so it could not be compared. The cause is in kafkajs, and [the limit is documented](../docs/clients.md#kafka-producers). Every record must still be stored; the order of the two at-least-once clients is not checked |
+| The same test's reads, its 200 ms hold, and no automatic seals | As strict: the test splits and merges by hand, and counts every copy after the load has stopped |
+| `FailedSendsOrderTest`, `NamedProducerTest`, `GrpcIT`, `StockClientsTest`, `CommandLineIT`, `HotLaneDetectorTest`, `ChildPlacementTest` | New cases and assertions only |
+| `SiegeIT`, `PastBug`, `HttpFuzzTest`, `HandshakeThreadTest`, `ViewsTest`, and the renamed variables | As strict: they follow renames |
+| `AbandonedWorkTest` restarts its node between cases (cc0a820d; not recorded by its author) | Each case's assertions are the same, and run before the restart; a refusal can no longer come from an earlier case. But a charge that is never released would now go unnoticed, so long as one write still fits. It injects no fault |
+| System tests run one cluster for every eight cores, not ten; `ReadWindowTest` gains a case | As strict |
+
+## `CommandLineIT.theArchiveHoldsTheProductAndNoMore`
+It is not a fault test. It forbade every jar with `kafka` in its name, and the Kafka port now ships with Kafka's client library. It allows those two jars, and now also forbids `sim-world`.
+
+
+## The third session's hunt (not yet checked by a second reader)
+
+| Change | Why |
+| --- | --- |
+| `Workers.replay` starts a group's new history with the first grant after the seek, and no longer when it sends the seek | The check was wrong. In seed 1015001 a crashed producer's last packets arrived late, and the worker was still handling them, in order, when its history was forgotten. Deliveries under the old grants are now checked against the old history, and the rest against the new. None is excused, and the workload is the same |
+| `AbandonedWorkTest` no longer restarts its node between cases. It waits until the principal holds no memory at all | Stricter than both earlier forms: any charge that is never released fails it. The first form was wrong, since one case's abandoned searches could rightly get the next case's control refused |
+| The mutant that ignores the reserve follows a renamed method | The same effect: the leader never refuses for a full follower |

@@ -5,11 +5,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.braid.client.Braid;
-import dev.braid.client.Handler;
-import dev.braid.client.Worker;
-import dev.braid.protocol.model.Delivery;
-import dev.braid.protocol.model.Message;
+import dev.braid.api.Braid;
+import dev.braid.api.Delivery;
+import dev.braid.api.Handler;
+import dev.braid.api.Message;
+import dev.braid.api.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

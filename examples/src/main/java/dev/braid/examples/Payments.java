@@ -2,9 +2,9 @@ package dev.braid.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.braid.client.Braid;
-import dev.braid.client.Producer;
-import dev.braid.protocol.model.Message;
+import dev.braid.api.Braid;
+import dev.braid.api.Message;
+import dev.braid.api.Producer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,11 +3,11 @@ package dev.braid.examples;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.zaxxer.hikari.HikariDataSource;
-import dev.braid.client.BatchHandler;
-import dev.braid.client.Braid;
-import dev.braid.client.Worker;
-import dev.braid.client.WorkerOptions;
-import dev.braid.protocol.model.Delivery;
+import dev.braid.api.BatchHandler;
+import dev.braid.api.Braid;
+import dev.braid.api.Delivery;
+import dev.braid.api.Worker;
+import dev.braid.api.WorkerOptions;
 import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

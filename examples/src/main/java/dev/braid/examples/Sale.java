@@ -3,16 +3,16 @@ package dev.braid.examples;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.zaxxer.hikari.HikariDataSource;
-import dev.braid.client.Admin;
-import dev.braid.client.BatchHandler;
-import dev.braid.client.Braid;
-import dev.braid.client.Producer;
-import dev.braid.client.Worker;
-import dev.braid.client.WorkerOptions;
+import dev.braid.api.BatchHandler;
+import dev.braid.api.Braid;
+import dev.braid.api.Delivery;
+import dev.braid.api.Message;
+import dev.braid.api.Producer;
+import dev.braid.api.TopicSettings;
+import dev.braid.api.Worker;
+import dev.braid.api.WorkerOptions;
+import dev.braid.client.ClusterAdmin;
 import dev.braid.protocol.model.ClusterView;
-import dev.braid.protocol.model.Delivery;
-import dev.braid.protocol.model.Message;
-import dev.braid.protocol.model.TopicSettings;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -72,7 +72,7 @@ public final class Sale {
           HikariDataSource database =
               PostgresLedger.pool(postgres.url(), workers * PostgresLedger.CONCURRENCY + 1);
           Braid braid = Braid.connect(arguments[0]);
-          Admin admin = braid.admin()) {
+          ClusterAdmin admin = ClusterAdmin.of(braid)) {
         admin.createTopic(topic, LANES, TopicSettings.DEFAULT.withSplitting(splitting));
         try {
           String result =
@@ -102,7 +102,7 @@ public final class Sale {
         USUAL_PER_SECOND,
         order -> "merchant-" + order % MERCHANTS);
     sale.join();
-    ClusterView view = braid.admin().cluster();
+    ClusterView view = ClusterAdmin.of(braid).cluster();
     int lanes = view.openLanes(view.topic(topic).orElseThrow().id()).size();
     if (failed.sum() > 0) {
       throw new IllegalStateException(failed + " sends failed");

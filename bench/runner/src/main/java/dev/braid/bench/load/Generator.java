@@ -1,0 +1,163 @@
+package dev.braid.bench.load;
+
+import dev.braid.bench.driver.Clients;
+import dev.braid.bench.driver.Clients.Routing;
+import dev.braid.bench.history.HistoryWriter;
+import dev.braid.bench.history.Send;
+import dev.braid.bench.history.Time;
+import dev.braid.bench.load.ProducerPool.Member;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Sends a share of the traffic in an open loop: on schedule, whatever became of earlier sends. */
+final class Generator implements Role {
+  /** Waking for each message would cost more than sending it. The delay is counted as lag. */
+  private static final long LEAST_SLEEP = 300_000;
+
+  private final Plan plan;
+  private final HistoryWriter history;
+  private final ProducerPool producers;
+  private final Schedule schedule;
+  private final Payloads payloads;
+  private final Queue<Instruction> kills = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger killed = new AtomicInteger();
+  private final AtomicLong sent = new AtomicLong();
+  private final LongAdder failed = new LongAdder();
+  private final LongAdder acked = new LongAdder();
+  private final Waits.Meter acks = new Waits.Meter();
+  private final LongAdder ackedBytes = new LongAdder();
+  private final Schedule.Event first;
+  private long serial;
+  private long reported;
+  private long reportedAt;
+  private volatile boolean sending = true;
+  private volatile Routing routing;
+
+  Generator(Plan plan, int index, Clients clients, HistoryWriter history) {
+    this.plan = plan;
+    this.history = history;
+    SplittableRandom random =
+        new SplittableRandom(plan.workload().seed() * 1_000_003 + index).split();
+    serial = index;
+    producers = new ProducerPool(plan, index, clients, random.split());
+    payloads = new Payloads(plan.workload().traffic(), random.split());
+    schedule = new Schedule(plan, index, random.split());
+    producers.sleepers().forEach(schedule::addFor);
+    first = schedule.next();
+  }
+
+  @Override
+  public void start(RunClock clock) {
+    Thread.ofPlatform()
+        .name("generator")
+        .priority(Thread.MAX_PRIORITY)
+        .daemon()
+        .start(
+            () -> {
+              for (Schedule.Event event = first;
+                  event != null && sending;
+                  event = schedule.next()) {
+                long early = event.at() - clock.now();
+                if (early > 0) {
+                  Time.sleep(Math.max(early, LEAST_SLEEP));
+                }
+                send(event, clock);
+              }
+              sending = false;
+            });
+  }
+
+  private void send(Schedule.Event event, RunClock clock) {
+    Member producer = schedule.producerOf(event, producers);
+    if (producer == null || producer.killed) {
+      return;
+    }
+    long number = serial += plan.generators();
+    String key = plan.keys().get(event.key());
+    String subKey = Send.subKey(event.order());
+    byte[] payload = payloads.make(event.order(), number, event.at());
+    int digest = Payloads.digest(key, subKey, payload);
+    int size = payload.length;
+    sent.incrementAndGet();
+    long sentAt = clock.now();
+    producer.sender.send(
+        key,
+        subKey,
+        payload,
+        (outcome, id) -> {
+          boolean inDoubtAtKill = producer.killed && outcome != Send.Outcome.ACKED;
+          long settledAt = clock.now();
+          history.record(
+              new Send(
+                  event.order(),
+                  number,
+                  event.key(),
+                  producer.id,
+                  event.at(),
+                  sentAt,
+                  settledAt,
+                  inDoubtAtKill ? Send.Outcome.KILLED : outcome,
+                  id,
+                  digest));
+          if (outcome == Send.Outcome.ACKED) {
+            acked.increment();
+            ackedBytes.add(size);
+            acks.record(settledAt - event.at());
+          } else {
+            failed.increment();
+          }
+        });
+    // The victim is whoever has just sent, so that it dies with a write in flight.
+    Instruction kill = kills.poll();
+    if (kill != null) {
+      producers.kill(producer, kill.nanos());
+      killed.incrementAndGet();
+    }
+  }
+
+  @Override
+  public void obey(Instruction instruction) {
+    if (instruction.verb() == Instruction.Verb.KILL_PRODUCER) {
+      kills.add(instruction);
+    }
+  }
+
+  @Override
+  public Status status() {
+    int more = sending ? 1 : 0;
+    long saved = acked.sum();
+    long answered = saved + failed.sum();
+    long now = System.nanoTime();
+    double rate = (saved - reported) / Time.seconds(now - reportedAt);
+    reported = saved;
+    reportedAt = now;
+    return new Status(
+        more,
+        sent.get(),
+        answered,
+        saved,
+        ackedBytes.sum(),
+        rate,
+        Map.of(),
+        Map.of(),
+        acks.total(),
+        Waits.NONE,
+        Waits.NONE,
+        killed.get(),
+        routing);
+  }
+
+  @Override
+  public void finish() {
+    sending = false;
+    routing = producers.abortAll();
+    for (int tries = 0; tries < 500 && acked.sum() + failed.sum() < sent.get(); tries++) {
+      Time.sleep(10 * Time.MILLISECOND);
+    }
+  }
+}

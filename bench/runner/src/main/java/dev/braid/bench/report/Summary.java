@@ -1,0 +1,133 @@
+package dev.braid.bench.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.bench.check.KeyClass;
+import dev.braid.bench.check.Violation;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A report as a short table, for a terminal. */
+public final class Summary {
+  private static final String ROW = "%-25s %10s %8s %8s %8s %8s %10s%n";
+
+  private Summary() {}
+
+  public static String of(Report report) {
+    StringBuilder text =
+        new StringBuilder(
+            fill(
+                report,
+                "{workload} on {target}, seed {seed}: {sent} sent, {acked} acknowledged,"
+                    + " {delivered} delivered, {redelivered} again\n\n"));
+    text.append(ROW.formatted("latency, ms", "count", "p50", "p99", "p99.9", "max", "worst p99"));
+    for (KeyClass keyClass : KeyClass.values()) {
+      for (String measure : List.of("ack", "delivery")) {
+        String prefix = "classes." + keyClass.field() + "." + measure + ".";
+        if (report.figure(prefix + "count").longValue() > 0) {
+          text.append(
+              ROW.formatted(
+                  Stream.concat(
+                          Stream.of(keyClass.field() + " " + measure),
+                          Stream.of(
+                                  "count",
+                                  "p50_ms",
+                                  "p99_ms",
+                                  "p999_ms",
+                                  "max_ms",
+                                  "worst_second_p99_ms")
+                              .map(field -> show(report.figure(prefix + field))))
+                      .toArray()));
+        }
+      }
+    }
+    text.append(
+        fill(
+            report,
+            """
+
+            other keys' p99: {quiet_worst_second_p99_ms} ms in the worst second, {quiet_sale_p99_ms} ms over the sale, {quiet_seconds_over_50ms} seconds over 50 ms
+            longest wait for an ack {longest_ack_wait_ms} ms; generator lag p99 {generator_lag_p99_ms} ms
+            hot key recovered in {hot_recovered_s} s; backlog drained in {backlog_drain_s} s, caught up in {caught_up_s} s; clock error {clock_error_ms} ms
+            lanes {lanes.start} -> {lanes.peak} -> {lanes.end}: {lanes.splits} splits, {lanes.deepest} deep, {lanes.merges} merges, {lanes.seals} seals; {redirects} redirects, {map_fetches} map fetches
+            CPU s per million: brokers {broker_cpu_s_per_million}, clients {client_cpu_s_per_million}; {packets_per_message} packets a message; disk per payload byte {disk_bytes_per_payload_byte}; broker RSS {broker_rss_peak_mb} MB
+            noise in its worst second: {noise.stolen_cpu_percent.worst_second}% of CPU stolen, scheduling delay {noise.scheduling_delay_ms.worst_second} ms, fsync {noise.fsync_ms.worst_second} ms
+
+            """));
+    for (String list : List.of("notes", "misses", "problems", "explanations")) {
+      report.figure(list).forEach(line -> text.append("  ").append(line.asText()).append('\n'));
+    }
+    return text.append(verdict(report)).append('\n').toString();
+  }
+
+  /** What splitting changed, given the same sale without it and with it. */
+  public static String sideBySide(Report fixed, Report split) {
+    String row = "%-52s %12s %12s%n";
+    StringBuilder text = new StringBuilder(row.formatted("", "fixed lanes", "splitting"));
+    String[][] figures = {
+      {"other merchants' p99 in their worst second, ms", "quiet_worst_second_p99_ms"},
+      {"the selling merchant's p99, ms", "classes.hot.delivery.p99_ms"},
+      {"lanes at the peak", "lanes.peak"},
+    };
+    for (String[] figure : figures) {
+      text.append(
+          row.formatted(figure[0], show(fixed.figure(figure[1])), show(split.figure(figure[1]))));
+    }
+    return text.append(
+            row.formatted("every message delivered once, in order", yesOrNo(fixed), yesOrNo(split)))
+        .toString();
+  }
+
+  private static String yesOrNo(Report report) {
+    return report.isSound() && report.figure("redelivered").longValue() == 0 ? "yes" : "NO";
+  }
+
+  static String verdict(Report report) {
+    String violations =
+        Stream.of(Violation.values())
+            .map(Violation::field)
+            .filter(field -> report.figure("violations." + field).longValue() > 0)
+            .map(field -> report.figure("violations." + field) + " " + field)
+            .collect(Collectors.joining(", "));
+    return "%s, %s, %d faults%s"
+        .formatted(
+            violations.isEmpty() ? "safe" : "NOT SAFE (" + violations + ")",
+            timeliness(report),
+            report.figure("faults").size(),
+            report.figure("problems").isEmpty() ? "" : ", WITH PROBLEMS");
+  }
+
+  private static String timeliness(Report report) {
+    if (report.figure("timely").booleanValue()) {
+      return "latency bounds met";
+    }
+    return report.isBrief() ? "latency bounds missed" : "a write waited over 5 s";
+  }
+
+  private static String fill(Report report, String template) {
+    return Pattern.compile("\\{(.+?)}")
+        .matcher(template)
+        .replaceAll(field -> Matcher.quoteReplacement(show(report.figure(field.group(1)))));
+  }
+
+  private static String show(JsonNode value) {
+    if (value.isNull()) {
+      return "-";
+    } else if (value.isDouble()) {
+      return show(value.doubleValue());
+    }
+    return value.isNumber() ? String.format(Locale.ROOT, "%,d", value.longValue()) : value.asText();
+  }
+
+  private static String show(double number) {
+    if (Double.isInfinite(number)) {
+      return "never";
+    } else if (number < 10) {
+      return String.format(Locale.ROOT, "%.2f", number);
+    }
+    return String.format(Locale.ROOT, number < 1_000 ? "%.1f" : "%,.0f", number);
+  }
+}

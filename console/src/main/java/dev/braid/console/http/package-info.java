@@ -1,2 +1,0 @@
-/** HTTP on Netty, with threads of its own, and with slots that strangers cannot fill. */
-package dev.braid.console.http;

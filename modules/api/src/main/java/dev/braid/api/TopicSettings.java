@@ -1,0 +1,65 @@
+package dev.braid.api;
+
+import java.time.Duration;
+
+/**
+ * What can be changed about a topic. Retention never deletes what an existing group has not read.
+ *
+ * @param retentionBytes the most that the topic keeps in each log, of what every group has read
+ * @param splitting whether lanes split and merge by themselves
+ * @param quotaBytes a log that holds this much of the topic, read or not, refuses its writes
+ * @param deduplicationBytes a log whose deduplication state for the topic takes this much heap
+ *     refuses producers that are new to it
+ */
+public record TopicSettings(
+    long retentionMillis,
+    long retentionBytes,
+    boolean splitting,
+    long quotaBytes,
+    long deduplicationBytes) {
+  public static final long UNLIMITED = Long.MAX_VALUE;
+
+  public static final TopicSettings DEFAULT =
+      new TopicSettings(24 * 3_600_000L, UNLIMITED, true, UNLIMITED, 64 << 20);
+
+  public TopicSettings {
+    if (retentionMillis <= 0 || retentionBytes <= 0) {
+      throw new IllegalArgumentException("retention must be more than 0");
+    } else if (quotaBytes <= 0 || deduplicationBytes <= 0) {
+      throw new IllegalArgumentException("a quota must be more than 0");
+    }
+  }
+
+  /** Whether it may keep a message that the other would drop. */
+  public boolean keepsMoreThan(TopicSettings other) {
+    return retentionMillis > other.retentionMillis || retentionBytes > other.retentionBytes;
+  }
+
+  /**
+   * Whether retention would drop something from a log that holds so much, of which some is so old.
+   */
+  public boolean isExceededBy(long ageMillis, long bytes) {
+    return ageMillis > retentionMillis || bytes > retentionBytes;
+  }
+
+  public TopicSettings withRetention(Duration age) {
+    return new TopicSettings(
+        age.toMillis(), retentionBytes, splitting, quotaBytes, deduplicationBytes);
+  }
+
+  public TopicSettings withRetentionBytes(long bytes) {
+    return new TopicSettings(retentionMillis, bytes, splitting, quotaBytes, deduplicationBytes);
+  }
+
+  public TopicSettings withSplitting(boolean on) {
+    return new TopicSettings(retentionMillis, retentionBytes, on, quotaBytes, deduplicationBytes);
+  }
+
+  public TopicSettings withQuotaBytes(long bytes) {
+    return new TopicSettings(retentionMillis, retentionBytes, splitting, bytes, deduplicationBytes);
+  }
+
+  public TopicSettings withDeduplicationBytes(long bytes) {
+    return new TopicSettings(retentionMillis, retentionBytes, splitting, quotaBytes, bytes);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.braid.api;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One member of a consumer group. Brokers give it slices of lanes, and it hands their messages to
+ * its handler.
+ *
+ * <p>Each call of {@link #ready} or {@link #stopped} returns a new future. Cancelling or completing
+ * one does nothing to the worker.
+ */
+public interface Worker extends AutoCloseable {
+  long id();
+
+  /** Completes once it has found its group, or fails with a {@link BraidException}. */
+  CompletableFuture<Void> ready();
+
+  /**
+   * Completes when it has stopped, or fails with a {@link BraidException} if its topic or group is
+   * deleted.
+   */
+  CompletableFuture<Void> stopped();
+
+  /** Gives its slices back, and stays connected. */
+  void pause();
+
+  void resume();
+
+  /** Stops at once, as a crash would: nothing is returned or committed. */
+  void abort();
+
+  /**
+   * Finishes the calls under way, and any messages that those have overtaken; then returns its
+   * slices with their progress, and stops. From the handler, it does not wait for that.
+   */
+  @Override
+  void close();
+}

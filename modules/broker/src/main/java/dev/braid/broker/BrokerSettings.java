@@ -1,0 +1,16 @@
+package dev.braid.broker;
+
+import dev.braid.api.Address;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.NodeInfo;
+import java.util.List;
+
+/**
+ * All that a broker is told.
+ *
+ * @param seeds where to find the cluster; the first three (or the first, if fewer) found it
+ * @param formatNodes on the first start of a new cluster, how many nodes it starts with; otherwise
+ *     0
+ */
+public record BrokerSettings(
+    NodeInfo self, List<Address> seeds, int formatNodes, LogSettings log, Tuning tuning) {}

@@ -1,0 +1,176 @@
+package dev.braid.broker.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.model.Resource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Who may do what. Whatever no rule allows is denied. A name that ends in {@code *} is a prefix.
+ *
+ * <pre>
+ * allow checkout produce payments*
+ * allow ledger   consume payments* group ledger
+ * quota checkout produce-rate 200MiB
+ * token checkout sha256:9f86d08...
+ * </pre>
+ */
+public final class Rules {
+  /** In place of a topic: the cluster as a whole, which only a rule for {@code *} covers. */
+  public static final String ALL = "*";
+
+  public static final String PRINCIPAL = "[A-Za-z0-9][A-Za-z0-9._@-]{0,63}";
+
+  private static final String NAMES = "(?:[\\w.-]+\\*?|\\*)";
+  private static final Pattern TOKEN =
+      Pattern.compile("token " + PRINCIPAL + " sha256:[0-9a-f]{64}");
+  private static final Pattern ALLOW =
+      Pattern.compile(
+          "allow %1$s (?:(?:produce|administer|observe) %2$s|consume %2$s group %2$s)"
+              .formatted(PRINCIPAL, NAMES));
+  private static final Pattern QUOTA =
+      Pattern.compile(
+          "quota (?:" + PRINCIPAL + "|\\*) [a-z-]+ (?:unlimited|(\\d{1,15})([KMGT]iB)?)");
+  private static final List<String> UNITS = List.of("KiB", "MiB", "GiB", "TiB");
+
+  /** The principal {@link #ALL} stands for those that have no quota of their own. */
+  private record QuotaKey(String principal, Resource resource) {}
+
+  private record Rule(Action action, String topics, String groups) {}
+
+  private static final List<Rule> OF_A_NODE =
+      List.of(new Rule(Action.OBSERVE, ALL, ""), new Rule(Action.CONSUME, ALL, ""));
+
+  private final Map<String, List<Rule>> byPrincipal = new HashMap<>();
+  private final Map<String, String> principalsByHash = new HashMap<>();
+  private final Map<QuotaKey, Long> quotas = new HashMap<>();
+
+  private Rules() {}
+
+  /** An error gives the line's number and never its text, which might be a token put in by hand. */
+  public static Rules parse(List<String> lines) {
+    Rules rules = new Rules();
+    for (int i = 0; i < lines.size(); i++) {
+      String line = lines.get(i).replaceAll("#.*", "").strip().replaceAll("\\s+", " ");
+      if (!line.isEmpty() && !rules.add(line)) {
+        throw new IllegalArgumentException(
+            "line %d is not one of 'allow NAME produce|administer|observe TOPICS', 'allow NAME consume TOPICS group GROUPS', 'quota NAME RESOURCE AMOUNT' and 'token NAME sha256:HEX', or names a node, or repeats a token"
+                .formatted(i + 1));
+      }
+    }
+    return rules;
+  }
+
+  private boolean add(String line) {
+    String[] words = line.split(" ", -1);
+    if (words.length < 3 || Identities.isNode(words[1])) {
+      return false;
+    } else if (ALLOW.matcher(line).matches()) {
+      Action action = Action.valueOf(words[2].toUpperCase(Locale.ROOT));
+      return byPrincipal
+          .computeIfAbsent(words[1], _ -> new ArrayList<>())
+          .add(new Rule(action, words[3], action == Action.CONSUME ? words[5] : ""));
+    }
+    Matcher quota = QUOTA.matcher(line);
+    if (quota.matches()) {
+      return addQuota(words[1], words[2], amountIn(quota));
+    }
+    return TOKEN.matcher(line).matches() && principalsByHash.put(words[2], words[1]) == null;
+  }
+
+  /** A later line replaces an earlier one. A rate of 0 would never refill, so it is refused. */
+  private boolean addQuota(String principal, String label, long amount) {
+    for (Resource resource : Resource.values()) {
+      if (resource.label().equals(label) && resource != Resource.MEMORY_BYTES) {
+        quotas.put(new QuotaKey(principal, resource), amount);
+        return amount > 0 || !label.endsWith("-rate");
+      }
+    }
+    return false;
+  }
+
+  private static long amountIn(Matcher quota) {
+    if (quota.group(1) == null) {
+      return Resource.UNLIMITED;
+    }
+    int power = quota.group(2) == null ? 0 : 1 + UNITS.indexOf(quota.group(2));
+    return (long) Math.scalb((double) Long.parseLong(quota.group(1)), 10 * power);
+  }
+
+  /** Empty if the default applies. Administrators of the whole cluster are unlimited by default. */
+  public OptionalLong quota(String principal, Resource resource) {
+    Long set =
+        quotas.getOrDefault(
+            new QuotaKey(principal, resource), quotas.get(new QuotaKey(ALL, resource)));
+    if (set != null) {
+      return OptionalLong.of(set);
+    }
+    return allows(principal, Action.ADMINISTER, ALL)
+        ? OptionalLong.of(Resource.UNLIMITED)
+        : OptionalLong.empty();
+  }
+
+  /** A token is 256 random bits, so it needs no salt and no slow hash. */
+  public static String hash(String token) {
+    return "sha256:" + HexFormat.of().formatHex(Identities.sha256().digest(token.getBytes(UTF_8)));
+  }
+
+  /** The token's principal, or the certificate's if the token is empty. */
+  public Optional<String> principal(Optional<String> certified, String token) {
+    return token.isEmpty()
+        ? certified
+        : Identities.delegator(certified, token)
+            .or(() -> Optional.ofNullable(principalsByHash.get(hash(token))));
+  }
+
+  public boolean knows(String principal) {
+    return any(principal, _ -> true);
+  }
+
+  public boolean allows(String principal, Action action, String topic) {
+    return any(
+        principal,
+        rule ->
+            covers(rule.topics, topic)
+                && (rule.action == action
+                    || (rule.action == Action.ADMINISTER && action == Action.OBSERVE)));
+  }
+
+  public boolean allowsJoining(String principal, String topic, String group) {
+    return any(
+        principal,
+        rule ->
+            rule.action == Action.CONSUME
+                && covers(rule.topics, topic)
+                && !rule.groups.isEmpty()
+                && covers(rule.groups, group));
+  }
+
+  /** Whoever may do anything with a topic may know how it is laid out. */
+  public boolean allowsSeeing(String principal, String topic) {
+    return any(principal, rule -> covers(rule.topics, topic));
+  }
+
+  private boolean any(String principal, Predicate<Rule> test) {
+    List<Rule> rules =
+        Identities.isNode(principal) ? OF_A_NODE : byPrincipal.getOrDefault(principal, List.of());
+    return rules.stream().anyMatch(test);
+  }
+
+  private static boolean covers(String names, String name) {
+    return names.endsWith("*")
+        ? name.regionMatches(0, names, 0, names.length() - 1)
+        : name.equals(names);
+  }
+}

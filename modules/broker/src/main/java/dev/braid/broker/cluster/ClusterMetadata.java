@@ -1,0 +1,418 @@
+package dev.braid.broker.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.api.TopicSettings;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.RetentionHold;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Nodes, logs, topics, groups and lineage. It is the controller's state, and each node has a copy
+ * that may lag.
+ */
+public final class ClusterMetadata {
+  /** A copy that is further behind than this many changes is sent a snapshot. */
+  private static final int REMEMBERED_CHANGES = 4096;
+
+  /** A group that was deleted at this version, and whose workers may still hold leases. */
+  public record Departure(int topic, String group, long version) {
+    boolean isOf(GroupInfo other) {
+      return topic == other.topic() && group.equals(other.name());
+    }
+  }
+
+  /**
+   * A new group or a longer retention, made at this version, that the topic's logs are not yet
+   * known to have adopted. Until they have, they may drop messages that it would keep.
+   *
+   * @param group {@link #RETENTION} if it is not a group
+   */
+  public record Unconfirmed(int topic, int group, long version) {
+    public static final int RETENTION = 0;
+  }
+
+  /** The disk that may act as a node, since this version. */
+  public record Admission(int node, long incarnation, long version) {}
+
+  /** A snapshot of the metadata. */
+  public record Image(
+      MetadataChange.Founded founding,
+      int format,
+      long catalogVersion,
+      int lastId,
+      long lastLaneNumber,
+      long fenceVersion,
+      List<Admission> admissions,
+      List<Departure> departures,
+      List<Unconfirmed> unconfirmed,
+      ClusterView view) {
+    public static final Codec<Image> CODEC = Codec.of(Image.class);
+  }
+
+  private final Map<Integer, NodeStatus> nodes = new TreeMap<>();
+  private final Map<Integer, Admission> admissions = new TreeMap<>();
+  private final Map<Integer, LogInfo> logs = new TreeMap<>();
+  private final Map<Integer, TopicInfo> topics = new TreeMap<>();
+  private final Map<Integer, GroupInfo> groups = new TreeMap<>();
+  private final Lineage lineage = new Lineage();
+  private final Routing routing = new Routing(this);
+  private final List<Departure> departures = new ArrayList<>();
+  private final List<Unconfirmed> unconfirmed = new ArrayList<>();
+  private final ArrayDeque<MetadataChange> recent = new ArrayDeque<>();
+  private MetadataChange.Founded founding = new MetadataChange.Founded(0, 0, 0);
+  private int format = Limits.OLDEST_VERSION;
+  private long version;
+  private long catalogVersion;
+  private long nodesVersion;
+  private long fenceVersion;
+  private int lastId;
+  private long lastLaneNumber = -1;
+
+  public void restore(Image image) {
+    Stream.of(nodes, admissions, logs, topics, groups).forEach(Map::clear);
+    recent.clear();
+    image.admissions.forEach(admission -> admissions.put(admission.node, admission));
+    fenceVersion = image.fenceVersion;
+    departures.clear();
+    departures.addAll(image.departures);
+    unconfirmed.clear();
+    unconfirmed.addAll(image.unconfirmed);
+    ClusterView view = image.view;
+    view.nodes().forEach(node -> nodes.put(node.id(), node));
+    view.logs().forEach(log -> logs.put(log.id(), log));
+    view.topics().forEach(topic -> topics.put(topic.id(), topic));
+    view.groups().forEach(group -> groups.put(group.id(), group));
+    lineage.restore(view);
+    founding = image.founding;
+    format = image.format;
+    version = view.version();
+    nodesVersion = version;
+    catalogVersion = image.catalogVersion;
+    lastId = image.lastId;
+    lastLaneNumber = image.lastLaneNumber;
+  }
+
+  public Image image() {
+    return new Image(
+        founding,
+        format,
+        catalogVersion,
+        lastId,
+        lastLaneNumber,
+        fenceVersion,
+        List.copyOf(admissions.values()),
+        departures(),
+        unconfirmed(),
+        view());
+  }
+
+  public ClusterView view() {
+    return new ClusterView(
+        clusterId(),
+        version,
+        List.copyOf(nodes()),
+        List.copyOf(logs()),
+        List.copyOf(topics()),
+        List.copyOf(groups()),
+        List.copyOf(lineage.lanes()),
+        lineage.seals());
+  }
+
+  /**
+   * Whether a leader's report of its log or lanes says something new. False for any other kind of
+   * change.
+   */
+  public boolean isNews(MetadataChange change) {
+    return switch (change) {
+      case MetadataChange.LogLed led -> log(led.log()).filter(log -> isNews(led, log)).isPresent();
+      case MetadataChange.NodeAdmitted it ->
+          admissions.containsKey(it.node()) && it.incarnation() > incarnationOf(it.node());
+      case MetadataChange.LanesSealed sealed ->
+          sealed.seal().parents().stream().allMatch(lineage::isOpen);
+      case MetadataChange.LaneRetired retired -> lineage.sealOf(retired.lane()).isPresent();
+      case MetadataChange.GroupOvertaken(int id, long limit, TopicSettings settings) ->
+          groups.containsKey(id)
+              && groups.get(id).hold().equals(new RetentionHold(limit, false))
+              && topic(groups.get(id).topic()).orElseThrow().settings().equals(settings);
+      default -> false;
+    };
+  }
+
+  private boolean isNews(MetadataChange.LogLed led, LogInfo log) {
+    if (Collections.disjoint(log.replicas(), led.voters())) {
+      return false; // The log has since been recreated on other replicas.
+    }
+    // An earlier report may yet arrive, by another connection.
+    return led.term() > log.term()
+        || (led.term() == log.term() && led.membersIndex() > log.membersIndex());
+  }
+
+  public void apply(MetadataChange change) {
+    version++;
+    recent.add(change);
+    if (recent.size() > REMEMBERED_CHANGES) {
+      recent.poll();
+    }
+    switch (change) {
+      case MetadataChange.Founded founded -> founding = founded;
+      case MetadataChange.FormatRaised raised -> format = Math.max(format, raised.format());
+      case MetadataChange.NodeChanged changed -> {
+        NodeStatus old = nodes.put(changed.node().id(), changed.node());
+        nodesVersion =
+            old != null && old.info().equals(changed.node().info()) ? nodesVersion : version;
+      }
+      case MetadataChange.NodeAdmitted(int node, long incarnation) -> {
+        if (incarnation > incarnationOf(node)) {
+          Admission replaced = admissions.put(node, new Admission(node, incarnation, version));
+          fenceVersion = replaced == null ? fenceVersion : version;
+        }
+      }
+      case MetadataChange.NodeRemoved removed -> {
+        admissions.remove(removed.node());
+        nodes.remove(removed.node());
+        nodesVersion = version;
+      }
+      case MetadataChange.LogPlaced placed ->
+          logs.merge(
+              placed.log(),
+              LogInfo.founding(placed.log(), placed.wanted()),
+              (old, afresh) -> old.term() == 0 ? afresh : old.withWanted(placed.wanted()));
+      case MetadataChange.LogLed led when isNews(led) ->
+          logs.put(led.log(), asLed(requireNonNull(logs.get(led.log())), led));
+      case MetadataChange.LanesSealed sealed when isNews(sealed) -> lineage.seal(sealed.seal());
+      case MetadataChange.LaneRetired retired when isNews(retired) ->
+          lineage.retire(retired.lane());
+      case MetadataChange.LeasesEnded ended -> departures.remove(ended.departure());
+      case MetadataChange.Confirmed confirmed -> unconfirmed.remove(confirmed.change());
+      case MetadataChange.GroupOvertaken overtaken when isNews(overtaken) -> changeCatalog(change);
+      case MetadataChange.LogLed _,
+          MetadataChange.LanesSealed _,
+          MetadataChange.LaneRetired _,
+          MetadataChange.GroupOvertaken _ -> {}
+      default -> changeCatalog(change);
+    }
+  }
+
+  private LogInfo asLed(LogInfo log, MetadataChange.LogLed led) {
+    List<ReplicaId> wanted = log.wanted().stream().map(it -> reconcile(it, log, led)).toList();
+    return new LogInfo(
+        log.id(), wanted, led.voters(), led.membersIndex(), led.leader(), led.term());
+  }
+
+  /**
+   * The controller may change a placement after the leader has acted on it. If the wanted node
+   * already has a voter, that voter is kept. A wanted voter that has since been removed can return
+   * only as a new replica.
+   */
+  private ReplicaId reconcile(ReplicaId wanted, LogInfo log, MetadataChange.LogLed led) {
+    return led.voters().stream()
+        .filter(voter -> voter.node() == wanted.node())
+        .max(Comparator.naturalOrder())
+        .orElse(log.voters().contains(wanted) ? new ReplicaId(wanted.node(), version) : wanted);
+  }
+
+  private void changeCatalog(MetadataChange change) {
+    catalogVersion = version;
+    switch (change) {
+      case MetadataChange.TopicCreated(TopicInfo topic, StartingLanes starting) -> {
+        topics.put(topic.id(), topic);
+        lastId = topic.id();
+        for (LaneInfo lane : starting.lanesOf(topic)) {
+          lineage.add(lane);
+          lastLaneNumber = Ids.numberOf(lane.id());
+        }
+      }
+      case MetadataChange.TopicAltered(TopicInfo topic) -> {
+        if (topic.settings().keepsMoreThan(topics.put(topic.id(), topic).settings())) {
+          awaitLogs(topic.id(), Unconfirmed.RETENTION);
+        }
+      }
+      case MetadataChange.TopicDeleted(int topic) -> {
+        topics.remove(topic);
+
+        groups.values().removeIf(group -> group.topic() == topic);
+        unconfirmed.removeIf(it -> it.topic == topic);
+        lineage.deleteTopic(topic);
+      }
+      case MetadataChange.GroupCreated(GroupInfo group) -> {
+        groups.put(group.id(), group);
+        lastId = group.id();
+        awaitLogs(group.topic(), group.id());
+      }
+      case MetadataChange.GroupAltered(GroupInfo group) -> groups.put(group.id(), group);
+      case MetadataChange.GroupOvertaken(int id, long limit, _) ->
+          groups.put(id, requireNonNull(groups.get(id)).withHold(limit, true));
+      case MetadataChange.GroupDeleted(int id) -> {
+        GroupInfo group = requireNonNull(groups.remove(id));
+        unconfirmed.removeIf(it -> it.group == id);
+        departures.removeIf(earlier -> earlier.isOf(group));
+        departures.add(new Departure(group.topic(), group.name(), version));
+      }
+      default -> throw new AssertionError(change);
+    }
+  }
+
+  private void awaitLogs(int topic, int group) {
+    unconfirmed(topic, group).ifPresent(unconfirmed::remove);
+    unconfirmed.add(new Unconfirmed(topic, group, version));
+  }
+
+  /** The changes since an earlier version, if they are still remembered. */
+  public Optional<List<MetadataChange>> changesSince(long earlier) {
+    long count = version - earlier;
+    return count > recent.size()
+        ? Optional.empty()
+        : Optional.of(recent.reversed().stream().limit(count).toList().reversed());
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** The version at which topics or groups last changed. */
+  public long catalogVersion() {
+    return catalogVersion;
+  }
+
+  /** The version at which a node last joined, left or moved. */
+  public long nodesVersion() {
+    return nodesVersion;
+  }
+
+  /** The version at which a node's disk was last replaced by another. */
+  public long fenceVersion() {
+    return fenceVersion;
+  }
+
+  /** 0 if none has been admitted. */
+  public long incarnationOf(int node) {
+    Admission admission = admissions.get(node);
+    return admission == null ? 0 : admission.incarnation;
+  }
+
+  /** The nodes whose disks were admitted after that version. */
+  public List<Integer> admittedSince(long earlier) {
+    return admissions.values().stream()
+        .filter(it -> it.version > earlier)
+        .map(Admission::node)
+        .toList();
+  }
+
+  /** 0 until the cluster has been founded. */
+  public long clusterId() {
+    return founding.clusterId();
+  }
+
+  /** A field or record of a later version than this must not be written to a peer or a disk. */
+  public int format() {
+    return format;
+  }
+
+  public MetadataChange.Founded founding() {
+    return founding;
+  }
+
+  /** The highest ID of any topic or group so far. */
+  public int lastId() {
+    return lastId;
+  }
+
+  public long lastLaneNumber() {
+    return lastLaneNumber;
+  }
+
+  public Collection<NodeStatus> nodes() {
+    return nodes.values();
+  }
+
+  public Optional<NodeStatus> node(int id) {
+    return Optional.ofNullable(nodes.get(id));
+  }
+
+  public Collection<LogInfo> logs() {
+    return logs.values();
+  }
+
+  /** Every log except the controller's. */
+  public List<LogInfo> logsOfLanes() {
+    return logs.values().stream().filter(log -> log.id() != Ids.CONTROLLER_LOG).toList();
+  }
+
+  public Optional<LogInfo> log(int id) {
+    return Optional.ofNullable(logs.get(id));
+  }
+
+  public Collection<TopicInfo> topics() {
+    return topics.values();
+  }
+
+  public Optional<TopicInfo> topic(int id) {
+    return Optional.ofNullable(topics.get(id));
+  }
+
+  public Optional<TopicInfo> topic(String name) {
+    return topics.values().stream().filter(topic -> topic.name().equals(name)).findAny();
+  }
+
+  public Collection<GroupInfo> groups() {
+    return groups.values();
+  }
+
+  public Optional<GroupInfo> group(int topic, String name) {
+    return groups.values().stream()
+        .filter(group -> group.topic() == topic && group.name().equals(name))
+        .findAny();
+  }
+
+  public List<Departure> departures() {
+    return List.copyOf(departures);
+  }
+
+  /** Whether a deleted group of this name may still have active workers. */
+  public boolean isDeparting(int topic, String group) {
+    return departures.stream().anyMatch(it -> it.topic == topic && it.group.equals(group));
+  }
+
+  public List<Unconfirmed> unconfirmed() {
+    return List.copyOf(unconfirmed);
+  }
+
+  public Optional<Unconfirmed> unconfirmed(int topic, int group) {
+    return unconfirmed.stream().filter(it -> it.topic == topic && it.group == group).findAny();
+  }
+
+  /**
+   * Whether the group is known here, and no deleted group of the same name may still have active
+   * workers.
+   */
+  public boolean mayStart(GroupInfo group) {
+    return groups.containsKey(group.id()) && !isDeparting(group.topic(), group.name());
+  }
+
+  public Lineage lineage() {
+    return lineage;
+  }
+
+  public Routing routing() {
+    return routing;
+  }
+}

@@ -1,0 +1,471 @@
+package dev.braid.broker.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.api.Address;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connections on which a node sends to others, dialled when first needed. A message that cannot
+ * leave at once is dropped, since every exchange between nodes is retried by its sender.
+ */
+public final class Peers {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+  public static final long REDIAL_NANOS = 50 * Clock.MILLISECOND;
+
+  /**
+   * If a peer stays silent this long while this node sends to it, the connection may be half-open.
+   */
+  public static final long SILENCE_NANOS = 2 * Clock.SECOND;
+
+  /** If an address has not answered a hello for this long, another may take over its node ID. */
+  private static final long WELCOME_NANOS = Clock.SECOND;
+
+  /** A node that is sent nothing introduces itself again within this time. */
+  private static final long CLAIM_NANOS = 2 * SILENCE_NANOS;
+
+  /** If a hello gets no welcome within this time, the link is assumed to be down. */
+  private static final long DIAL_NANOS = 100 * Clock.MILLISECOND;
+
+  /** A cluster this small keeps its connections, so that a split waits for no handshake. */
+  private static final int FEW_NODES = 32;
+
+  public static final long IDLE_NANOS = 60 * Clock.SECOND;
+
+  /** Some networks forget a route that is idle for 30 s, and take seconds to find it again. */
+  public static final long KEEPALIVE_NANOS = 10 * Clock.SECOND;
+
+  private final Host host;
+  private final NodeInfo self;
+  private final ClusterMetadata metadata;
+  private final Fence fence;
+  private final Consumer<PeerMessage> toSelf;
+  private final IntConsumer onRefused;
+  private final Map<Integer, Line> byNode = new TreeMap<>();
+  private final Map<Address, Line> byAddress = new LinkedHashMap<>();
+
+  public Peers(
+      Host host,
+      NodeInfo self,
+      List<Address> seeds,
+      ClusterMetadata metadata,
+      Consumer<PeerMessage> toSelf,
+      IntConsumer onRefused) {
+    this.host = host;
+    this.self = self;
+    this.metadata = metadata;
+    this.fence = new Fence(metadata, seeds);
+    this.toSelf = toSelf;
+    this.onRefused = onRefused;
+  }
+
+  public Fence fence() {
+    return fence;
+  }
+
+  public void send(int node, PeerMessage message) {
+    if (node == self.id()) {
+      host.loop().execute(() -> toSelf.accept(message));
+    } else {
+      send(node, PeerMessage.CODEC.encode(message));
+      if (message instanceof PeerMessage.ToLeader toLeader && isCutOffFrom(node)) {
+        forward(node, toLeader);
+      }
+    }
+  }
+
+  private boolean isCutOffFrom(int node) {
+    Line line = byNode.get(node);
+    return line != null && line.seemsCut();
+  }
+
+  /**
+   * Two leaders may each keep their majority and yet not reach each other, which no election would
+   * repair. Each retry goes through another node, at random, until one gets through.
+   */
+  private void forward(int node, PeerMessage.ToLeader message) {
+    List<Line> open =
+        byNode.values().stream().filter(it -> it.connection != null && !it.seemsCut()).toList();
+    if (!open.isEmpty()) {
+      Line via = open.get(host.random().nextInt(open.size()));
+      send(via.node, new PeerMessage.Forward(self.id(), node, message));
+    }
+  }
+
+  /** The peer had to reach this node through a third, so replies are forwarded too. */
+  public void onForwarded(int node) {
+    Line line = byNode.get(node);
+    if (line != null) {
+      line.forwardUntil = host.loop().nanos() + SILENCE_NANOS;
+    }
+  }
+
+  /** Encodes the message only once. */
+  public void sendToAll(List<Integer> nodes, PeerMessage message) {
+    byte[] frame = PeerMessage.CODEC.encode(message);
+    for (int node : nodes) {
+      if (node == self.id()) {
+        send(node, message);
+      } else {
+        send(node, frame);
+      }
+    }
+  }
+
+  private void send(int node, byte[] frame) {
+    Line line = lineTo(node);
+    if (line != null && line.shouldYield()) {
+      PeerMessage.Introduce claimant = requireNonNull(line.claimant);
+      line = redirect(node, claimant.node().address());
+      line.provisional = !fence.isAdmitted(claimant);
+    }
+    if (line != null) {
+      line.send(frame);
+    }
+  }
+
+  /** Null if the node's address is unknown. */
+  private @Nullable Line lineTo(int node) {
+    Line line = byNode.get(node);
+    return line != null
+        ? line
+        : metadata.node(node).map(it -> redirect(node, it.info().address())).orElse(null);
+  }
+
+  private Line redirect(int node, Address address) {
+    Line line = new Line(address, node);
+    Line earlier = byNode.put(node, line);
+    if (earlier != null) {
+      earlier.disconnect();
+    }
+    return line;
+  }
+
+  /** Sends to every replica of the log, so the sender need not know which one leads. */
+  public void sendToLeader(PeerMessage.ToLeader message) {
+    metadata
+        .log(message.log())
+        .ifPresent(
+            log ->
+                log.replicas().stream()
+                    .map(ReplicaId::node)
+                    .distinct()
+                    .forEach(node -> send(node, message)));
+  }
+
+  public void sendToAddress(Address address, PeerMessage message) {
+    byAddress
+        .computeIfAbsent(address, _ -> new Line(address, Ids.NO_NODE))
+        .send(PeerMessage.CODEC.encode(message));
+  }
+
+  /** Dials another node, and says hello as this one. The caller owns the connection. */
+  public Connection connect(Address address, Connection.Listener listener) {
+    Connection connection = host.network().connect(address, listener);
+    connection.send(Request.CODEC.encode(hello()));
+    return connection;
+  }
+
+  public Request.Hello hello() {
+    return new Request.Hello(Limits.OLDEST_VERSION, self.id(), fence.clusterId(), "");
+  }
+
+  /** Called every second, for as long as the connections to and from the node should stay open. */
+  public void keepAlive(int node) {
+    Line line = lineTo(node);
+    long now = host.loop().nanos();
+    if (line != null && (line.connection == null || now >= line.keepAliveAt)) {
+      line.keepAliveAt = now + KEEPALIVE_NANOS;
+      send(node, new PeerMessage.KeepAlive(true));
+    }
+  }
+
+  /** Without this, a node would in time be connected to every other. */
+  public void closeIdle() {
+    byAddress.values().forEach(line -> line.disconnectIfIdle(SILENCE_NANOS));
+    byAddress.values().removeIf(line -> line.connection == null && !fence.isSeed(line.address));
+    if (metadata.nodes().size() > FEW_NODES) {
+      byNode.values().forEach(line -> line.disconnectIfIdle(IDLE_NANOS));
+    }
+  }
+
+  /** The node that has answered at a seed's address, or {@link Ids#NO_NODE}. */
+  public int nodeAt(Address seed) {
+    return byAddress.containsKey(seed) ? byAddress.get(seed).answeredAs : Ids.NO_NODE;
+  }
+
+  public List<Integer> known() {
+    return List.copyOf(byNode.keySet());
+  }
+
+  /**
+   * Records a node's address. The address does not change while the old one answers, so a second
+   * node that claims the same ID is sent nothing.
+   */
+  public void learn(PeerMessage.Introduce peer) {
+    NodeInfo node = peer.node();
+    if (node.id() == self.id()) {
+      return;
+    }
+    Line line = lineTo(node.id());
+    if (line == null) {
+      redirect(node.id(), node.address());
+    } else if (line.address.equals(node.address())) {
+      line.redialAt = 0;
+    } else {
+      if (!peer.equals(line.claimant)) {
+        LOG.warn(
+            "node {} was at {}, and a node at {} now has its ID",
+            node.id(),
+            line.address,
+            node.address());
+      }
+      line.claimant = peer;
+      line.claimedAt = host.loop().nanos();
+    }
+  }
+
+  /**
+   * Promises an incarnation only to the address that this node sends to, so that a second node with
+   * the same ID cannot displace a live one.
+   */
+  public void promiseIfAsked(PeerMessage.Introduce peer, PeerMessage message) {
+    if (fence.asksForPromise(peer, message)) {
+      Line line = lineTo(peer.node().id());
+      if (line != null && line.address.equals(peer.node().address())) {
+        line.provisional = false;
+        fence.promise(peer.node().id(), peer.incarnation());
+      }
+    }
+  }
+
+  /** Sends to the node at the metadata's address from now on. */
+  public void useMetadataAddress(int node) {
+    Line line = byNode.get(node);
+    if (line != null) {
+      line.provisional = false;
+      metadata
+          .node(node)
+          .map(it -> it.info().address())
+          .filter(address -> !address.equals(line.address))
+          .ifPresent(address -> redirect(node, address));
+    }
+  }
+
+  /**
+   * A peer that dials again may have stopped hearing this node, so the connection to it is renewed
+   * too.
+   */
+  public void onDialled(PeerMessage.Introduce peer) {
+    Line line = byNode.get(peer.node().id());
+    if (line != null
+        && (fence.isAdmitted(peer) || line.address.equals(peer.node().address()))
+        && host.loop().nanos() - line.dialledAt > SILENCE_NANOS) {
+      line.disconnect();
+    }
+  }
+
+  /** A message has come from the node's admitted incarnation. */
+  public void onHeard(int node) {
+    Line line = byNode.get(node);
+    if (line != null) {
+      line.unansweredSince = 0;
+      if (line.provisional) {
+        useMetadataAddress(node);
+      }
+    }
+  }
+
+  private void onSeedAnswered(Address seed, Reply.Welcome welcome) {
+    fence.onSeedIn(welcome.clusterId());
+    if (welcome.node() != self.id() && lineTo(welcome.node()) == null) {
+      redirect(welcome.node(), seed);
+    }
+  }
+
+  private final class Line implements Connection.Listener {
+    private final Address address;
+    private final int node;
+    private @Nullable Connection connection;
+    private int answeredAs;
+    private long dialledAt;
+    private long redialAt;
+    private long sentAt;
+    private long unansweredSince;
+    private long sendClockAt;
+    private long keepAliveAt;
+    private long forwardUntil = Long.MIN_VALUE;
+    private boolean pausedUnanswered;
+    private boolean welcomed;
+    private boolean warned;
+    private PeerMessage.@Nullable Introduce introducedAs;
+
+    /** The last node to introduce itself with this ID and another address; or null. */
+    private PeerMessage.@Nullable Introduce claimant;
+
+    private long claimedAt;
+
+    /**
+     * Whether this connection goes to a disk that is not admitted, because the admitted one is
+     * silent.
+     */
+    private boolean provisional;
+
+    Line(Address address, int node) {
+      this.address = address;
+      this.node = node;
+    }
+
+    boolean shouldYield() {
+      if (claimant == null || welcomed || introducedAs == null) {
+        return false;
+      }
+      long now = host.loop().nanos();
+      return now - claimedAt < CLAIM_NANOS
+          && (connection == null || now - dialledAt > WELCOME_NANOS);
+    }
+
+    boolean seemsCut() {
+      long now = host.loop().nanos();
+      return now < forwardUntil
+          || (!welcomed && (connection == null || now - dialledAt > DIAL_NANOS));
+    }
+
+    void disconnect() {
+      if (connection != null) {
+        connection.close();
+        connection = null;
+      }
+    }
+
+    void disconnectIfIdle(long nanos) {
+      if (host.loop().nanos() - sentAt > nanos) {
+        disconnect();
+      }
+    }
+
+    void send(byte[] frame) {
+      long now = host.loop().nanos();
+      // The last frame before a pause may have needed no reply, so one pause restarts the timeout.
+      // Later pauses do not, or a sender that retries slowly would never detect a dead connection.
+      if (unansweredSince == 0 || (now - sentAt > SILENCE_NANOS && !pausedUnanswered)) {
+        pausedUnanswered = unansweredSince != 0;
+        unansweredSince = now;
+      }
+      sentAt = now;
+      if (now - unansweredSince > SILENCE_NANOS) {
+        disconnect();
+      }
+      if (connection == null && now >= redialAt) {
+        dial();
+      }
+      if (connection != null && connection.isWritable()) {
+        if (requireNonNull(introducedAs).clusterId() != fence.clusterId()
+            || introducedAs.incarnation() != fence.incarnation()
+            || introducedAs.fenceVersion() != metadata.fenceVersion()) {
+          introduce();
+        }
+        sendClockIfDue(now);
+        connection.send(frame);
+      }
+    }
+
+    /** Piggybacks the clock on other traffic, so that idle nodes are not woken. */
+    private void sendClockIfDue(long now) {
+      if (now >= sendClockAt) {
+        sendClockAt = now + ClusterClock.READING_NANOS;
+        requireNonNull(connection)
+            .send(PeerMessage.CODEC.encode(new PeerMessage.WallClock(host.loop().wallMillis())));
+      }
+    }
+
+    private void dial() {
+      dialledAt = host.loop().nanos();
+      unansweredSince = dialledAt;
+      pausedUnanswered = false;
+      sendClockAt = dialledAt;
+      welcomed = false;
+      connection = connect(address, this);
+      introduce();
+    }
+
+    private void introduce() {
+      introducedAs =
+          new PeerMessage.Introduce(
+              self, fence.clusterId(), fence.incarnation(), metadata.fenceVersion());
+      requireNonNull(connection).send(PeerMessage.CODEC.encode(introducedAs));
+    }
+
+    @Override
+    public void onFrame(Connection from, byte[] frame) {
+      try {
+        switch (Reply.CODEC.decode(frame)) {
+          case Reply.Welcome welcome when fence.isForeign(welcome.clusterId()) ->
+              refuse(from, "it is in another cluster");
+          case Reply.Welcome welcome when node == Ids.NO_NODE || welcome.node() == node -> {
+            welcomed = true;
+            answeredAs = welcome.node();
+            if (node == Ids.NO_NODE && fence.isSeed(address)) {
+              onSeedAnswered(address, welcome);
+            }
+          }
+          case Reply.Goodbye goodbye -> refuse(from, goodbye.problem().message());
+          default -> refuse(from, "it is not node " + node);
+        }
+      } catch (MalformedException e) {
+        refuse(from, "it does not speak Braid's protocol");
+      }
+    }
+
+    private void refuse(Connection from, String why) {
+      if (!warned) {
+        LOG.warn("cannot work with the node at {}: {}", address, why);
+      }
+      warned = true;
+      from.close();
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // A connection is identified by its object.
+    public void onClosed(Connection closed) {
+      if (closed == connection && welcomed && host.loop().nanos() - dialledAt > REDIAL_NANOS) {
+        dial(); // At once, to tell a broken connection from a process that has ended.
+      } else if (closed == connection) {
+        connection = null;
+        redialAt = host.loop().nanos() + REDIAL_NANOS;
+        if (!welcomed) {
+          onRefused.accept(node);
+        }
+        // The peer may have moved, and the metadata may have its new address.
+        metadata
+            .node(node)
+            .ifPresent(
+                status ->
+                    byNode.replace(
+                        node,
+                        this,
+                        status.info().address().equals(address)
+                            ? this
+                            : new Line(status.info().address(), node)));
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.wire.Result;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What the metadata can tell a client about where to send. */
+public final class Routing {
+  private final ClusterMetadata metadata;
+
+  Routing(ClusterMetadata metadata) {
+    this.metadata = metadata;
+  }
+
+  /** The route to a log, as last reported to the controller. */
+  public Optional<Routes.ToLog> toLog(int id) {
+    return metadata.log(id).map(Routing::toLog);
+  }
+
+  private static Routes.ToLog toLog(LogInfo log) {
+    return new Routes.ToLog(
+        log.id(), log.term(), log.leader(), log.voters().stream().map(ReplicaId::node).toList());
+  }
+
+  public List<Routes.ToNode> toAllNodes() {
+    return metadata.nodes().stream().map(Routing::toNode).toList();
+  }
+
+  private static Routes.ToNode toNode(NodeStatus node) {
+    return new Routes.ToNode(node.id(), node.info().address());
+  }
+
+  /** Routes to these lanes and logs, and to every node that they name. */
+  public Routes to(List<Routes.ToLane> lanes, List<Routes.ToLog> logs) {
+    List<Routes.ToNode> nodes =
+        logs.stream()
+            .flatMap(log -> Stream.concat(Stream.of(log.leader()), log.replicas().stream()))
+            .distinct()
+            .flatMap(id -> metadata.node(id).stream())
+            .map(Routing::toNode)
+            .toList();
+    return new Routes(lanes, logs, nodes);
+  }
+
+  /** Routes to all of a topic's open lanes, and to every log and node. */
+  public Routes toTopic(int topic) {
+    List<Routes.ToLane> lanes =
+        metadata.lineage().openLanes(topic).stream()
+            .map(lane -> new Routes.ToLane(lane.id(), lane.epoch(), lane.range()))
+            .toList();
+    return new Routes(lanes, metadata.logs().stream().map(Routing::toLog).toList(), toAllNodes());
+  }
+
+  /** A group is left out until it is confirmed, so that a worker asks the controller, and waits. */
+  public Result.TopicMap mapOf(TopicInfo topic) {
+    List<String> groups =
+        metadata.groups().stream()
+            .filter(group -> group.topic() == topic.id() && !group.isOvertaken())
+            .filter(group -> metadata.unconfirmed(topic.id(), group.id()).isEmpty())
+            .map(GroupInfo::name)
+            .toList();
+    return new Result.TopicMap(metadata.clusterId(), topic.id(), groups, toTopic(topic.id()));
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * What every node knows of the cluster: its copy of the controller's metadata, and how to reach its
+ * peers and clients.
+ */
+@NullMarked
+package dev.braid.broker.cluster;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,287 @@
+package dev.braid.broker.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.MetadataChange;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Decides where logs should be: it creates them, replaces replicas that are lost or misplaced, and
+ * evens out replicas and leaders. A log's replicas are on distinct machines, and in distinct zones
+ * where there are enough. Each log's leader then moves the log there.
+ */
+final class Placement {
+  /**
+   * How many new replicas a node may be copying at once, which bounds the effect of repair on live
+   * traffic.
+   */
+  private static final int COPIES_PER_NODE = 1;
+
+  private final ClusterMetadata metadata;
+  private final int logsPerNode;
+  private final Set<Integer> lost;
+  private final Set<Integer> leaderless;
+  private final StalledRepairs stalled;
+  private final List<NodeStatus> available;
+  private final boolean zoned;
+  private final boolean founding;
+  private final Map<Integer, Integer> replicas = new HashMap<>();
+  private final Map<Integer, Integer> leads = new HashMap<>();
+  private final Map<Integer, Integer> copies = new HashMap<>();
+  private final Map<Integer, Integer> stalledCopies = new HashMap<>();
+  private final List<MetadataChange> changes = new ArrayList<>();
+
+  /** The {@code lost} nodes have been down so long that they are not expected back. */
+  Placement(
+      ClusterMetadata metadata,
+      int logsPerNode,
+      Set<Integer> lost,
+      Set<Integer> leaderless,
+      StalledRepairs stalled) {
+    this.metadata = metadata;
+    this.logsPerNode = logsPerNode;
+    this.lost = lost;
+    this.leaderless = leaderless;
+    this.stalled = stalled;
+    this.founding = metadata.logsOfLanes().isEmpty();
+    this.available = metadata.nodes().stream().filter(NodeStatus::isAvailable).toList();
+    this.zoned =
+        metadata.nodes().stream()
+                .filter(node -> !isLeaving(node.id()))
+                .map(node -> node.info().zone())
+                .distinct()
+                .count()
+            >= metadata.founding().replicas();
+    metadata.logsOfLanes().forEach(log -> count(log.wanted()));
+    metadata
+        .logs()
+        .forEach(
+            log ->
+                log.wanted().stream()
+                    .filter(it -> !log.voters().contains(it))
+                    .forEach(it -> copiesLike(log).merge(it.node(), 1, Integer::sum)));
+  }
+
+  List<MetadataChange> decide() {
+    if (founding && available.size() < metadata.founding().nodes()) {
+      return List.of();
+    }
+    createLogs();
+    if (changes.isEmpty()) {
+      metadata.logs().forEach(this::repair);
+    }
+    if (changes.isEmpty() && metadata.logs().stream().allMatch(LogInfo::isSettled)) {
+      int fewestLeads = fewest(leads);
+      int fewestReplicas = fewest(replicas);
+      var _ =
+          metadata.logsOfLanes().stream()
+              .anyMatch(log -> evenLeads(log) || evenReplicas(log, fewestLeads, fewestReplicas));
+    }
+    return changes;
+  }
+
+  private void createLogs() {
+    int next = metadata.logs().size();
+    while (next <= available.size() * logsPerNode && next < Ids.LOGS && found(next)) {
+      next++;
+    }
+  }
+
+  /** Chooses a new log's first replicas, and says whether there were enough nodes. */
+  private boolean found(int log) {
+    List<Integer> nodes = new ArrayList<>();
+    available.stream()
+        .map(NodeStatus::id)
+        .min(Comparator.comparingInt(node -> leads.getOrDefault(node, 0)))
+        .ifPresent(nodes::add);
+    while (nodes.size() < metadata.founding().replicas()) {
+      Optional<Integer> follower = bestBeside(nodes, node -> true);
+      if (follower.isEmpty()) {
+        return false;
+      }
+      nodes.add(follower.get());
+    }
+    List<ReplicaId> wanted = nodes.stream().map(this::newReplica).toList();
+    count(wanted);
+    changes.add(new MetadataChange.LogPlaced(log, wanted));
+    return true;
+  }
+
+  private void repair(LogInfo log) {
+    Optional<ReplicaId> gone =
+        log.wanted().stream().filter(it -> lost.contains(it.node())).findFirst();
+    Optional<ReplicaId> outgoing =
+        log.voters().stream()
+            .filter(it -> !log.wanted().contains(it) && !lost.contains(it.node()))
+            .findFirst();
+    if (gone.isPresent() && log.term() == 0 && log.id() != Ids.CONTROLLER_LOG) {
+      // A new log needs all its first replicas in order to form. It has no lanes yet, so place it
+      // again.
+      var _ = found(log.id());
+    } else if (gone.isPresent() && outgoing.isPresent()) {
+      // Keep the voter that was being removed, in place of the lost one.
+      want(log, gone.get(), outgoing.get());
+    } else {
+      replaceOne(log);
+    }
+  }
+
+  private void replaceOne(LogInfo log) {
+    // During a replacement, only the new replica may itself be replaced.
+    for (ReplicaId replica : log.wanted().reversed()) {
+      boolean changeable = log.isSettled() || (log.term() > 0 && !log.voters().contains(replica));
+      if (changeable
+          && (isLeaving(replica.node())
+              || isStalled(log, replica)
+              || !fits(replica.node(), others(log, replica)))) {
+        Optional<Integer> node = bestBeside(others(log, replica), it -> mayCopyTo(log, it));
+        if (node.isPresent()) {
+          replace(log, replica, node.get());
+          return;
+        }
+      }
+    }
+  }
+
+  /** With no leader, a new replica would stall anywhere. */
+  private boolean isStalled(LogInfo log, ReplicaId replica) {
+    return !log.voters().contains(replica)
+        && !leaderless.contains(log.id())
+        && stalled.isStalled(log.id(), replica.node());
+  }
+
+  private boolean evenLeads(LogInfo log) {
+    ReplicaId leader = log.wanted().getFirst();
+    for (ReplicaId other : log.wanted()) {
+      if (isAvailable(other.node())
+          && requireNonNull(leads.get(leader.node())) >= leads.getOrDefault(other.node(), 0) + 2) {
+        changes.add(
+            new MetadataChange.LogPlaced(
+                log.id(),
+                Stream.concat(Stream.of(other), log.wanted().stream()).distinct().toList()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int fewest(Map<Integer, Integer> counts) {
+    return available.stream().mapToInt(node -> counts.getOrDefault(node.id(), 0)).min().orElse(0);
+  }
+
+  /** Knowing the fewest that any node has saves searching every node for every replica. */
+  private boolean evenReplicas(LogInfo log, int fewestLeads, int fewestReplicas) {
+    for (ReplicaId replica : log.wanted()) {
+      boolean leading = replica.equals(log.wanted().getFirst());
+      Map<Integer, Integer> counts = leading ? leads : replicas;
+      if (requireNonNull(counts.get(replica.node()))
+          < (leading ? fewestLeads : fewestReplicas) + 2) {
+        continue;
+      }
+      Optional<Integer> node = bestBeside(others(log, replica), it -> mayCopyTo(log, it));
+      if (node.isPresent()
+          && log.wanted().stream().allMatch(it -> isAvailable(it.node()))
+          && requireNonNull(counts.get(replica.node())) >= counts.getOrDefault(node.get(), 0) + 2) {
+        replace(log, replica, node.get());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void replace(LogInfo log, ReplicaId old, int node) {
+    want(log, old, newReplica(node));
+    replicas.merge(node, 1, Integer::sum);
+    copiesLike(log).merge(node, 1, Integer::sum);
+  }
+
+  private void want(LogInfo log, ReplicaId old, ReplicaId instead) {
+    changes.add(
+        new MetadataChange.LogPlaced(
+            log.id(), log.wanted().stream().map(it -> it.equals(old) ? instead : it).toList()));
+  }
+
+  /**
+   * The node with the fewest replicas that may hold one beside these others. While the cluster is
+   * founded, each counts as having the logs that it will lead.
+   */
+  private Optional<Integer> bestBeside(List<Integer> others, IntPredicate allowed) {
+    int after = others.isEmpty() ? 0 : others.getLast();
+    int best = Ids.NO_NODE;
+    int bestRank = Integer.MAX_VALUE;
+    for (NodeStatus status : available) {
+      int node = status.id();
+      int count =
+          replicas.getOrDefault(node, 0)
+              + (founding ? logsPerNode - leads.getOrDefault(node, 0) : 0);
+      int rank = 2 * count + (node <= after ? 1 : 0);
+      if (rank < bestRank && allowed.test(node) && fits(node, others)) {
+        best = node;
+        bestRank = rank;
+      }
+    }
+    return best == Ids.NO_NODE ? Optional.empty() : Optional.of(best);
+  }
+
+  private boolean fits(int node, List<Integer> others) {
+    Optional<NodeInfo> info = metadata.node(node).map(NodeStatus::info);
+    return info.isEmpty()
+        || others.stream()
+            .flatMap(other -> metadata.node(other).stream())
+            .map(NodeStatus::info)
+            .noneMatch(
+                other ->
+                    other.machine().equals(info.get().machine())
+                        || (zoned && other.zone().equals(info.get().zone())));
+  }
+
+  private boolean mayCopyTo(LogInfo log, int node) {
+    return copiesLike(log).getOrDefault(node, 0) < COPIES_PER_NODE
+        && !stalled.hasStalledLately(log.id(), node)
+        && log.replicas().stream().noneMatch(replica -> replica.node() == node);
+  }
+
+  /**
+   * The counts of copies that compete with this log's. Leaderless logs copy nothing, so they are
+   * counted separately, and block only one another.
+   */
+  private Map<Integer, Integer> copiesLike(LogInfo log) {
+    return leaderless.contains(log.id()) ? stalledCopies : copies;
+  }
+
+  private static List<Integer> others(LogInfo log, ReplicaId replica) {
+    return log.wanted().stream().filter(it -> !it.equals(replica)).map(ReplicaId::node).toList();
+  }
+
+  private boolean isLeaving(int node) {
+    return lost.contains(node) || metadata.node(node).filter(NodeStatus::draining).isPresent();
+  }
+
+  private boolean isAvailable(int node) {
+    return metadata.node(node).filter(NodeStatus::isAvailable).isPresent();
+  }
+
+  /** A new replica's generation is the metadata version of the change that creates it. */
+  private ReplicaId newReplica(int node) {
+    return new ReplicaId(node, metadata.version() + changes.size() + 1);
+  }
+
+  private void count(List<ReplicaId> wanted) {
+    wanted.forEach(replica -> replicas.merge(replica.node(), 1, Integer::sum));
+    leads.merge(wanted.getFirst().node(), 1, Integer::sum);
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * The state machine on log 0, which keeps the metadata: membership, placement, repair and balance.
+ * It is on no message's path.
+ */
+@NullMarked
+package dev.braid.broker.controller;
+
+import org.jspecify.annotations.NullMarked;

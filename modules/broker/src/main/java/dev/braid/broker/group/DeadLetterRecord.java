@@ -1,0 +1,112 @@
+package dev.braid.broker.group;
+
+import dev.braid.api.Delivery;
+import dev.braid.api.MessageId;
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.Checksum;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.SubKey;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A message's form in a dead-letter topic: its own key, sub-key, headers and value, under a new ID
+ * and behind headers that say where it came from. The bytes are copied, never decoded, so a replay
+ * restores the original record exactly.
+ */
+final class DeadLetterRecord {
+  private static final String PREFIX = "braid.dead-letter.";
+
+  /** The headers that it adds, in order. A replay needs the first two. */
+  private static final List<String> HEADERS =
+      List.of("id", "time", "topic", "group", "lane", "offset", "error");
+
+  /** A record in a page. */
+  record Item(long offset, long timeMillis, byte[] record) {
+    MessageId id() {
+      return Records.id(record, 0, record.length);
+    }
+
+    SubKey subKey() {
+      return SubKey.of(Records.message(record, 0, record.length));
+    }
+  }
+
+  /** What all of one sub-key's dead letters from one lane have in common. */
+  record Origin(String topic, String group, long lane, String error) {}
+
+  private DeadLetterRecord() {}
+
+  static List<Item> itemsOf(Page page) {
+    List<Item> items = new ArrayList<>();
+    for (ByteReader in = new ByteReader(page.items()); in.remaining() > 0; ) {
+      items.add(new Item(page.from() + in.varint(), in.varint(), in.bytes()));
+    }
+    return items;
+  }
+
+  /** Of items with consecutive offsets. */
+  static Page pageOf(List<Item> items) {
+    long from = items.getFirst().offset;
+    ByteWriter out = new ByteWriter();
+    items.forEach(
+        item -> out.varint(item.offset - from).varint(item.timeMillis).bytes(item.record));
+    return new Page(Delivery.REPLAYED, from, from + items.size(), out.finish());
+  }
+
+  static byte[] wrap(Item original, MessageId id, Origin origin) {
+    ByteReader in = atKey(original.record);
+    ByteWriter out = start(id).bytes(in.bytes()).bytes(in.bytes());
+    out.varint(in.varint() + HEADERS.size());
+    List<Object> values =
+        List.of(
+            original.id(),
+            original.timeMillis,
+            origin.topic,
+            origin.group,
+            origin.lane,
+            original.offset,
+            origin.error);
+    for (int i = 0; i < HEADERS.size(); i++) {
+      out.string(PREFIX + HEADERS.get(i)).string(values.get(i).toString());
+    }
+    return finish(out, original.record, in);
+  }
+
+  /** The original message, with the dead letter's number as its offset. */
+  static Item unwrap(Item letter) {
+    ByteReader in = atKey(letter.record);
+    byte[] key = in.bytes();
+    byte[] subKey = in.bytes();
+    long headers = in.varint() - HEADERS.size();
+    List<String> values = new ArrayList<>();
+    for (String name : HEADERS) {
+      if (!in.string().equals(PREFIX + name)) {
+        throw new MalformedException(letter.id() + " is not a dead letter");
+      }
+      values.add(in.string());
+    }
+    ByteWriter out = start(MessageId.parse(values.get(0))).bytes(key).bytes(subKey).varint(headers);
+    return new Item(
+        letter.id().counter(), Long.parseLong(values.get(1)), finish(out, letter.record, in));
+  }
+
+  private static ByteReader atKey(byte[] record) {
+    ByteReader in = new ByteReader(record);
+    in.int32();
+    in.int64();
+    in.varint();
+    return in;
+  }
+
+  private static ByteWriter start(MessageId id) {
+    return new ByteWriter().int32(0).int64(id.producer()).varint(id.counter());
+  }
+
+  private static byte[] finish(ByteWriter out, byte[] record, ByteReader rest) {
+    return Checksum.stamp(out.raw(record, rest.at(), rest.remaining()).finish());
+  }
+}

@@ -1,0 +1,131 @@
+package dev.braid.broker.group;
+
+import dev.braid.api.MessageId;
+import dev.braid.broker.group.DeadLetterRecord.Item;
+import dev.braid.broker.lane.PageRequest;
+import dev.braid.broker.lane.Parking;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Result;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Copies one parked sub-key's messages from its lane to the dead-letter topic, a page at a time:
+ * read, append, commit.
+ *
+ * <p>It stays behind the committed offset of the slice that covers the sub-key. So every leader
+ * gives a message the same number, and none copies a message that a worker will be given.
+ */
+final class DeadLetterWriter {
+  private static final int MAX_LETTERS_PER_APPEND = 256;
+
+  /** The pause between passes over an open lane, and after a failure. */
+  private static final long PAUSE_NANOS = Clock.SECOND;
+
+  private final LeaderContext leader;
+  private final Subscription subscription;
+  private final DeadLetterTopics topics;
+  private boolean busy;
+  private long nextPassAt;
+  private long retryAt;
+
+  DeadLetterWriter(LeaderContext leader, Subscription subscription, DeadLetterTopics topics) {
+    this.leader = leader;
+    this.subscription = subscription;
+    this.topics = topics;
+    this.nextPassAt = leader.nanos();
+    this.retryAt = leader.nanos();
+  }
+
+  void pump(ParkedSubKey parked) {
+    boolean awaited = subscription.lane().isSealed() || parked.state() != ParkedSubKey.State.PARKED;
+    if (busy || leader.nanos() < retryAt || (!awaited && leader.nanos() < nextPassAt)) {
+      return;
+    }
+    long position = parked.subKey().position();
+    long limit = subscription.cursor().offsetAt(position);
+    if (parked.offset() < limit) {
+      busy = true;
+
+      subscription
+          .reader()
+          .read(
+              subscription.lane(),
+              PageRequest.onePage(
+                  subscription.lane().id(),
+                  Range.only(position),
+                  parked.offset(),
+                  limit,
+                  subscription.sinceMillis()),
+              pages ->
+                  pages.ifPresentOrElse(it -> append(parked, it.first(), limit), this::retryLater));
+    }
+  }
+
+  private void append(ParkedSubKey parked, Page page, long limit) {
+    if (leader.isOver()) {
+      return;
+    }
+    List<Item> items =
+        DeadLetterRecord.itemsOf(page).stream()
+            .filter(item -> item.subKey().equals(parked.subKey()))
+            .toList();
+    int count = Math.min(items.size(), MAX_LETTERS_PER_APPEND);
+    long to = count < items.size() ? items.get(count).offset() : page.to();
+    var stored = new Parking.Stored(parked.id(), parked.offset(), to, parked.letters() + count);
+    nextPassAt = leader.nanos() + (to == limit ? PAUSE_NANOS : 0);
+    if (count == 0) {
+      commit(stored);
+      return;
+    }
+    List<LaneInfo> lanes = topics.lanesOf(subscription, parked);
+    Optional<TopicInfo> source = leader.metadata().topic(subscription.group().topic());
+    if (lanes.isEmpty() || source.isEmpty()) {
+      retryLater(); // This node's metadata is behind.
+      return;
+    }
+    var origin =
+        new DeadLetterRecord.Origin(
+            source.get().name(),
+            subscription.group().name(),
+            subscription.lane().id(),
+            parked.error());
+    List<byte[]> records =
+        IntStream.range(0, count)
+            .mapToObj(
+                i ->
+                    DeadLetterRecord.wrap(
+                        items.get(i), new MessageId(parked.id(), parked.letters() + i), origin))
+            .toList();
+    topics.append(lanes.getLast(), records, result -> onAppended(stored, result));
+  }
+
+  private void onAppended(Parking.Stored stored, Result result) {
+    if (isAcknowledged(result)) {
+      leader.mark("group.dead_letters_stored");
+      commit(stored);
+    } else {
+      retryLater();
+    }
+  }
+
+  private static boolean isAcknowledged(Result result) {
+    return result instanceof Result.Done;
+  }
+
+  private void commit(Parking.Stored stored) {
+    subscription.proposeParking(stored, () -> busy = false);
+  }
+
+  private void retryLater() {
+    busy = false;
+    retryAt = leader.nanos() + PAUSE_NANOS;
+  }
+}

@@ -1,0 +1,180 @@
+package dev.braid.broker.lane;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A change to a log's lanes, other than an append. Each is checked as it is applied, and does
+ * nothing if it is out of date.
+ */
+public sealed interface Command {
+  Codec<Command> CODEC = Codec.of(Command.class);
+
+  /** Which attempt at a seal a reservation is for. */
+  record Claim(int log, int term, long attempt) {}
+
+  /** A lane about to be created, and the workers that should read it first. */
+  record Child(LaneInfo lane, List<Reader> readers) {
+    Child withId(long id) {
+      return new Child(
+          new LaneInfo(id, lane.topic(), lane.range(), lane.epoch(), lane.parents(), lane.origin()),
+          readers);
+    }
+  }
+
+  /** One of a group's first slices of a lane. Together they cover it, in order. */
+  record Reader(int group, Range range, long worker) {}
+
+  /**
+   * Catches up with the metadata's topics and groups.
+   *
+   * @param lastId topics and groups with IDs up to this are listed here, or deleted
+   * @param starting the starting lanes of new topics
+   */
+  @Tag(1)
+  record Adopt(
+      long version,
+      int lastId,
+      List<TopicInfo> topics,
+      List<GroupInfo> groups,
+      List<LaneInfo> starting)
+      implements Command {
+    static final Adopt NOTHING = new Adopt(0, 0, List.of(), List.of(), List.of());
+
+    public Optional<TopicInfo> topic(int id) {
+      return topics.stream().filter(topic -> topic.id() == id).findAny();
+    }
+
+    /**
+     * Whether the group once existed, and has been deleted, replaced by a seek, or overtaken by
+     * retention.
+     */
+    public boolean hasDropped(int group) {
+      return group <= lastId && groups.stream().noneMatch(it -> it.id() == group);
+    }
+  }
+
+  /**
+   * Sets aside IDs for another log's children. Its result, the first ID, names the reservation.
+   *
+   * @param freeze parents of a merge, which take no append or seal while the reservation lasts. If
+   *     one is frozen already, or not open, nothing is reserved and the result is 0
+   */
+  @Tag(2)
+  record Reserve(Claim claim, int count, List<Long> freeze) implements Command {}
+
+  /**
+   * Consumes a reservation, so a duplicate has no effect. With no children and no seal, it cancels
+   * the reservation.
+   *
+   * @param seal ends the lanes that the reservation froze
+   */
+  @Tag(3)
+  record Open(long reservation, List<Child> children, Lane.Birth birth, Optional<Seal> seal)
+      implements Command {
+    public static Open cancel(long reservation) {
+      return new Open(reservation, List.of(), Lane.Birth.NONE, Optional.empty());
+    }
+  }
+
+  /**
+   * Parents of a merge that another log has frozen.
+   *
+   * @param after what a child must inherit from them
+   */
+  record Frozen(List<LaneInfo> lanes, Lane.Birth after) {}
+
+  /**
+   * Ends lanes. Children with ID 0 open here and now; the rest are in the reservations' logs. Its
+   * result is the first child's ID, or 0 if a parent was not open.
+   *
+   * @param parents those of this log
+   */
+  @Tag(4)
+  record SealLanes(
+      Seal.Kind kind,
+      List<Long> parents,
+      List<Frozen> frozen,
+      List<Child> children,
+      List<Long> reservations,
+      String reason)
+      implements Command {
+    Lane.Birth birthAfter(Lane.Birth local) {
+      return frozen.stream().map(Frozen::after).reduce(local, Lane.Birth::after);
+    }
+
+    Seal toSeal(List<Lane> local, List<Child> numbered, long timeMillis) {
+      List<LaneInfo> all =
+          Stream.concat(
+                  local.stream().map(Lane::info), frozen.stream().flatMap(it -> it.lanes.stream()))
+              .sorted(Comparator.comparingLong(lane -> lane.range().start()))
+              .toList();
+      List<LaneInfo> born = numbered.stream().map(Child::lane).toList();
+      Range whole = new Range(all.getFirst().range().start(), all.getLast().range().end());
+      check(whole.isTiledBy(all.stream().map(LaneInfo::range).toList()), "parents are adjacent");
+      check(
+          whole.isTiledBy(born.stream().map(LaneInfo::range).toList()),
+          "children cover their parents");
+      return new Seal(kind, all.stream().map(LaneInfo::id).toList(), born, reason, timeMillis);
+    }
+  }
+
+  /** The other log has opened the children in this reservation. */
+  @Tag(5)
+  record Opened(long reservation) implements Command {}
+
+  /** The group has finished all the lane's parents, in which it left these sub-keys parked. */
+  @Tag(6)
+  record Release(long lane, int group, List<ParkedSubKey> parked) implements Command {}
+
+  /** A slice's progress, fenced by its grant. */
+  @Tag(7)
+  record Advance(long lane, int group, long grant, long offset) implements Command {}
+
+  /** Replaces adjacent slices with others over the same range, which get new grants. */
+  @Tag(8)
+  record Reslice(long lane, int group, List<Long> grants, List<Slice> slices) implements Command {}
+
+  /**
+   * Forgets the messages below an offset that every group has read. It does nothing if the log has
+   * adopted another catalog since it was decided. Its result is 1 if it took effect.
+   *
+   * @param next the closed run that starts at that offset, if there is one
+   */
+  @Tag(9)
+  record Trim(long lane, long offset, Optional<Run.Summary> next, long catalogVersion)
+      implements Command {}
+
+  /** Forgets a sealed lane that has no messages left. */
+  @Tag(10)
+  record Retire(long lane) implements Command {}
+
+  /** Forgets the producers that have been silent for a whole window. */
+  @Tag(11)
+  record Forget(long windowMillis) implements Command {}
+
+  /** Forgets one topic's sequence numbers that were last used before a time, to save memory. */
+  @Tag(12)
+  record ForgetRows(int topic, long millis) implements Command {}
+
+  /** Merges part of another log's export of its named producers. It is idempotent. */
+  @Tag(30)
+  record MergeMarks(int topic, byte[] chunk) implements Command {}
+
+  /** Changes a group's parked sub-keys; if with a reslice, then only if that applies. */
+  @Tag(20)
+  record ChangeParking(long lane, int group, Optional<Reslice> reslice, Parking.Change change)
+      implements Command {}
+}

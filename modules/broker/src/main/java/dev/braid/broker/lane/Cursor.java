@@ -1,0 +1,104 @@
+package dev.braid.broker.lane;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.Range;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+
+/**
+ * One group's committed place in one lane.
+ *
+ * @param released whether the group has finished the lane's parents
+ * @param sinceMillis messages that are older than this are skipped
+ * @param slices in range order; they cover the lane
+ */
+public record Cursor(
+    int group, boolean released, long sinceMillis, List<Slice> slices, Parking parking) {
+  /** Everything below this has been handled, or is in the dead-letter topic. */
+  public long offset() {
+    return LongStream.concat(
+            slices.stream().mapToLong(Slice::offset),
+            parking.subKeys().stream().mapToLong(ParkedSubKey::offset))
+        .min()
+        .orElseThrow();
+  }
+
+  /** The offset of the slice that covers a position. */
+  public long offsetAt(long position) {
+    return slices.stream()
+        .filter(slice -> slice.range().contains(position))
+        .findAny()
+        .orElseThrow()
+        .offset();
+  }
+
+  /** With any sub-key parked, every range waits for the whole lane, so that the list is final. */
+  public boolean hasReached(long offset, Range range) {
+    Range awaited = parking.isEmpty() ? range : Range.ALL;
+    return parking.isSettledAt(offset)
+        && slices.stream()
+            .allMatch(slice -> slice.offset() >= offset || !slice.range().overlaps(awaited));
+  }
+
+  /**
+   * Records that the group has finished the lane's parents. Workers may already hold slices without
+   * knowing of the parked sub-keys, so the slices get new grants. No message has been delivered
+   * yet, so those need not wait for the old leases.
+   */
+  Cursor release(List<ParkedSubKey> parked, LongSupplier newGrant) {
+    if (released || parked.isEmpty()) {
+      return new Cursor(group, true, sinceMillis, slices, parking);
+    }
+    Cursor regranted = reslice(slices.stream().map(Slice::grant).toList(), slices, newGrant);
+    return new Cursor(
+        group, true, sinceMillis, regranted.slices, Parking.inheriting(parked, offset()));
+  }
+
+  /** No sub-key is released from a lane that the group has finished: its children have the list. */
+  @SuppressWarnings("ReferenceEquality") // A reslice that does not apply returns this.
+  Cursor changeParking(Command.ChangeParking command, boolean finished, LongSupplier newId) {
+    Cursor resliced =
+        command.reslice().map(it -> reslice(it.grants(), it.slices(), newId)).orElse(this);
+    if ((command.reslice().isPresent() && resliced == this)
+        || (finished && command.change() instanceof Parking.Release)) {
+      return this;
+    }
+    return new Cursor(
+        group, released, sinceMillis, resliced.slices, parking.apply(command.change(), newId));
+  }
+
+  Cursor advance(long grant, long offset) {
+    List<Slice> next = new ArrayList<>(slices);
+    next.replaceAll(
+        slice ->
+            slice.grant() == grant && offset > slice.offset()
+                ? new Slice(grant, slice.range(), offset, slice.worker())
+                : slice);
+    return new Cursor(group, released, sinceMillis, next, parking);
+  }
+
+  /** Unchanged, if the grants are not those of adjacent slices. */
+  Cursor reslice(List<Long> grants, List<Slice> replacements, LongSupplier newGrant) {
+    int from = Collections.indexOfSubList(slices.stream().map(Slice::grant).toList(), grants);
+    if (from < 0) {
+      return this;
+    }
+    List<Slice> next = new ArrayList<>(slices);
+    List<Slice> old = next.subList(from, from + grants.size());
+    Range whole = new Range(old.getFirst().range().start(), old.getLast().range().end());
+    check(
+        whole.isTiledBy(replacements.stream().map(Slice::range).toList()),
+        "slices cover their lane");
+    old.clear();
+    replacements.forEach(
+        slice ->
+            old.add(
+                new Slice(newGrant.getAsLong(), slice.range(), slice.offset(), slice.worker())));
+    return new Cursor(group, released, sinceMillis, next, parking);
+  }
+}

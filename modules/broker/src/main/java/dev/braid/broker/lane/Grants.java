@@ -1,0 +1,65 @@
+package dev.braid.broker.lane;
+
+import dev.braid.api.GroupSettings;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Range;
+import java.util.List;
+
+/**
+ * Gives each group its first slices of a lane, and every slice a grant that was never used before.
+ */
+final class Grants {
+  private final int log;
+  private long last;
+
+  Grants(int log, long last) {
+    this.log = log;
+    this.last = last;
+  }
+
+  long next() {
+    return Ids.of(++last, log);
+  }
+
+  long last() {
+    return last;
+  }
+
+  /** Adds a cursor for each of the topic's groups that has none. */
+  void addCursors(Lane lane, List<GroupInfo> groups, List<Command.Reader> readers, long nowMillis) {
+    boolean released = lane.info().parents().isEmpty();
+    for (GroupInfo group : groups) {
+      if (group.topic() == lane.info().topic() && lane.cursor(group.id()) == null) {
+        long since = sinceMillis(lane, group, nowMillis);
+        long offset = since == GroupSettings.END ? lane.end() : lane.index().offsetBefore(since);
+        List<Slice> slices =
+            readersOf(lane, group, readers).stream()
+                .map(reader -> new Slice(next(), reader.range(), offset, reader.worker()))
+                .toList();
+        lane.cursors.put(group.id(), new Cursor(group.id(), released, since, slices, Parking.NONE));
+      }
+    }
+  }
+
+  private static List<Command.Reader> readersOf(
+      Lane lane, GroupInfo group, List<Command.Reader> all) {
+    Range whole = lane.info().range();
+    List<Command.Reader> own = all.stream().filter(it -> it.group() == group.id()).toList();
+    return whole.isTiledBy(own.stream().map(Command.Reader::range).toList())
+        ? own
+        : List.of(new Command.Reader(group.id(), whole, 0));
+  }
+
+  /**
+   * A group skips only what was stored before the log adopted it, whatever the clocks say. So a
+   * start in the future is the end, and a group that began in an ancestor skips nothing here.
+   */
+  private static long sinceMillis(Lane lane, GroupInfo group, long nowMillis) {
+    if (group.id() <= lane.birth().knownId()) {
+      return GroupSettings.BEGINNING;
+    }
+    long start = group.settings().startMillis();
+    return start > nowMillis ? GroupSettings.END : start;
+  }
+}

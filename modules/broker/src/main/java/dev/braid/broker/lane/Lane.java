@@ -1,0 +1,215 @@
+package dev.braid.broker.lane;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.log.store.Entry;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.Seal;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** An ordered run of messages that owns one range of positions, until it is sealed. */
+public final class Lane {
+  /**
+   * What is known of a lane's birth.
+   *
+   * @param cause empty for a starting lane
+   * @param knownId groups with IDs up to this existed before it did
+   * @param knownVersion its ancestors' logs had adopted this version of the catalog
+   */
+  public record Birth(Optional<Seal.Kind> cause, long timeMillis, int knownId, long knownVersion) {
+    static final Birth NONE = new Birth(Optional.empty(), 0, 0, 0);
+
+    /** No earlier than either, and knowing all that either knows. */
+    Birth after(Birth other) {
+      return new Birth(
+          cause,
+          Math.max(timeMillis, other.timeMillis),
+          Math.max(knownId, other.knownId),
+          Math.max(knownVersion, other.knownVersion));
+    }
+
+    Birth at(long millis) {
+      return new Birth(cause, millis, knownId, knownVersion);
+    }
+  }
+
+  /** A lane's checkpoint. The log saves seals and sequences separately, since lanes share them. */
+  record Image(
+      LaneInfo info,
+      Birth birth,
+      long sealedUptimeMillis,
+      long lastStampMillis,
+      LaneIndex.Image index,
+      List<Cursor> cursors) {}
+
+  private final LaneInfo info;
+  private final Birth birth;
+  private final LaneIndex index;
+  private final Sequences sequences;
+  final Map<Integer, Cursor> cursors = new TreeMap<>();
+  private @Nullable Seal seal;
+  private boolean frozen;
+  private long sealedUptimeMillis;
+  private long lastStampMillis;
+
+  Lane(LaneInfo info, Birth birth, Sequences sequences) {
+    this(new Image(info, birth, 0, 0, LaneIndex.Image.EMPTY, List.of()), null, sequences);
+  }
+
+  Lane(Image image, @Nullable Seal seal, Sequences sequences) {
+    info = image.info;
+    birth = image.birth;
+    this.seal = seal;
+    this.sequences = sequences;
+    lastStampMillis = image.lastStampMillis;
+    sealedUptimeMillis = image.sealedUptimeMillis;
+    index = new LaneIndex(info.id(), image.index);
+    image.cursors.forEach(cursor -> cursors.put(cursor.group(), cursor));
+  }
+
+  Image image() {
+    return new Image(
+        info,
+        birth,
+        sealedUptimeMillis,
+        lastStampMillis,
+        index.image(),
+        List.copyOf(cursors.values()));
+  }
+
+  /**
+   * Whether an append has the next number, but follows other records than those saved. Its sender
+   * will resend from its first, and learn from the digest in the answer that another process is
+   * using its ID.
+   */
+  boolean isFork(
+      long producer, long sequence, long floor, int digest, byte[] bytes, int at, int length) {
+    return sequence > floor
+        && sequence == nextSequence(producer)
+        && digest != Records.digest(lastDigest(producer), bytes, at, length);
+  }
+
+  AppendResult admit(
+      long producer,
+      long sequence,
+      long floor,
+      int digest,
+      long stampMillis,
+      long nowMillis,
+      long forgottenBeforeMillis) {
+    AppendResult verdict =
+        sequences.admit(
+            producer, id(), sequence, floor, digest, stampMillis, nowMillis, forgottenBeforeMillis);
+    lastStampMillis =
+        verdict == AppendResult.SAVED ? Math.max(lastStampMillis, stampMillis) : lastStampMillis;
+    return verdict;
+  }
+
+  /** Gives the next offset to the record at this place in an entry's frame. */
+  void add(Entry entry, byte[] frame, int at, int length, LogClock clock) {
+    long position = Records.position(frame, at, length);
+    check(info.range().contains(position), "a message is in its lane's range");
+    index.add(
+        entry.segment(), position, entry.at() + at, length, clock, Records.checksum(frame, at));
+  }
+
+  void seal(Seal by, LogClock clock) {
+    seal = by;
+    sealedUptimeMillis = clock.uptimeMillis();
+  }
+
+  void setFrozen(boolean frozen) {
+    this.frozen = frozen;
+  }
+
+  /** Whether the lane takes no appends, because another log is deciding whether to merge it. */
+  public boolean isFrozen() {
+    return frozen;
+  }
+
+  public long id() {
+    return info.id();
+  }
+
+  public LaneInfo info() {
+    return info;
+  }
+
+  public Birth birth() {
+    return birth;
+  }
+
+  public LaneIndex index() {
+    return index;
+  }
+
+  public long end() {
+    return index.end();
+  }
+
+  /** The deduplication state, which all of the topic's lanes in this log share. */
+  public Sequences sequences() {
+    return sequences;
+  }
+
+  /** The producer's next sequence number; 0 if it is not remembered here. */
+  public long nextSequence(long producer) {
+    return sequences.next(producer, id());
+  }
+
+  /** The digest of the producer's last saved append. */
+  public int lastDigest(long producer) {
+    return sequences.digest(producer, id());
+  }
+
+  /** The latest producer timestamp of any message that this lane has saved. */
+  public long lastStampMillis() {
+    return lastStampMillis;
+  }
+
+  public boolean isSealed() {
+    return seal != null;
+  }
+
+  /** Whether the lane is sealed and empty: it has no message, and no parked sub-key to pass on. */
+  public boolean isSpent() {
+    return isSealed()
+        && index.start() == end()
+        && cursors.values().stream().noneMatch(cursor -> cursor.parking().awaitsChildren());
+  }
+
+  public Optional<Seal> seal() {
+    return Optional.ofNullable(seal);
+  }
+
+  public long sealedUptimeMillis() {
+    return sealedUptimeMillis;
+  }
+
+  /** Null if the log has not adopted the group. */
+  public @Nullable Cursor cursor(int group) {
+    return cursors.get(group);
+  }
+
+  public Collection<Cursor> cursors() {
+    return cursors.values();
+  }
+
+  /** A lower bound on the age of the lane's oldest unread message, at this uptime of its log. */
+  public long lagMillis(long readTo, long uptimeMillis) {
+    return Math.max(readTo, index.start()) < end()
+        ? uptimeMillis - index.storedByUptimeMillis(Math.max(readTo, index.start()))
+        : 0;
+  }
+
+  /** Every group has handled everything below this. */
+  public long readByAll() {
+    return cursors.values().stream().mapToLong(Cursor::offset).min().orElse(end());
+  }
+}

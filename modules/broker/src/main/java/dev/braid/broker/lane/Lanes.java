@@ -1,0 +1,481 @@
+package dev.braid.broker.lane;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.log.store.Archive;
+import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.Seal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lanes of one log. Every decision that a promise rests on is made here, as entries are
+ * applied, from committed state alone and alike on every replica.
+ */
+public final class Lanes {
+  private static final Codec<Image> IMAGE = Codec.of(Image.class);
+
+  /** Receives the result of each append and command of an entry, in order. */
+  public interface Outcomes {
+    Outcomes IGNORED = new Outcomes() {};
+
+    default void onAppend(AppendResult verdict) {}
+
+    default void onCommand(long result) {}
+  }
+
+  private record Image(
+      LogClock clock,
+      Deduplication.Image deduplication,
+      long lastNumber,
+      long lastStartingNumber,
+      long lastGrant,
+      Command.Adopt catalog,
+      List<Lane.Image> lanes,
+      List<Seal> seals,
+      List<Command.MergeMarks> namedProducers,
+      List<LaneIds.Reservation> reservations,
+      List<Command.Open> openings) {
+    static final Image EMPTY =
+        new Image(
+            LogClock.ZERO,
+            Deduplication.Image.EMPTY,
+            0,
+            0,
+            0,
+            Command.Adopt.NOTHING,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of());
+  }
+
+  private final int log;
+  private final LaneTable lanes = new LaneTable();
+  private final NamedProducers namedProducers = new NamedProducers();
+  private final LaneIds ids;
+  private final Grants grants;
+  private final Deduplication deduplication;
+  private final FreedSegments freed = new FreedSegments();
+
+  /** What other logs have yet to be told to open, by reservation. */
+  private final Map<Long, Command.Open> openings = new TreeMap<>();
+
+  private final Set<Long> changedLanes = new TreeSet<>();
+  private final Set<Lane> appendedLanes = new LinkedHashSet<>();
+
+  private Command.Adopt catalog;
+  private LogClock clock;
+  private long layoutVersion;
+
+  public Lanes(int log, byte[] state) {
+    Image image = state.length == 0 ? Image.EMPTY : IMAGE.decode(state);
+    this.log = log;
+    ids = new LaneIds(log, image.lastNumber, image.lastStartingNumber, image.reservations);
+    grants = new Grants(log, image.lastGrant);
+    clock = image.clock;
+    deduplication = new Deduplication(image.deduplication);
+    catalog = image.catalog;
+    image.namedProducers.forEach(it -> namedProducers.merge(it, clock.uptimeMillis()));
+    Map<Long, Seal> seals = new HashMap<>();
+    image.seals.forEach(seal -> seal.parents().forEach(parent -> seals.put(parent, seal)));
+    for (Lane.Image lane : image.lanes) {
+      long id = lane.info().id();
+      lanes.add(new Lane(lane, seals.get(id), deduplication.of(lane.info().topic())));
+    }
+    image.reservations.forEach(it -> present(it.frozen()).forEach(lane -> lane.setFrozen(true)));
+    image.openings.forEach(open -> openings.put(open.reservation(), open));
+  }
+
+  public Archive.Snapshot snapshot(int segment) {
+    List<IndexFile.Content> runs = new ArrayList<>();
+    lanes.values().forEach(lane -> lane.index().close().ifPresent(runs::add));
+    freed.onSegmentClosed();
+    List<Lane.Image> images = lanes.values().stream().map(Lane::image).toList();
+    Image image =
+        new Image(
+            clock,
+            deduplication.image(),
+            ids.lastNumber(),
+            ids.lastStartingNumber(),
+            grants.last(),
+            catalog,
+            images,
+            Seal.distinct(lanes.values().stream().flatMap(lane -> lane.seal().stream())),
+            namedProducers.image(clock.uptimeMillis()),
+            List.copyOf(ids.reservations()),
+            List.copyOf(openings.values()));
+    // The compactor drops segments, as soon as it can and not only when another closes.
+    return new Archive.Snapshot(IMAGE.encode(image), IndexFile.encode(segment, runs), _ -> true);
+  }
+
+  public void onArchived(int segment) {
+    lanes.values().forEach(lane -> lane.index().onArchived(segment));
+  }
+
+  public void apply(Entry entry, byte[] frame, Outcomes outcomes) {
+    changedLanes.clear();
+    appendedLanes.clear();
+
+    Batch.read(
+        frame,
+        new Batch.Visitor() {
+          @Override
+          public void onClock(LogClock stamped) {
+            clock = stamped.noEarlierThan(clock.timeMillis());
+          }
+
+          @Override
+          public void onAppend(
+              long id,
+              long sequence,
+              long floor,
+              int digest,
+              long stampMillis,
+              int at,
+              int length) {
+            Lane lane = lanes.get(id);
+            if (lane == null || !isWritable(lane)) {
+              outcomes.onAppend(refusalBy(lane));
+              return;
+            }
+            long producer = Records.producer(frame, at);
+            if (lane.isFork(producer, sequence, floor, digest, frame, at, length)) {
+              outcomes.onAppend(AppendResult.OUT_OF_ORDER);
+              return;
+            }
+            AppendResult verdict =
+                lane.admit(
+                    producer,
+                    sequence,
+                    floor,
+                    digest,
+                    stampMillis,
+                    clock.timeMillis(),
+                    deduplication.windowStartMillis());
+            if (verdict == AppendResult.SAVED) {
+              lane.add(entry, frame, at, length, clock);
+              appendedLanes.add(lane);
+            }
+            outcomes.onAppend(verdict);
+          }
+
+          @Override
+          public void onNumbered(Batch.Numbered append, int at, int length) {
+            outcomes.onAppend(apply(append, entry, frame, at, length));
+          }
+
+          @Override
+          public void onCommand(Command command) {
+            outcomes.onCommand(apply(command));
+          }
+        });
+  }
+
+  private AppendResult apply(Batch.Numbered append, Entry entry, byte[] frame, int at, int length) {
+    Lane lane = lanes.get(append.lane());
+    if (lane == null || !isWritable(lane)) {
+      return refusalBy(lane);
+    }
+    AppendResult result =
+        namedProducers.admit(lane.info(), append, frame, at, length, clock.uptimeMillis());
+    if (result == AppendResult.SAVED) {
+      lane.add(entry, frame, at, length, clock);
+      appendedLanes.add(lane);
+    }
+    return result;
+  }
+
+  private static AppendResult refusalBy(@Nullable Lane lane) {
+    return lane != null && lane.isFrozen() ? AppendResult.FROZEN : AppendResult.ENDED;
+  }
+
+  private long apply(Command command) {
+    layoutVersion += isProgress(command) ? 0 : 1;
+    switch (command) {
+      case Command.Reserve reserve -> {
+        return reserve(reserve);
+      }
+      case Command.SealLanes seal -> {
+        return seal(seal);
+      }
+      case Command.Adopt adopt -> adopt(adopt);
+      case Command.Open open -> open(open);
+      case Command.MergeMarks marks -> namedProducers.merge(marks, clock.uptimeMillis());
+      case Command.Opened opened -> openings.remove(opened.reservation());
+      case Command.Release it ->
+          change(it.lane(), it.group(), cursor -> cursor.release(it.parked(), grants::next));
+      case Command.ChangeParking it -> changeParking(it);
+      case Command.Advance it ->
+          update(it.lane(), it.group(), cursor -> cursor.advance(it.grant(), it.offset()));
+      case Command.Reslice it ->
+          change(
+              it.lane(),
+              it.group(),
+              cursor -> cursor.reslice(it.grants(), it.slices(), grants::next));
+      case Command.Trim trim -> {
+        return trim(trim) ? 1 : 0;
+      }
+      case Command.Retire retire ->
+          find(retire.lane()).filter(Lane::isSpent).ifPresent(this::retire);
+      case Command.ForgetRows forget -> deduplication.apply(forget);
+      case Command.Forget forget -> {
+        deduplication.slide(clock, forget.windowMillis());
+        namedProducers.expire(clock.uptimeMillis(), this::isDeleted);
+      }
+    }
+    return 0;
+  }
+
+  private boolean trim(Command.Trim trim) {
+    Lane lane = lanes.get(trim.lane());
+    if (lane == null
+        || trim.catalogVersion() != catalog.version()
+        || trim.offset() > lane.readByAll()) {
+      return false;
+    }
+    return lane.index().trim(trim.offset(), trim.next(), freed);
+  }
+
+  private void retire(Lane lane) {
+    lanes.remove(lane.id());
+    changedLanes.add(lane.id());
+  }
+
+  private static boolean isProgress(Command command) {
+    return command instanceof Command.Advance
+        || (command instanceof Command.ChangeParking change && change.reslice().isEmpty());
+  }
+
+  private void changeParking(Command.ChangeParking command) {
+    Lane lane = lanes.get(command.lane());
+    change(
+        command.lane(),
+        command.group(),
+        cursor ->
+            cursor.changeParking(
+                command,
+                lane != null && lane.isSealed() && cursor.hasReached(lane.end(), Range.ALL),
+                grants::next));
+  }
+
+  private void change(long lane, int group, UnaryOperator<Cursor> change) {
+    changedLanes.add(lane);
+    update(lane, group, change);
+  }
+
+  private void update(long lane, int group, UnaryOperator<Cursor> change) {
+    find(lane)
+        .ifPresent(it -> it.cursors.computeIfPresent(group, (_, cursor) -> change.apply(cursor)));
+  }
+
+  private void adopt(Command.Adopt adopt) {
+    if (adopt.version() <= catalog.version()) {
+      return;
+    }
+    int knownId = catalog.lastId();
+    catalog =
+        new Command.Adopt(
+            adopt.version(), adopt.lastId(), adopt.topics(), adopt.groups(), List.of());
+    changedLanes.addAll(lanes.ids());
+    lanes.values().stream()
+        .filter(lane -> isDeleted(lane.info().topic()))
+        .forEach(lane -> freed.addAllOf(lane.index()));
+    lanes.removeIf(lane -> isDeleted(lane.info().topic()));
+    deduplication.dropTopics(this::isDeleted);
+    namedProducers.dropTopics(this::isDeleted);
+    Set<Integer> groups = Set.copyOf(adopt.groups().stream().map(GroupInfo::id).toList());
+    for (Lane lane : lanes.values()) {
+      lane.cursors.keySet().retainAll(groups);
+      grants.addCursors(lane, catalog.groups(), List.of(), clock.timeMillis());
+    }
+    for (LaneInfo starting : adopt.starting()) {
+      if (starting.topic() > knownId) {
+        ids.onStartingLane(starting.id());
+        openLane(
+            new Command.Child(starting, List.of()),
+            new Lane.Birth(Optional.empty(), clock.timeMillis(), 0, 0));
+      }
+    }
+  }
+
+  private static boolean isWritable(@Nullable Lane lane) {
+    return lane != null && !lane.isSealed() && !lane.isFrozen();
+  }
+
+  /** The lanes with these IDs, except those whose topic has been deleted. */
+  private List<Lane> present(List<Long> laneIds) {
+    return laneIds.stream().map(lanes::get).filter(Objects::nonNull).toList();
+  }
+
+  private long reserve(Command.Reserve reserve) {
+    if (!reserve.freeze().stream().map(lanes::get).allMatch(Lanes::isWritable)) {
+      return 0;
+    }
+    present(reserve.freeze()).forEach(lane -> lane.setFrozen(true));
+    return ids.reserve(reserve);
+  }
+
+  private void open(Command.Open open) {
+    ids.consume(open.reservation()).ifPresent(reserved -> open(open, present(reserved.frozen())));
+  }
+
+  private void open(Command.Open open, List<Lane> frozen) {
+    // A child's clock never precedes its parents', so a group that starts at a timestamp sees no
+    // gap.
+    clock = clock.noEarlierThan(open.birth().timeMillis());
+    frozen.forEach(lane -> lane.setFrozen(false));
+    open.seal().ifPresent(seal -> end(frozen, seal));
+    open.children().forEach(child -> openLane(child, open.birth().at(clock.timeMillis())));
+  }
+
+  private long seal(Command.SealLanes command) {
+    List<Lane> parents = command.parents().stream().map(lanes::get).toList();
+    if (!parents.stream().allMatch(Lanes::isWritable)) {
+      return 0;
+    }
+    Lane.Birth birth = command.birthAfter(birthAfter(parents, command.kind()));
+    clock = clock.noEarlierThan(birth.timeMillis());
+    List<Command.Child> children = command.children().stream().map(this::numbered).toList();
+    Seal seal = command.toSeal(parents, children, clock.timeMillis());
+    end(parents, seal);
+    inLog(children, log).forEach(child -> openLane(child, birth));
+    Optional<Seal> ofFrozen = Optional.of(seal).filter(_ -> !command.frozen().isEmpty());
+    for (long reservation : command.reservations()) {
+      List<Command.Child> theirs = inLog(children, Ids.logOf(reservation));
+      openings.put(reservation, new Command.Open(reservation, theirs, birth, ofFrozen));
+    }
+    return seal.children().getFirst().id();
+  }
+
+  private void end(List<Lane> parents, Seal seal) {
+    for (Lane parent : parents) {
+      check(seal.parents().contains(parent.id()), "a lane's seal names it");
+      parent.seal(seal, clock);
+      changedLanes.add(parent.id());
+    }
+  }
+
+  private Lane.Birth birthAfter(List<Lane> parents, Seal.Kind cause) {
+    Lane.Birth now =
+        new Lane.Birth(Optional.of(cause), clock.timeMillis(), catalog.lastId(), catalog.version());
+    return parents.stream().map(Lane::birth).reduce(now, Lane.Birth::after);
+  }
+
+  /** What the log that decides a merge must know of the lanes that are frozen for it. */
+  public Command.Frozen frozen(List<Long> laneIds) {
+    List<Lane> frozen = present(laneIds);
+    return new Command.Frozen(
+        frozen.stream().map(Lane::info).toList(), birthAfter(frozen, Seal.Kind.MERGE));
+  }
+
+  private static List<Command.Child> inLog(List<Command.Child> children, int log) {
+    return children.stream().filter(child -> child.lane().log() == log).toList();
+  }
+
+  private Command.Child numbered(Command.Child child) {
+    return child.lane().id() == 0 ? child.withId(ids.next()) : child;
+  }
+
+  private void openLane(Command.Child child, Lane.Birth birth) {
+    if (!isDeleted(child.lane().topic())) {
+      Lane lane = new Lane(child.lane(), birth, deduplication.of(child.lane().topic()));
+      check(lanes.add(lane), "a lane is born once");
+      changedLanes.add(lane.id());
+      grants.addCursors(lane, catalog.groups(), child.readers(), clock.timeMillis());
+    }
+  }
+
+  public NamedProducers namedProducers() {
+    return namedProducers;
+  }
+
+  public FreedSegments freed() {
+    return freed;
+  }
+
+  /** Null if the lane is not in this log. */
+  public @Nullable Lane get(long id) {
+    return lanes.get(id);
+  }
+
+  public Optional<Lane> find(long id) {
+    return Optional.ofNullable(lanes.get(id));
+  }
+
+  public Collection<Lane> all() {
+    return lanes.values();
+  }
+
+  /** Whether a lane was once here, or might have been, and never will be again. */
+  public boolean isGone(long id) {
+    return ids.isPast(id) && lanes.get(id) == null;
+  }
+
+  /**
+   * Whether a lane that is not here may be on its way: reserved, or of a topic yet to be adopted.
+   */
+  public boolean mayCome(long id) {
+    return ids.mayCome(id);
+  }
+
+  public boolean isDeleted(int topic) {
+    return topic <= catalog.lastId() && catalog.topic(topic).isEmpty();
+  }
+
+  /** The topics and groups that this log has adopted from the metadata. */
+  public Command.Adopt catalog() {
+    return catalog;
+  }
+
+  public Collection<LaneIds.Reservation> reservations() {
+    return ids.reservations();
+  }
+
+  public Map<Long, Command.Open> openings() {
+    return Collections.unmodifiableMap(openings);
+  }
+
+  /** As of the last entry. */
+  public LogClock clock() {
+    return clock;
+  }
+
+  public Deduplication deduplication() {
+    return deduplication;
+  }
+
+  /** The lanes that the last entry opened, sealed or removed, or whose slices it changed. */
+  public Set<Long> changedLanes() {
+    return changedLanes;
+  }
+
+  /** The lanes to which the last entry added messages. */
+  public Set<Lane> appendedLanes() {
+    return appendedLanes;
+  }
+
+  /** Counts applied commands other than progress, so that caches of lanes can detect changes. */
+  public long layoutVersion() {
+    return layoutVersion;
+  }
+}

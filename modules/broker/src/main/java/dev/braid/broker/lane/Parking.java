@@ -1,0 +1,140 @@
+package dev.braid.broker.lane;
+
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.ParkedSubKey.State;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.SubKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * The sub-keys that one group has parked in one lane.
+ *
+ * <pre>
+ * (live) --Park--> PARKED --Release--> RELEASED --BeginReplay--> REPLAYING --Unpark--> (live)
+ *                    ^                                               |
+ *                    +---------------------Park----------------------+
+ * </pre>
+ *
+ * <p>Park, BeginReplay and Unpark change what a worker may handle. So each is applied together with
+ * a new grant for the slice that covers the sub-key, or not at all.
+ *
+ * <p>A parked sub-key's offset never passes that slice's. Once the group has finished the lane, the
+ * list is final, and the lane's children start with it.
+ *
+ * @param inherited whether the children have committed it, so that the lane may be retired
+ */
+public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
+  /** A lane that has this many parks no more, and lanes do not merge by themselves into more. */
+  public static final int MAX_SUB_KEYS = 100;
+
+  static final Parking NONE = new Parking(List.of(), false);
+
+  /** One transition. It does nothing if it is out of date. */
+  public sealed interface Change {}
+
+  /** Parks a sub-key from an offset on, or stops its replay. */
+  @Tag(1)
+  public record Park(SubKey subKey, long offset, String error) implements Change {}
+
+  /**
+   * The sub-key's messages between two offsets are in the dead-letter topic, which now has {@code
+   * letters} for the sub-key.
+   */
+  @Tag(2)
+  public record Stored(long id, long from, long to, long letters) implements Change {}
+
+  /** Asks for a replay, from the dead letter with this number. */
+  @Tag(3)
+  public record Release(long id, long from) implements Change {}
+
+  @Tag(4)
+  public record BeginReplay(long id) implements Change {}
+
+  /** The dead letters below this number have been handled. */
+  @Tag(5)
+  public record Replayed(long id, long count) implements Change {}
+
+  @Tag(6)
+  public record Unpark(long id) implements Change {}
+
+  @Tag(7)
+  public record Inherited() implements Change {}
+
+  /** What a child starts with, given its parents' final lists and its own first offset. */
+  static Parking inheriting(List<ParkedSubKey> ofParents, long offset) {
+    return new Parking(
+        ofParents.stream().map(it -> it.storedTo(offset, it.letters())).toList(), false);
+  }
+
+  public boolean isEmpty() {
+    return subKeys.isEmpty();
+  }
+
+  /** Whether losing the lane would lose the record of a parked sub-key. */
+  public boolean awaitsChildren() {
+    return !isEmpty() && !inherited;
+  }
+
+  public Optional<ParkedSubKey> find(long id) {
+    return subKeys.stream().filter(it -> it.id() == id).findAny();
+  }
+
+  public List<ParkedSubKey> within(Range range) {
+    return subKeys.stream().filter(it -> range.contains(it.subKey().position())).toList();
+  }
+
+  /** The sub-key whose dead letters a slice of this range delivers, if any. */
+  public Optional<ParkedSubKey> replayingIn(Range range) {
+    return within(range).stream().filter(it -> it.state() == State.REPLAYING).findAny();
+  }
+
+  /** Whether every dead letter below an offset is acknowledged, and no replay is due. */
+  boolean isSettledAt(long offset) {
+    return subKeys.stream().allMatch(it -> it.state() == State.PARKED && it.offset() >= offset);
+  }
+
+  Parking apply(Change change, LongSupplier newId) {
+    return switch (change) {
+      case Park park -> park(park, newId);
+      case Stored stored ->
+          update(
+              stored.id,
+              it -> it.offset() == stored.from ? it.storedTo(stored.to, stored.letters) : it);
+      case Release release ->
+          update(
+              release.id,
+              it ->
+                  it.state() == State.PARKED
+                      ? it.replayedTo(release.from).withState(State.RELEASED)
+                      : it);
+      case BeginReplay begin -> update(begin.id, it -> it.withState(State.REPLAYING));
+      case Replayed replayed -> update(replayed.id, it -> it.replayedTo(replayed.count));
+      case Unpark unpark ->
+          new Parking(subKeys.stream().filter(it -> it.id() != unpark.id).toList(), inherited);
+      case Inherited _ -> new Parking(subKeys, true);
+    };
+  }
+
+  private Parking park(Park park, LongSupplier newId) {
+    for (ParkedSubKey known : subKeys) {
+      if (known.subKey().equals(park.subKey)) {
+        return update(known.id(), it -> it.withState(State.PARKED).withError(park.error));
+      }
+    }
+    List<ParkedSubKey> next = new ArrayList<>(subKeys);
+    next.add(
+        new ParkedSubKey(
+            newId.getAsLong(), park.subKey, State.PARKED, park.offset, 0, 0, park.error));
+    return new Parking(next, inherited);
+  }
+
+  private Parking update(long id, UnaryOperator<ParkedSubKey> change) {
+    return new Parking(
+        subKeys.stream().map(it -> it.id() == id ? change.apply(it) : it).toList(), inherited);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.braid.broker.lane;
+
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * One producer's rows in {@link Sequences}, sorted by lane. A node may hold millions, so they are
+ * packed in arrays.
+ *
+ * <pre>
+ * row = laneNumber:40 bits  lastMillis:24 bits  next:64 bits  digest:32 bits
+ * </pre>
+ *
+ * <p>A row's time is taken to be the latest that has those low bits and is not after the producer's
+ * last. That is exact within 4 hours, and is never too early.
+ */
+final class ProducerRows {
+  static final int ROW_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+  private static final int TIME_BITS = 24;
+  private static final long TIME_MASK = (1L << TIME_BITS) - 1;
+
+  private long[] words = new long[2];
+  private int[] digests = new int[1];
+  private int size;
+  private long lastMillis;
+
+  int size() {
+    return size;
+  }
+
+  long lastMillis() {
+    return lastMillis;
+  }
+
+  /** The lane's row; or, as in {@link Arrays#binarySearch}, {@code -1 - where} it would go. */
+  int find(long laneNumber) {
+    int low = 0;
+    for (int high = size; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (laneNumber(middle) == laneNumber) {
+        return middle;
+      } else if (laneNumber(middle) < laneNumber) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return -1 - low;
+  }
+
+  /** The next sequence number in a row that {@link #find} returned; 0 if there is no row. */
+  long next(int found) {
+    return found < 0 ? 0 : words[2 * found + 1];
+  }
+
+  int digest(int found) {
+    return found < 0 ? 0 : digests[found];
+  }
+
+  /** Writes a row as {@link #find} gave it, adding it if need be. */
+  void put(int found, long laneNumber, long next, int digest, long millis) {
+    long rowMillis = found < 0 ? millis : Math.max(millis, millis(found));
+    int row = found < 0 ? insert(-1 - found) : found;
+    words[2 * row] = laneNumber << TIME_BITS | (rowMillis & TIME_MASK);
+    words[2 * row + 1] = next;
+    digests[row] = digest;
+    lastMillis = Math.max(lastMillis, millis);
+  }
+
+  private int insert(int row) {
+    if (size == digests.length) {
+      resize(size + 1 + size / 4);
+    }
+    System.arraycopy(words, 2 * row, words, 2 * row + 2, 2 * (size - row));
+    System.arraycopy(digests, row, digests, row + 1, size - row);
+    size++;
+    return row;
+  }
+
+  private void resize(int rows) {
+    words = Arrays.copyOf(words, 2 * rows);
+    digests = Arrays.copyOf(digests, rows);
+  }
+
+  void forgetBefore(long millis) {
+    int kept = 0;
+    for (int row = 0; row < size; row++) {
+      if (millis(row) >= millis) {
+        words[2 * kept] = words[2 * row];
+        words[2 * kept + 1] = words[2 * row + 1];
+        digests[kept] = digests[row];
+        kept++;
+      }
+    }
+    size = kept;
+    if (size + size / 2 < digests.length) {
+      resize(size);
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.varint(lastMillis).varint(size);
+    for (int row = 0; row < size; row++) {
+      out.varint(laneNumber(row) - (row == 0 ? 0 : laneNumber(row - 1)))
+          .varint(lastMillis - millis(row))
+          .varint(next(row))
+          .int32(digests[row]);
+    }
+  }
+
+  static ProducerRows read(ByteReader in) {
+    ProducerRows rows = new ProducerRows();
+    rows.lastMillis = in.varint();
+    long laneNumber = 0;
+    for (long left = in.varint(); left > 0; left--) {
+      laneNumber += in.varint();
+      long millis = rows.lastMillis - in.varint();
+      rows.put(-1 - rows.size, laneNumber, in.varint(), in.int32(), millis);
+    }
+    return rows;
+  }
+
+  private long laneNumber(int row) {
+    return words[2 * row] >>> TIME_BITS;
+  }
+
+  private long millis(int row) {
+    return lastMillis - ((lastMillis - words[2 * row]) & TIME_MASK);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.braid.broker.lane;
+
+/**
+ * A backlog is read from disk in chunks of about {@link #BYTES}. Their bounds follow from the index
+ * alone, so the leader can ask for several before any has been read.
+ *
+ * @param number consecutive within a segment, so that replicas can take turns
+ * @param messageBytes the mean size of a message near it
+ */
+public record ReadChunk(long number, long end, double messageBytes) {
+  /**
+   * Large enough for full disk throughput, and small enough not to stall the loop that sends it.
+   */
+  public static final int BYTES = 2 << 20;
+
+  static final int MOST_ITEMS = 64 * Run.BLOCK_ITEMS;
+
+  static ReadChunk around(Run.Summary run, long offset) {
+    double messageBytes = (double) run.bytes() / run.count();
+    int items = Math.clamp((long) (BYTES / messageBytes), 1, MOST_ITEMS);
+    if (items > Run.BLOCK_ITEMS) {
+      items -= items % Run.BLOCK_ITEMS; // So that no block of the index is read twice.
+    }
+    long turn = (offset - run.firstOffset()) / items;
+    return new ReadChunk(
+        run.segment() + turn,
+        Math.min(run.endOffset(), run.firstOffset() + (turn + 1) * items),
+        messageBytes);
+  }
+
+  ReadChunk endingAt(long offset) {
+    return new ReadChunk(number, offset, messageBytes);
+  }
+}

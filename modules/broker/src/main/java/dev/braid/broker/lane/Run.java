@@ -1,0 +1,169 @@
+package dev.braid.broker.lane;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.log.Segment;
+import dev.braid.protocol.model.Range;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index of one lane's messages in one recent segment. It is built in memory in the form that it
+ * has on disk: blocks of a checksum and then up to {@link #BLOCK_ITEMS} items, in offset order.
+ *
+ * <pre>
+ * item = position:8  at:4  length:4  millisSinceFirst:4  recordChecksum:4
+ * </pre>
+ */
+public final class Run {
+  static final int BLOCK_ITEMS = 512;
+  static final int ITEM_BYTES = 24;
+  static final int BLOCK_BYTES = 4 + BLOCK_ITEMS * ITEM_BYTES;
+
+  /** The byte offsets of an item's fields. */
+  static final int AT = 8;
+
+  static final int LENGTH = 12;
+  static final int MILLIS = 16;
+  static final int CHECKSUM = 20;
+
+  /**
+   * What is true of a run wherever it is stored.
+   *
+   * @param bytesBefore the size of all the lane's earlier records, trimmed ones included
+   */
+  public record Summary(
+      int segment,
+      long firstOffset,
+      int count,
+      long firstMillis,
+      long lastMillis,
+      long firstUptimeMillis,
+      long lastUptimeMillis,
+      long bytesBefore,
+      long bytes) {
+    public long endOffset() {
+      return firstOffset + count;
+    }
+
+    /** About when one of its messages was stored. */
+    long millisAt(long offset) {
+      return firstMillis + (lastMillis - firstMillis) * (offset - firstOffset) / count;
+    }
+
+    public boolean contains(long offset) {
+      return firstOffset <= offset && offset < endOffset();
+    }
+  }
+
+  private final int segment;
+  private @Nullable String logFile;
+  private final long firstOffset;
+  private final LogClock first;
+  private final long bytesBefore;
+  private LogClock last;
+  private int count;
+  private long bytes;
+
+  /** Items never change, so readers may share the arrays. */
+  private final List<byte[]> blocks = new ArrayList<>();
+
+  /** See {@link LaneIndex}. Null until its segment closes. */
+  private @Nullable List<Summary> children;
+
+  Run(int segment, long firstOffset, long bytesBefore, LogClock first) {
+    this.segment = segment;
+    this.firstOffset = firstOffset;
+    this.bytesBefore = bytesBefore;
+    this.first = first;
+    this.last = first;
+  }
+
+  Summary summary() {
+    return new Summary(
+        segment,
+        firstOffset,
+        count,
+        first.timeMillis(),
+        last.timeMillis(),
+        first.uptimeMillis(),
+        last.uptimeMillis(),
+        bytesBefore,
+        bytes);
+  }
+
+  int segment() {
+    return segment;
+  }
+
+  String logFile() {
+    logFile = logFile == null ? Segment.logFile(segment) : logFile;
+    return logFile;
+  }
+
+  long firstOffset() {
+    return firstOffset;
+  }
+
+  static int itemAt(int item) {
+    return 4 + item % BLOCK_ITEMS * ITEM_BYTES;
+  }
+
+  void add(long position, int at, int length, LogClock clock, int checksum) {
+    int itemAt = itemAt(count);
+    if (count % BLOCK_ITEMS == 0) {
+      blocks.add(new byte[count == 0 ? itemAt(8) : BLOCK_BYTES]);
+    } else if (itemAt == blocks.getLast().length) {
+      blocks.set(blocks.size() - 1, Arrays.copyOf(blocks.getLast(), 2 * itemAt - 4));
+    }
+    int sinceFirst = (int) Math.min(Integer.MAX_VALUE, clock.timeMillis() - first.timeMillis());
+    ByteBuffer.wrap(blocks.getLast())
+        .putLong(itemAt, position)
+        .putInt(itemAt + AT, at)
+        .putInt(itemAt + LENGTH, length)
+        .putInt(itemAt + MILLIS, sinceFirst)
+        .putInt(itemAt + CHECKSUM, checksum);
+    count++;
+    bytes += length;
+    last = clock;
+  }
+
+  /** Returns what the segment's index file must hold of it. */
+  IndexFile.Content close(long lane, List<Summary> earlier) {
+    children = earlier;
+    blocks.set(blocks.size() - 1, Arrays.copyOf(blocks.getLast(), itemAt(count - 1) + ITEM_BYTES));
+    return new IndexFile.Content(lane, new IndexFile.Node(summary(), children), blocks);
+  }
+
+  boolean isClosed() {
+    return children != null;
+  }
+
+  List<Summary> children() {
+    return requireNonNull(children);
+  }
+
+  List<byte[]> blocks() {
+    return blocks;
+  }
+
+  /** The first offset in a span whose position is in a range; or the end of the span or the run. */
+  long firstInRange(Range range, long from, long to) {
+    int item = (int) (from - firstOffset);
+    long end = Math.min(to - firstOffset, count);
+    while (item < end
+        && !range.contains(ByteBuffer.wrap(blocks.get(item / BLOCK_ITEMS)).getLong(itemAt(item)))) {
+      item++;
+    }
+    return firstOffset + item;
+  }
+
+  /** One of an item's four-byte fields, by its place in the item. */
+  int field(long offset, int place) {
+    int item = (int) (offset - firstOffset);
+    return ByteBuffer.wrap(blocks.get(item / BLOCK_ITEMS)).getInt(itemAt(item) + place);
+  }
+}

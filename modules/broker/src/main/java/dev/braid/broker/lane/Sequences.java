@@ -1,0 +1,114 @@
+package dev.braid.broker.lane;
+
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.model.Ids;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * The deduplication state of one topic in one log: a row with the next sequence number for each
+ * producer and each lane that it has written to lately.
+ *
+ * <p>A row is forgotten only once all the timestamps it saw are below {@code forgottenBefore}, and
+ * no append with such a timestamp is saved. So forgetting never lets in a second copy, whatever the
+ * clocks say. Rows may be forgotten before their producer is, which then still counts as known.
+ */
+public final class Sequences {
+  /** A producer's place in the map, and the header of its rows. */
+  private static final int PRODUCER_BYTES = 64;
+
+  private final Long2ObjectHashMap<ProducerRows> producers = new Long2ObjectHashMap<>();
+  private long rowCount;
+  private long rowsStartMillis;
+
+  /** 0 if the lane does not remember the producer. */
+  long next(long producer, long lane) {
+    ProducerRows rows = producers.get(producer);
+    return rows == null ? 0 : rows.next(rows.find(Ids.numberOf(lane)));
+  }
+
+  int digest(long producer, long lane) {
+    ProducerRows rows = producers.get(producer);
+    return rows == null ? 0 : rows.digest(rows.find(Ids.numberOf(lane)));
+  }
+
+  public boolean knows(long producer) {
+    return producers.containsKey(producer);
+  }
+
+  /** The approximate heap size of this state. */
+  public long bytes() {
+    return rowCount * ProducerRows.ROW_BYTES + producerBytes();
+  }
+
+  /** The part of {@link #bytes} that remains if every row is forgotten. */
+  public long producerBytes() {
+    return (long) producers.size() * PRODUCER_BYTES;
+  }
+
+  long rowsStartMillis() {
+    return rowsStartMillis;
+  }
+
+  AppendResult admit(
+      long producer,
+      long lane,
+      long sequence,
+      long floor,
+      int digest,
+      long stampMillis,
+      long nowMillis,
+      long forgottenBeforeMillis) {
+    ProducerRows rows = producers.get(producer);
+    int row = rows == null ? -1 : rows.find(Ids.numberOf(lane));
+    long expected = rows == null ? 0 : rows.next(row);
+    if (sequence < expected) {
+      return AppendResult.ALREADY_SAVED;
+    } else if (stampMillis < Math.max(forgottenBeforeMillis, rowsStartMillis)) {
+      return AppendResult.TOO_OLD;
+    } else if (sequence != Math.max(expected, floor)) {
+      return AppendResult.OUT_OF_ORDER;
+    }
+    if (rows == null) {
+      rows = new ProducerRows();
+      producers.put(producer, rows);
+    }
+    rowCount += row < 0 ? 1 : 0;
+    rows.put(row, Ids.numberOf(lane), sequence + 1, digest, Math.max(stampMillis, nowMillis));
+    return AppendResult.SAVED;
+  }
+
+  void forgetBefore(long millis) {
+    forgetRowsBefore(millis);
+    producers.values().removeIf(rows -> rows.lastMillis() < millis);
+    if (producers.size() < producers.capacity() / 8) {
+      producers.compact();
+    }
+  }
+
+  void forgetRowsBefore(long millis) {
+    rowsStartMillis = Math.max(rowsStartMillis, millis);
+    rowCount = 0;
+    for (ProducerRows rows : producers.values()) {
+      rows.forgetBefore(millis);
+      rowCount += rows.size();
+    }
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter((int) (bytes() / 2)).varint(rowsStartMillis);
+    producers.forEachLong((producer, rows) -> rows.write(out.int64(producer)));
+    return out.finish();
+  }
+
+  void restore(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    rowsStartMillis = in.varint();
+    while (in.remaining() > 0) {
+      long producer = in.int64();
+      ProducerRows rows = ProducerRows.read(in);
+      producers.put(producer, rows);
+      rowCount += rows.size();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Measures a leader's lanes and its clients' delay, and detects hot lanes and overload. */
+package dev.braid.broker.load;

@@ -1,0 +1,108 @@
+package dev.braid.broker.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.model.Resource;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RulesTest {
+  private final Rules rules =
+      Rules.parse(
+          List.of(
+              "allow shop   produce pay*  # and payroll",
+              "allow ledger consume pay group ledger-*",
+              "allow ops administer pay*",
+              "token shop " + Rules.hash("open sesame")));
+
+  @ParameterizedTest
+  @CsvSource({
+    "shop, PRODUCE, pay, true",
+    "shop, PRODUCE, payroll, true",
+    "shop, PRODUCE, pa, false",
+    "shop, CONSUME, pay, false",
+    "ledger, CONSUME, payroll, false",
+    "ops, OBSERVE, pay, true",
+    "ops, CONSUME, pay, false",
+    "ops, ADMINISTER, *, false",
+    "nobody, OBSERVE, pay, false",
+    "braid-node-1, OBSERVE, *, true",
+    "braid-node-1, ADMINISTER, pay, false"
+  })
+  void onlyWhatARuleCoversIsAllowed(String who, Action action, String topic, boolean allowed) {
+    assertThat(rules.allows(who, action, topic)).isEqualTo(allowed);
+  }
+
+  @Test
+  void aQuotaIsThePrincipalsOwnOrEveryonesOrTheDefault() {
+    Rules quotas =
+        Rules.parse(
+            List.of(
+                "allow root administer *",
+                "quota * produce-rate 2MiB",
+                "quota shop produce-rate unlimited"));
+    assertThat(quotas.quota("ops", Resource.PRODUCE_RATE)).hasValue(2 << 20);
+    assertThat(quotas.quota("shop", Resource.PRODUCE_RATE)).hasValue(Resource.UNLIMITED);
+    assertThat(quotas.quota("shop", Resource.LANES)).isEmpty();
+    assertThat(quotas.quota("root", Resource.LANES)).hasValue(Resource.UNLIMITED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "quota a colours 1",
+    "quota a produce-rate 0",
+    "quota a memory-bytes 1",
+    "quota a lanes -1"
+  })
+  void aQuotaThatMeansNothingIsRefused(String line) {
+    assertThatThrownBy(() -> Rules.parse(List.of(line))).hasMessageContaining("line 1");
+  }
+
+  @Test
+  void aConsumerJoinsOnlyItsOwnGroups() {
+    assertThat(rules.allowsJoining("ledger", "pay", "ledger-1")).isTrue();
+    assertThat(rules.allowsJoining("ledger", "pay", "fraud")).isFalse();
+    assertThat(rules.allowsJoining("braid-node-1", "pay", "")).isFalse();
+  }
+
+  @Test
+  void aWrongTokenIsNotExcusedByACertificate() {
+    assertThat(rules.principal(Optional.empty(), "open sesame")).contains("shop");
+    assertThat(rules.principal(Optional.of("ops"), "")).contains("ops");
+    assertThat(rules.principal(Optional.of("ops"), "open barley")).isEmpty();
+  }
+
+  @Test
+  void onlyANodeMayActOnBehalfOfAPrincipal() {
+    Rules rules = Rules.parse(List.of("allow ops administer *"));
+    String asOps = Identities.onBehalfOf("ops");
+
+    assertThat(rules.principal(Optional.of(Identities.ofNode(3)), asOps)).contains("ops");
+    assertThat(rules.principal(Optional.of("shop"), asOps)).isEmpty();
+    assertThat(rules.principal(Optional.empty(), asOps)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "allow shop",
+        "allow shop fly pay",
+        "allow shop consume pay",
+        "allow shop produce *pay",
+        "allow * produce pay",
+        "allow braid-node-1 produce pay",
+        "deny shop produce pay",
+        "token shop sesame"
+      })
+  void aLineThatIsNotUnderstoodIsAnError(String line) {
+    assertThatThrownBy(() -> Rules.parse(List.of("", line)))
+        .hasMessageStartingWith("line 2")
+        .hasMessageNotContaining(line);
+  }
+}

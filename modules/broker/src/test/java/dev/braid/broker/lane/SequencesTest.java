@@ -1,0 +1,181 @@
+package dev.braid.broker.lane;
+
+import static dev.braid.broker.lane.AppendResult.ALREADY_SAVED;
+import static dev.braid.broker.lane.AppendResult.OUT_OF_ORDER;
+import static dev.braid.broker.lane.AppendResult.SAVED;
+import static dev.braid.broker.lane.AppendResult.TOO_OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.Ids;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class SequencesTest {
+  private static final long PRODUCER = 7;
+  private static final long LANE = Ids.of(1, 1);
+
+  private record Append(long producer, long sequence, long floor, long stampMillis) {}
+
+  @Test
+  void eachNumberIsSavedOnceAndInTurn() {
+    Sequences sequences = new Sequences();
+
+    assertThat(admit(sequences, 41, 40)).isEqualTo(OUT_OF_ORDER);
+    assertThat(admit(sequences, 40, 40)).isEqualTo(SAVED);
+    assertThat(admit(sequences, 40, 40)).isEqualTo(ALREADY_SAVED);
+    assertThat(admit(sequences, 42, 40)).isEqualTo(OUT_OF_ORDER);
+    assertThat(admit(sequences, 41, 40)).isEqualTo(SAVED);
+    assertThat(sequences.next(PRODUCER, LANE)).isEqualTo(42);
+    assertThat(sequences.next(PRODUCER + 1, LANE)).isZero();
+  }
+
+  @Test
+  void aFloorVoidsTheNumbersBelowIt() {
+    Sequences sequences = new Sequences();
+    admit(sequences, 0, 0);
+
+    assertThat(admit(sequences, 5, 5)).isEqualTo(SAVED);
+    assertThat(admit(sequences, 1, 1)).as("a straggler").isNotEqualTo(SAVED);
+  }
+
+  @Test
+  void aForgottenProducerIsRefusedOldStampsButMayStartAfresh() {
+    Sequences sequences = new Sequences();
+    sequences.admit(PRODUCER, LANE, 0, 0, 0, 100, 100, 0);
+    sequences.forgetBefore(101);
+
+    assertThat(sequences.admit(PRODUCER, LANE, 0, 0, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
+    assertThat(sequences.admit(PRODUCER, LANE, 9, 9, 0, 101, 200, 101)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aStragglerWithALaterStampDoesNotOpenTheWayForASecondCopy() {
+    Sequences sequences = new Sequences();
+    sequences.admit(PRODUCER, LANE, 1, 1, 0, 100, 100, 0);
+    sequences.forgetBefore(101);
+    sequences.admit(PRODUCER, LANE, 0, 0, 0, 150, 200, 101);
+
+    assertThat(sequences.admit(PRODUCER, LANE, 1, 1, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
+  }
+
+  @Test
+  void aProducerWhoseClockIsAheadIsRememberedUntilItsStampHasPassed() {
+    Sequences sequences = new Sequences();
+    sequences.admit(PRODUCER, LANE, 0, 0, 0, 5_000, 100, 0);
+    sequences.forgetBefore(5_000);
+
+    assertThat(sequences.admit(PRODUCER, LANE, 0, 0, 0, 5_000, 6_000, 5_000))
+        .isEqualTo(ALREADY_SAVED);
+  }
+
+  /**
+   * Appends are lost, repeated, reordered and wrongly stamped, while the lane forgets and restarts.
+   */
+  @Property(tries = 300)
+  void nothingIsSavedTwiceOrWithoutWhatItWasSentBehind(@ForAll long seed) {
+    Random random = new Random(seed);
+    Sequences sequences = new Sequences();
+    List<Append> sent = new ArrayList<>();
+    Set<List<Long>> saved = new HashSet<>();
+    long[] next = new long[3];
+    long[] floor = new long[3];
+    long forgotten = 0;
+    for (long now = 1_000; now < 2_000; now++) {
+      int producer = random.nextInt(next.length);
+      floor[producer] = random.nextInt(4) == 0 ? next[producer] : floor[producer];
+      sent.add(
+          new Append(producer, next[producer]++, floor[producer], now + random.nextInt(-9, 9)));
+      for (int attempts = random.nextInt(4); attempts > 0; attempts--) {
+        int reach = random.nextInt(4) == 0 ? sent.size() : Math.min(4, sent.size());
+        Append it = sent.get(sent.size() - 1 - random.nextInt(reach));
+        if (sequences.admit(
+                it.producer, LANE, it.sequence, it.floor, 0, it.stampMillis, now, forgotten)
+            == SAVED) {
+          assertThat(saved.add(List.of(it.producer, it.sequence))).as("the first copy").isTrue();
+          assertThat(
+                  it.sequence == it.floor || saved.contains(List.of(it.producer, it.sequence - 1)))
+              .as("no gap")
+              .isTrue();
+        }
+      }
+      if (random.nextInt(10) == 0) {
+        forgotten = Math.max(forgotten, now - random.nextInt(10));
+        sequences.forgetBefore(forgotten);
+        sequences.forgetRowsBefore(now - random.nextInt(20));
+        byte[] checkpoint = sequences.encode();
+        sequences = new Sequences();
+        sequences.restore(checkpoint);
+      }
+    }
+    assertThat(saved).hasSizeGreaterThan(50);
+  }
+
+  @Test
+  void aJumpInTimeForgetsNoRowEarly() {
+    for (long jump = (1 << 24) - 2; jump <= (1 << 24) + 2; jump++) {
+      Sequences sequences = new Sequences();
+      sequences.admit(PRODUCER, LANE, 0, 0, 0, 100, 100, 0);
+      sequences.admit(PRODUCER, Ids.of(2, 1), 1, 1, 0, 100 + jump, 100 + jump, 0);
+      sequences.forgetBefore(100);
+      assertThat(sequences.next(PRODUCER, LANE)).isOne();
+      sequences.forgetBefore(101 + jump);
+      assertThat(sequences.bytes()).isZero();
+    }
+  }
+
+  /** With enough producers and lanes that rows move, and the tables grow and shrink. */
+  @Property(tries = 100)
+  void itRemembersWhatAMapWould(@ForAll long seed) {
+    record Key(long producer, long lane) {}
+    record Row(long next, long lastMillis) {}
+    Random random = new Random(seed);
+    long[] producers = random.longs(1 + random.nextInt(300)).toArray();
+    producers[0] = 0;
+    long[] lanes =
+        random.longs(1 + random.nextInt(20), 1, 1L << 36).map(it -> Ids.of(it, 1)).toArray();
+    Sequences sequences = new Sequences();
+    Map<Key, Row> rows = new HashMap<>();
+    Row unknown = new Row(0, 0);
+    for (long now = 1_000; now < 3_000; now++) {
+      Key sender =
+          new Key(producers[random.nextInt(producers.length)], lanes[random.nextInt(lanes.length)]);
+      long next = rows.getOrDefault(sender, unknown).next;
+      assertThat(
+              sequences.admit(sender.producer, sender.lane, next, 0, (int) next + 1, now, now, 0))
+          .isEqualTo(SAVED);
+      rows.put(sender, new Row(next + 1, now));
+      if (random.nextInt(100) == 0) {
+        byte[] checkpoint = sequences.encode();
+        sequences = new Sequences();
+        sequences.restore(checkpoint);
+      } else if (random.nextInt(100) == 0) {
+        long before = now + 1 - random.nextInt(1 << random.nextInt(10));
+        sequences.forgetBefore(before);
+        rows.values().removeIf(row -> row.lastMillis < before);
+        assertThat(sequences.bytes())
+            .isEqualTo(
+                20L * rows.size()
+                    + 64 * rows.keySet().stream().map(Key::producer).distinct().count());
+      }
+    }
+    for (long producer : producers) {
+      for (long lane : lanes) {
+        assertThat(sequences.next(producer, lane))
+            .isEqualTo(rows.getOrDefault(new Key(producer, lane), unknown).next);
+        assertThat(sequences.digest(producer, lane)).isEqualTo(sequences.next(producer, lane));
+      }
+    }
+  }
+
+  private static AppendResult admit(Sequences sequences, long sequence, long floor) {
+    return sequences.admit(PRODUCER, LANE, sequence, floor, 0, 1, 1, 0);
+  }
+}

@@ -1,0 +1,211 @@
+package dev.braid.broker.scaling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.Tuning;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.load.LogDelay;
+import dev.braid.log.Counters;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Each reason why a lane does not move, alone. In {@code ReliefTest} they stand in for one another.
+ */
+class SheddingTest {
+  private final StillLoop loop = new StillLoop();
+  private final LogDelay delay = new LogDelay(loop, 80_000);
+  private double load;
+  private final MoveAdmission admission = new MoveAdmission(context(), delay, () -> load);
+
+  @Test
+  void onlyALogWithUnderHalfTheDelayIsOfferedLanes() {
+    assertThat(targetsOf(4_000, new PeerMessage.Load(2, 4_000, 9_000, 19))).containsOnlyKeys(2);
+    assertThat(targetsOf(4_000, new PeerMessage.Load(2, 100, 9_000, 21))).isEmpty();
+  }
+
+  @Test
+  void anIdleLogIsOfferedLanesOnlyByABusyOne() {
+    assertThat(targetsOf(4_000, new PeerMessage.Load(2, 0, 9_000, 0))).containsOnlyKeys(2);
+    assertThat(targetsOf(400, new PeerMessage.Load(2, 0, 9_000, 0))).isEmpty();
+  }
+
+  @Test
+  void aLogThatHasShedIsNotOfferedLanesThoughItIsNowTheQuietest() {
+    assertThat(targetsOf(4_000, new PeerMessage.Load(2, 900, 800, 5))).isEmpty();
+  }
+
+  private Map<Integer, Double> targetsOf(double ownLoad, PeerMessage.Load other) {
+    return new LoadShedder(context(), null, null, null, () -> List.of(other)).targets(ownLoad, 40);
+  }
+
+  @Test
+  void aLogThatWasBehindTakesNothingUntilItHasRested() {
+    save(10, 200, 0);
+    save(10, 5, 0);
+    assertThat(delay.isBehind()).isFalse();
+    assertThat(admission.admit(1)).isFalse();
+
+    save(50, 5, 0);
+    assertThat(admission.admit(1)).isTrue();
+  }
+
+  @Test
+  void aNewLeaderShedsOnlyIfItNeverCatchesUp() {
+    save(40, 200, 0);
+    assertThat(delay.overloadedTopics()).isEmpty();
+    save(20, 200, 0);
+    assertThat(delay.overloadedTopics()).containsExactly(1, 2);
+  }
+
+  @Test
+  void theBacklogOfALaneThatMovesInIsNotPassedOn() {
+    save(60, 5, 0);
+    assertThat(admission.admit(300)).isTrue();
+    save(20, 70, 0);
+    assertThat(delay.overloadedTopics()).isEmpty();
+  }
+
+  @Test
+  void aBurstThatDrainsIsNotOverload() {
+    save(60, 5, 0);
+    save(4, 200, 0);
+    assertThat(delay.overloadedTopics()).isEmpty();
+  }
+
+  @Test
+  void aTopicsReportsAffectOnlyItsOwnLanes() {
+    save(60, 5, Integer.MAX_VALUE);
+    assertThat(delay.overloadedTopics()).containsExactly(1);
+    assertThat(delay.peakMillis()).isEqualTo(5);
+    assertThat(admission.admit(1)).isTrue();
+  }
+
+  @Test
+  void onePrincipalCannotOutvoteAnotherByReportingMore() {
+    for (int period = 0; period < 60; period++) {
+      for (int i = 0; i < 1_000; i++) {
+        String principal = i < 10 ? "honest" : "hostile";
+        int millis = i < 10 ? 2 : Integer.MAX_VALUE;
+        delay.onSaved(1, principal, 5 * Loop.MILLISECOND, millis, false);
+        delay.onWorkerReport(1, principal, millis);
+      }
+      loop.now += LogDelay.PERIOD_NANOS;
+      delay.endPeriod();
+    }
+    assertThat(delay.overloadedTopics()).isEmpty();
+    assertThat(delay.peakMillis()).isEqualTo(5);
+  }
+
+  @Test
+  void lowReportsDoNotHideSlowCommits() {
+    save(60, 30, 1);
+    assertThat(delay.overloadedTopics()).containsExactly(1, 2);
+  }
+
+  /** Sends to two topics, of which the first one's producers report a delay. */
+  private void save(int periods, long commitMillis, int reportedMillis) {
+    for (int period = 0; period < periods; period++) {
+      for (int i = 0; i < 100; i++) {
+        delay.onSaved(
+            1 + i % 2,
+            "shop",
+            commitMillis * Loop.MILLISECOND,
+            i % 2 == 0 ? reportedMillis : 0,
+            false);
+      }
+      loop.now += LogDelay.PERIOD_NANOS;
+      delay.endPeriod();
+    }
+  }
+
+  @Test
+  void aBusyLogTakesNothing() {
+    load = Tuning.DEFAULT.laneMessagesPerSecond() / 2.0;
+    assertThat(admission.admit(1)).isFalse();
+  }
+
+  @Test
+  void lanesThatAskTogetherFillOnlyHalfOfWhatWasOnceTooMuch() {
+    admission.onShed(4_000);
+    assertThat(admission.admit(900)).isTrue();
+    assertThat(admission.admit(900)).isTrue();
+    assertThat(admission.admit(900)).isFalse();
+    assertThat(admission.admit(10)).as("a trickle").isTrue();
+  }
+
+  @Test
+  void whatWasTooMuchIsTriedAgainInTime() {
+    admission.onShed(4_000);
+    assertThat(admission.admit(3_900)).isFalse();
+    loop.now += 600 * Loop.SECOND;
+    assertThat(admission.admit(3_900)).isTrue();
+  }
+
+  @Test
+  void anOverloadIsSoonForgottenOnlyIfMostLogsHadItToo() {
+    PeerMessage.Load shed = new PeerMessage.Load(2, 1_000, 2_000, 5);
+    PeerMessage.Load sound = new PeerMessage.Load(3, 1_000, 32_000, 5);
+    admission.onShed(4_000);
+    admission.review(List.of(shed, sound, sound));
+    assertThat(capacityAfter(30)).isLessThan(4_000);
+
+    admission.review(List.of(shed, shed, sound));
+    assertThat(capacityAfter(20)).isGreaterThan(16_000);
+  }
+
+  private double capacityAfter(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      loop.now += Loop.SECOND;
+      admission.capacity();
+    }
+    return admission.capacity();
+  }
+
+  private LeaderContext context() {
+    var settings = new BrokerSettings(null, List.of(), 0, LogSettings.DEFAULT, Tuning.DEFAULT);
+    var node =
+        new NodeContext(
+            new Host(loop, null, new Random(1)),
+            settings,
+            null,
+            null,
+            new Counters(),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
+    return new LeaderContext(node, 1, 1, null, null, null, null);
+  }
+
+  /** Its timers never fire, so a lane that was let in is still arriving. */
+  private static final class StillLoop implements Loop {
+    long now = 1;
+
+    @Override
+    public void execute(Runnable task) {}
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {}
+
+    @Override
+    public long nanos() {
+      return now;
+    }
+
+    @Override
+    public long wallMillis() {
+      return now / MILLISECOND;
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.braid.cli.command;
+
+import dev.braid.api.Address;
+import dev.braid.gateway.GatewayPort;
+import dev.braid.protocol.Limits;
+import dev.braid.server.Setting;
+import dev.braid.server.local.Launch;
+import dev.braid.server.local.LocalCluster;
+import dev.braid.server.security.Authority;
+import dev.braid.view.Health;
+import dev.braid.view.Snapshot;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "cluster",
+    description = "Starts and stops a local cluster; founds and checks any cluster.",
+    subcommands = InitCommand.class)
+final class ClusterCommand {
+  private static final int DEFAULT_NODES = 3;
+  private static final int MOST_NODES = 100;
+  private static final Launch LAUNCH =
+      Launch.DEFAULT.withDetached(true).withJvmFlags(_ -> extraJvmFlags());
+
+  record Started(
+      String dir, int nodes, String seeds, @Nullable String console, Map<String, String> ports) {}
+
+  @Command(
+      description = {
+        "Starts nodes on this machine, and returns when they serve.",
+        "A cluster that is in the folder already is restarted, and grown if need be."
+      })
+  void up(
+      @Option(names = "--nodes", paramLabel = "N", description = "Default: " + DEFAULT_NODES)
+          Integer nodes,
+      @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for new nodes.")
+          Map<String, String> settings,
+      @Option(names = "--port", paramLabel = "N", description = "The first to try. Default: 7400")
+          Integer port,
+      @Option(names = "--secure", description = "Gives a new cluster TLS and rules.")
+          boolean secure,
+      @Option(
+              names = "--dir",
+              paramLabel = "FOLDER",
+              defaultValue = Latest.USUAL_FOLDER,
+              description = "Where its data and logs are. Default: ${DEFAULT-VALUE}")
+          Path folder,
+      @Mixin Output output)
+      throws IOException {
+    if (nodes != null && (nodes < 1 || nodes > MOST_NODES)) {
+      throw new IllegalArgumentException("a local cluster has 1 to " + MOST_NODES + " nodes");
+    }
+    Address usual = Address.parse(Setting.DEFAULT_ADDRESS);
+    Address first = port == null ? usual : new Address(usual.host(), port);
+    Launch launch = LAUNCH.withFirstPort(first.port()).withSettings(withGatewayPorts(settings));
+    LocalCluster cluster =
+        LocalCluster.exists(folder)
+            ? grow(LocalCluster.find(folder, launch), nodes, secure)
+            : LocalCluster.found(folder, nodes == null ? DEFAULT_NODES : nodes, launch, secure);
+    String seeds = seedsOf(cluster);
+    Optional<Path> admin = cluster.authority().map(it -> it.client(Authority.ADMIN));
+    Latest.SEEDS.write(seeds);
+    Latest.CREDENTIALS.write(admin.map(Path::toString).orElse(""));
+    Latest.FOLDER.write(folder.toString());
+    int count = cluster.nodes().size();
+    String text =
+        count == 1
+            ? "1 node serves at %s. It is unreplicated: for development only.".formatted(seeds)
+            : "%d nodes serve at %s.".formatted(count, seeds);
+    text +=
+        admin.map(it -> "\nCommands run from here use the credentials in " + it + ".").orElse("");
+    Optional<String> console = cluster.consoleUrl(1);
+    text += "\nData and logs are in " + folder + ".";
+    text += console.map(url -> "\nThe console is at " + url).orElse("");
+    Map<String, String> ports = new LinkedHashMap<>();
+    for (GatewayPort it : GatewayPort.ALL) {
+      String addresses = joined(cluster.addressesOf(it));
+      if (!addresses.isEmpty()) {
+        ports.put(it.setting(), addresses);
+        text += "\n" + it.title() + " is at " + addresses;
+      }
+    }
+    output.print(new Started(folder.toString(), count, seeds, console.orElse(null), ports), text);
+  }
+
+  /** They are on unless the settings, which may be null, say otherwise. */
+  private static Map<String, String> withGatewayPorts(Map<String, String> settings) {
+    Map<String, String> all = new HashMap<>(settings == null ? Map.of() : settings);
+    GatewayPort.ALL.forEach(port -> all.putIfAbsent(port.setting(), "on"));
+    return all;
+  }
+
+  @Command(description = "Stops the nodes that 'cluster up' started.")
+  void down(
+      @Option(names = "--delete", description = "Also deletes their data and credentials.")
+          boolean delete,
+      @Option(
+              names = "--dir",
+              paramLabel = "FOLDER",
+              description = "Default: that of the cluster last started from this folder")
+          Path given,
+      @Mixin Output output)
+      throws IOException {
+    Path folder = given != null ? given : Latest.folder();
+    LocalCluster cluster = LocalCluster.find(folder, LAUNCH);
+    cluster.stop();
+    if (delete) {
+      cluster.delete();
+    }
+    if (Latest.SEEDS.read().equals(Optional.of(seedsOf(cluster)))) {
+      Latest.forget();
+    }
+    output.done((delete ? "Deleted" : "Stopped") + " the cluster in " + folder + ".");
+  }
+
+  @Command(description = "Shows nodes, logs and whatever is wrong. Ends with 1 unless healthy.")
+  int health(@Mixin ClusterOptions cluster) {
+    Health health = Health.of(cluster.ask(admin -> Snapshot.takeOrInspect(admin, cluster.seeds())));
+    cluster.print(health, health.text());
+    return health.status() == Health.Status.HEALTHY ? 0 : 1;
+  }
+
+  @Command(
+      description = {
+        "Finishes an upgrade: turns on this release's formats, if every node runs it.",
+        "Until then, any node can be rolled back. Afterwards, none can."
+      })
+  void upgrade(@Mixin ClusterOptions cluster) {
+    int format = Limits.PROTOCOL_VERSION;
+    cluster.change(admin -> admin.raiseFormat(format), "The cluster uses format " + format + ".");
+  }
+
+  private static LocalCluster grow(LocalCluster cluster, Integer nodes, boolean secure) {
+    if (secure && cluster.authority().isEmpty()) {
+      throw new IllegalArgumentException(
+          "that folder holds a cluster with no credentials; 'cluster down --delete' removes it");
+    } else if (nodes != null && nodes < cluster.nodes().size()) {
+      throw new IllegalArgumentException(
+          "that folder holds a cluster of %d nodes; 'cluster down --delete' removes it"
+              .formatted(cluster.nodes().size()));
+    }
+    cluster.start();
+    while (nodes != null && cluster.nodes().size() < nodes) {
+      cluster.add();
+    }
+    cluster.awaitReady();
+    return cluster;
+  }
+
+  private static String seedsOf(LocalCluster cluster) {
+    return joined(cluster.seeds());
+  }
+
+  private static String joined(List<Address> addresses) {
+    return String.join(",", addresses.stream().map(Address::toString).toList());
+  }
+
+  private static List<String> extraJvmFlags() {
+    String flags = System.getenv().getOrDefault("JAVA_OPTS", "").strip();
+    return flags.isEmpty() ? List.of() : List.of(flags.split("\\s+"));
+  }
+}

@@ -1,0 +1,96 @@
+package dev.braid.cli.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.api.Delivery;
+import dev.braid.api.Message;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Messages as lines of JSON. What {@code consume} writes, {@code produce} can read. Bytes are a
+ * string if they are UTF-8, and otherwise {@code {"base64": "..."}}.
+ */
+final class JsonMessages {
+  private static final String BASE64 = "base64";
+  private static final Set<String> FIELDS =
+      Set.of("key", "sub_key", "headers", "value", "id", "lane", "offset", "time");
+
+  private JsonMessages() {}
+
+  static byte[] write(Delivery delivery) {
+    Message message = delivery.message();
+    ObjectNode line = Json.MAPPER.createObjectNode();
+    line.put("id", delivery.id().toString());
+    line.put("lane", delivery.lane()).put("offset", delivery.offset());
+    line.put("time", Instant.ofEpochMilli(delivery.timeMillis()).toString());
+    line.put("key", message.key()).put("sub_key", message.subKey());
+    ObjectNode headers = line.putObject("headers");
+    message.headers().forEach((name, value) -> putBytes(headers, name, value));
+    putBytes(line, "value", message.value());
+    return Json.line(line).getBytes(UTF_8);
+  }
+
+  /** The key and sub-key serve if the line has none. A value that is not bytes is sent as JSON. */
+  static Message read(byte[] line, String key, String subKey) throws IOException {
+    JsonNode fields;
+    try {
+      fields = Json.MAPPER.readTree(line);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException("it is not JSON: " + e.getOriginalMessage(), e);
+    }
+    require(fields.has("value"), "it is not an object with a \"value\"");
+    fields
+        .fieldNames()
+        .forEachRemaining(
+            name -> require(FIELDS.contains(name), "\"" + name + "\" is not a field of a message"));
+    require(
+        !fields.has("headers") || fields.get("headers").isObject(), "\"headers\" is not an object");
+    Map<String, byte[]> headers = new LinkedHashMap<>();
+    fields.path("headers").forEachEntry((name, value) -> headers.put(name, bytes(value)));
+    return new Message(
+        text(fields, "key", key),
+        text(fields, "sub_key", subKey),
+        headers,
+        bytes(fields.get("value")));
+  }
+
+  private static void putBytes(ObjectNode object, String name, byte[] bytes) {
+    String text = new String(bytes, UTF_8);
+    if (Arrays.equals(text.getBytes(UTF_8), bytes)) {
+      object.put(name, text);
+    } else {
+      object.putObject(name).put(BASE64, Base64.getEncoder().encodeToString(bytes));
+    }
+  }
+
+  private static byte[] bytes(JsonNode value) {
+    if (value.size() == 1 && value.path(BASE64).isTextual()) {
+      return Base64.getDecoder().decode(value.get(BASE64).textValue());
+    }
+    return (value.isTextual() ? value.textValue() : Json.line(value)).getBytes(UTF_8);
+  }
+
+  private static String text(JsonNode fields, String name, String fallback) {
+    JsonNode value = fields.get(name);
+    if (value == null) {
+      return fallback;
+    }
+    require(value.isTextual() || value.isIntegralNumber(), "\"" + name + "\" is not a string");
+    return value.asText();
+  }
+
+  private static void require(boolean holds, String complaint) {
+    if (!holds) {
+      throw new IllegalArgumentException(complaint);
+    }
+  }
+}

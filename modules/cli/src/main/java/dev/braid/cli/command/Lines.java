@@ -1,0 +1,48 @@
+package dev.braid.cli.command;
+
+import dev.braid.protocol.Limits;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lines as bytes, so that a value that is not text is sent as it is. */
+final class Lines {
+  /** Room for the largest message, with every byte escaped for JSON. */
+  private static final int LINE_BYTES = 8 * Limits.MESSAGE_BYTES;
+
+  private final InputStream in;
+  private final byte[] buffer = new byte[64 << 10];
+  private int at;
+  private int end;
+
+  Lines(InputStream in) {
+    this.in = in;
+  }
+
+  /** The next line without its newline, or null at the end. */
+  byte @Nullable [] next() throws IOException {
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
+    while (at < end || refill()) {
+      int from = at;
+      while (at < end && buffer[at] != '\n') {
+        at++;
+      }
+      line.write(buffer, from, at - from);
+      if (line.size() > LINE_BYTES) {
+        throw new IllegalArgumentException(
+            "it is too long; the limit on a message is " + Limits.MESSAGE_BYTES + " bytes");
+      } else if (at < end) {
+        at++;
+        return line.toByteArray();
+      }
+    }
+    return line.size() == 0 ? null : line.toByteArray();
+  }
+
+  private boolean refill() throws IOException {
+    at = 0;
+    end = end < 0 ? end : in.read(buffer);
+    return end > 0;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.braid.cli.command;
+
+import dev.braid.api.Braid;
+import dev.braid.api.Message;
+import dev.braid.api.Producer;
+import dev.braid.api.ProducerOptions;
+import dev.braid.api.SendException;
+import dev.braid.view.Units;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "produce",
+    description = {
+      "Sends each line of standard input as a message, and returns once all are saved.",
+      "With --json, a line is like this, and only its value is required:",
+      "  {\"key\": \"merchant-1\", \"sub_key\": \"order-7\", \"headers\": {\"a\": \"b\"},"
+          + " \"value\": \"paid\"}",
+      "It stops reading at the first failure, and names every line that it read and did not save."
+    })
+final class ProduceCommand implements Callable<Integer> {
+  private static final int UNANSWERED = 20_000;
+
+  @Parameters(paramLabel = "TOPIC")
+  @SuppressWarnings("NullAway.Init")
+  String topic;
+
+  @Option(names = "--key", paramLabel = "KEY", description = "For lines that name none.")
+  String key = "";
+
+  @Option(names = "--sub-key", paramLabel = "KEY", description = "For lines that name none.")
+  String subKey = "";
+
+  @Option(
+      names = "--deadline",
+      paramLabel = "TIME",
+      defaultValue = "60s",
+      description = "How long a message is retried. Default: 60s")
+  @SuppressWarnings("NullAway.Init")
+  Duration deadline;
+
+  @Mixin ClusterOptions cluster;
+
+  record Failure(long line, @Nullable String error) {}
+
+  record Summary(long saved, List<Failure> failures) {}
+
+  private final Semaphore room = new Semaphore(UNANSWERED);
+  private final AtomicLong saved = new AtomicLong();
+  private final List<Failure> failures = new ArrayList<>();
+  private volatile boolean failed;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Braid braid = cluster.connect();
+        Producer producer = braid.producer(topic, ProducerOptions.DEFAULT.withDeadline(deadline))) {
+      producer.ready().join();
+      sendAll(new Lines(System.in), producer);
+      room.acquireUninterruptibly(UNANSWERED);
+    }
+    failures.sort(Comparator.comparingLong(Failure::line));
+    if (!cluster.json) {
+      failures.forEach(f -> System.err.println("braid: line " + f.line() + ": " + f.error()));
+    }
+    cluster.print(
+        new Summary(saved.get(), failures), "Saved " + Units.count(saved.get(), "message") + ".");
+    return failed ? 1 : 0;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback takes both outcomes.
+  private void sendAll(Lines lines, Producer producer) throws IOException {
+    for (long count = 1; !failed; count++) {
+      long number = count;
+      room.acquireUninterruptibly();
+      try {
+        byte[] line = lines.next();
+        if (line == null) {
+          room.release();
+          return;
+        }
+        Message message =
+            cluster.json ? JsonMessages.read(line, key, subKey) : Message.of(key, subKey, line);
+        if (failed) {
+          throw new IllegalArgumentException("an earlier line failed");
+        }
+        producer
+            .send(message)
+            .whenComplete(
+                (_, e) -> settle(number, e == null ? null : String.valueOf(e.getMessage())));
+      } catch (IllegalArgumentException e) {
+        settle(number, "not written: " + e.getMessage());
+      } catch (SendException e) {
+        settle(number, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private synchronized void settle(long line, @Nullable String error) {
+    if (error == null) {
+      saved.incrementAndGet();
+    } else {
+      failures.add(new Failure(line, error));
+      failed = true;
+    }
+    room.release();
+  }
+}

@@ -1,0 +1,139 @@
+package dev.braid.cli.command;
+
+import dev.braid.api.TopicSettings;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.server.Quantity;
+import dev.braid.view.LaneRow;
+import dev.braid.view.Snapshot;
+import dev.braid.view.TopicRow;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "topic", description = "Creates, shows, changes and deletes topics.")
+final class TopicCommand {
+  enum Switch {
+    ON,
+    OFF
+  }
+
+  record Described(TopicRow topic, List<LaneRow> lanes) {}
+
+  static final class Changes {
+    @Option(
+        names = "--retention",
+        paramLabel = "AGE",
+        description = "How long messages are kept, such as 7d. At first: 24h")
+    @Nullable Duration retention;
+
+    @Option(
+        names = "--retention-bytes",
+        paramLabel = "SIZE",
+        description = "The most kept in each log, such as 50GiB. At first: unlimited")
+    @Nullable String retentionBytes;
+
+    @Option(
+        names = "--splitting",
+        paramLabel = "on|off",
+        description = "Whether lanes split and merge by themselves. At first: on")
+    @Nullable Switch splitting;
+
+    @Option(
+        names = "--quota",
+        paramLabel = "SIZE",
+        description = "A log that holds this much of it refuses its writes. At first: unlimited")
+    @Nullable String quota;
+
+    @Option(
+        names = "--deduplication-memory",
+        paramLabel = "SIZE",
+        description = "The heap for its producers in each log; then new ones wait. At first: 64MiB")
+    @Nullable String deduplicationMemory;
+
+    boolean isEmpty() {
+      return Stream.of(retention, retentionBytes, splitting, quota, deduplicationMemory)
+          .allMatch(Objects::isNull);
+    }
+
+    private static long bytes(String size) {
+      return size.equals("unlimited")
+          ? TopicSettings.UNLIMITED
+          : Quantity.parse(size, 1, TopicSettings.UNLIMITED);
+    }
+
+    TopicSettings applyTo(TopicSettings settings) {
+      if (retention != null) {
+        settings = settings.withRetention(retention);
+      }
+      if (retentionBytes != null) {
+        settings = settings.withRetentionBytes(bytes(retentionBytes));
+      }
+      if (quota != null) {
+        settings = settings.withQuotaBytes(bytes(quota));
+      }
+      if (deduplicationMemory != null) {
+        settings = settings.withDeduplicationBytes(bytes(deduplicationMemory));
+      }
+      return splitting == null ? settings : settings.withSplitting(splitting == Switch.ON);
+    }
+  }
+
+  @Command(description = "Creates a topic.")
+  void create(
+      @Parameters(paramLabel = "TOPIC") String topic,
+      @Option(
+              names = "--lanes",
+              paramLabel = "N",
+              defaultValue = "8",
+              description = "The lanes that it starts with, and merges back to. Default: 8")
+          int lanes,
+      @Mixin Changes changes,
+      @Mixin ClusterOptions cluster) {
+    TopicSettings settings = changes.applyTo(TopicSettings.DEFAULT);
+    cluster.change(admin -> admin.createTopic(topic, lanes, settings), "Created " + topic + ".");
+  }
+
+  @Command(description = "Lists the topics.")
+  void list(@Mixin ClusterOptions cluster) {
+    List<TopicRow> topics = TopicRow.all(cluster.snapshot());
+    cluster.print(topics, TopicRow.table(topics));
+  }
+
+  @Command(description = "Shows a topic's settings and open lanes.")
+  void describe(@Parameters(paramLabel = "TOPIC") String name, @Mixin ClusterOptions cluster) {
+    Snapshot now = cluster.snapshot();
+    TopicInfo topic = now.topic(name);
+    TopicRow row = TopicRow.of(now, topic);
+    List<LaneRow> lanes = LaneRow.open(now, topic);
+    cluster.print(
+        new Described(row, lanes), TopicRow.table(List.of(row)) + "\n" + LaneRow.table(lanes));
+  }
+
+  @Command(description = "Changes a topic's retention, quotas or splitting.")
+  void alter(
+      @Parameters(paramLabel = "TOPIC") String name,
+      @Mixin Changes changes,
+      @Mixin ClusterOptions cluster) {
+    if (changes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "give --retention, --retention-bytes, --quota, --deduplication-memory or --splitting");
+    }
+    cluster.change(
+        admin -> {
+          TopicInfo topic = new Snapshot(admin.cluster(), List.of()).topic(name);
+          admin.alterTopic(name, changes.applyTo(topic.settings()));
+        },
+        "Changed " + name + ".");
+  }
+
+  @Command(description = "Deletes a topic, with its messages and groups.")
+  void delete(@Parameters(paramLabel = "TOPIC") String topic, @Mixin ClusterOptions cluster) {
+    cluster.change(admin -> admin.deleteTopic(topic), "Deleted " + topic + ".");
+  }
+}

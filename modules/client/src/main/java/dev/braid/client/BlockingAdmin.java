@@ -1,0 +1,224 @@
+package dev.braid.client;
+
+import dev.braid.api.Address;
+import dev.braid.api.BraidException;
+import dev.braid.api.ErrorCode;
+import dev.braid.api.GroupSettings;
+import dev.braid.api.MessageId;
+import dev.braid.api.TopicSettings;
+import dev.braid.client.core.Bootstrap;
+import dev.braid.client.core.Call;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.RetentionHold;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes each operation a {@link Call}, and waits for it. */
+final class BlockingAdmin implements ClusterAdmin {
+  private static final Duration INSPECT_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Host host;
+  private final Bootstrap bootstrap;
+  private final Duration timeout;
+
+  BlockingAdmin(Host host, Bootstrap bootstrap, Duration timeout) {
+    this.host = host;
+    this.bootstrap = bootstrap;
+    this.timeout = timeout;
+  }
+
+  @Override
+  public ClusterView cluster() {
+    return call(new Operation.DescribeCluster(true), Result.Cluster.class).view();
+  }
+
+  @Override
+  public ClusterView cachedCluster() {
+    return call(new Operation.DescribeCluster(false), Result.Cluster.class).view();
+  }
+
+  @Override
+  public List<NodeReport> inspect(ClusterView view) {
+    List<CompletableFuture<Result>> answers =
+        view.nodes().stream()
+            .map(
+                node ->
+                    start(only(node.info().address()), new Operation.Inspect(), INSPECT_TIMEOUT))
+            .toList();
+    return answers.stream()
+        .map(CompletableFuture::join)
+        .filter(Result.Report.class::isInstance)
+        .map(result -> ((Result.Report) result).report())
+        .toList();
+  }
+
+  @Override
+  public void createTopic(String topic, int lanes, TopicSettings settings) {
+    call(new Operation.CreateTopic(topic, lanes, settings), Result.Done.class);
+  }
+
+  @Override
+  public void alterTopic(String topic, TopicSettings settings) {
+    call(new Operation.AlterTopic(topic, settings), Result.Done.class);
+  }
+
+  @Override
+  public void deleteTopic(String topic) {
+    call(new Operation.DeleteTopic(topic), Result.Done.class);
+  }
+
+  @Override
+  public void ensureGroup(String topic, String group, GroupSettings settings) {
+    call(new Operation.EnsureGroup(topic, group, settings), Result.Done.class);
+  }
+
+  @Override
+  public void seekGroup(String topic, String group, long startMillis) {
+    call(new Operation.SeekGroup(topic, group, startMillis), Result.Done.class);
+  }
+
+  @Override
+  public void deleteGroup(String topic, String group) {
+    call(new Operation.DeleteGroup(topic, group), Result.Done.class);
+  }
+
+  @Override
+  public void setDeadLetters(String topic, String group, String deadLetterTopic, int attempts) {
+    call(new Operation.SetDeadLetters(topic, group, deadLetterTopic, attempts), Result.Done.class);
+  }
+
+  @Override
+  public void skipMessage(long lane, int group, MessageId id) {
+    call(new Operation.SkipMessage(lane, group, id), Result.Done.class);
+  }
+
+  @Override
+  public void deadLetterMessage(long lane, int group, MessageId id) {
+    call(new Operation.DeadLetterMessage(lane, group, id), Result.Done.class);
+  }
+
+  @Override
+  public void releaseSubKey(long lane, int group, long parked, long from) {
+    call(new Operation.ReleaseSubKey(lane, group, parked, from), Result.Done.class);
+  }
+
+  @Override
+  public void limitGroup(String topic, String group, Optional<Duration> maxLag) {
+    long millis = maxLag.map(Duration::toMillis).orElse(RetentionHold.UNLIMITED.maxLagMillis());
+    call(new Operation.LimitGroup(topic, group, millis), Result.Done.class);
+  }
+
+  @Override
+  public void splitLane(long lane, int ways) {
+    call(new Operation.SplitLane(lane, ways), Result.Done.class);
+  }
+
+  @Override
+  public void mergeLanes(List<Long> lanes) {
+    if (lanes.size() < 2 || lanes.size() > Limits.MERGE_LANES || !areAdjacent(lanes)) {
+      throw new BraidException(
+          ErrorCode.INVALID,
+          "a merge needs 2 to "
+              + Limits.MERGE_LANES
+              + " adjacent open lanes of one starting lane, in range order");
+    }
+    int log = Ids.logOf(lanes.get(0));
+    List<Long> others =
+        lanes.stream()
+            .skip(1)
+            .map(
+                lane ->
+                    Ids.logOf(lane) == log
+                        ? lane
+                        : call(new Operation.MoveLane(lane, log), Result.Moved.class).child())
+            .toList();
+    call(new Operation.MergeLanes(lanes.get(0), others), Result.Done.class);
+  }
+
+  /** Checked first, so that a merge that cannot be done moves nothing. */
+  private boolean areAdjacent(List<Long> lanes) {
+    ClusterView view = cluster();
+    return view.lanes().stream()
+        .filter(lane -> lane.id() == lanes.get(0))
+        .anyMatch(
+            first -> {
+              List<Long> family =
+                  view.openLanes(first.topic()).stream()
+                      .filter(lane -> lane.origin().root().equals(first.origin().root()))
+                      .map(LaneInfo::id)
+                      .toList();
+              return Collections.indexOfSubList(family, lanes) >= 0;
+            });
+  }
+
+  @Override
+  public Page readLane(long lane, Range range, long offset) {
+    return call(new Operation.ReadLane(lane, range, offset), Result.Messages.class).page();
+  }
+
+  @Override
+  public void drainNode(int node, boolean draining) {
+    call(new Operation.DrainNode(node, draining), Result.Done.class);
+  }
+
+  @Override
+  public void vouch(Address node, String reason) {
+    expect(start(only(node), new Operation.Vouch(reason), timeout).join(), Result.Done.class);
+  }
+
+  @Override
+  public void close() {
+    // Each call closes its own connection.
+  }
+
+  @Override
+  public void raiseFormat(int format) {
+    call(new Operation.RaiseFormat(format), Result.Done.class);
+  }
+
+  @Override
+  public NodeReport inspect(Address node) {
+    Result result = start(only(node), new Operation.Inspect(), timeout).join();
+    return expect(result, Result.Report.class).report();
+  }
+
+  @Override
+  public void found(Address node, int nodes) {
+    expect(start(only(node), new Operation.FoundCluster(nodes), timeout).join(), Result.Done.class);
+  }
+
+  private Bootstrap only(Address node) {
+    return new Bootstrap(List.of(node), bootstrap.token());
+  }
+
+  private <T extends Result> T call(Operation operation, Class<T> type) {
+    return expect(start(bootstrap, operation, timeout).join(), type);
+  }
+
+  private CompletableFuture<Result> start(Bootstrap nodes, Operation operation, Duration limit) {
+    Waits.requireOff(host.loop(), "an admin's operation");
+    CompletableFuture<Result> result = new CompletableFuture<>();
+    host.loop()
+        .execute(() -> Call.start(host, nodes, operation, Waits.nanos(limit), result::complete));
+    return result;
+  }
+
+  private static <T extends Result> T expect(Result result, Class<T> type) {
+    if (!type.isInstance(result)) {
+      throw Result.problemOf(result).toException();
+    }
+    return type.cast(result);
+  }
+}

@@ -1,0 +1,273 @@
+package dev.braid.client;
+
+import dev.braid.api.ErrorCode;
+import dev.braid.api.Worker;
+import dev.braid.client.core.Bootstrap;
+import dev.braid.client.core.worker.HandlerCall;
+import dev.braid.client.core.worker.WorkerCore;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.wire.Problem;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link WorkerCore} on a shared loop, and begins the handler's calls on a thread of its
+ * own. That thread makes the calls itself, unless they block and several may be under way, or the
+ * application has an executor for them.
+ */
+final class ThreadedWorker implements Worker, WorkerCore.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+  private final Loop loop;
+  private final WorkerCore core;
+  private final WorkerCore.Spec spec;
+  private final Invoker invoker;
+  private final Thread thread;
+
+  /** Null if the worker's own thread makes the calls. */
+  private final Executor executor;
+
+  /**
+   * Calls that the executor has yet to accept; at most the concurrency. For the worker's thread.
+   */
+  private final Queue<HandlerCall> unsubmitted = new ArrayDeque<>();
+
+  private volatile boolean rejected;
+
+  /** Whether {@link #wake} has been called since the worker's thread last looked for a call. */
+  private volatile boolean woken;
+
+  private volatile boolean parked;
+
+  private final Optional<ExecutorService> ownExecutor;
+  private final ThreadLocal<Boolean> inCall = new ThreadLocal<>();
+  private final Set<Runnable> closers;
+  private final Runnable closer = this::close;
+  private final CompletableFuture<Void> ready = new CompletableFuture<>();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+  ThreadedWorker(
+      Host host,
+      Bootstrap bootstrap,
+      WorkerCore.Spec spec,
+      Invoker invoker,
+      Optional<Executor> given,
+      Duration timeout,
+      Set<Runnable> closers) {
+    this.loop = host.loop();
+    this.core = new WorkerCore(host, bootstrap, spec, this);
+    this.spec = spec;
+    this.invoker = invoker;
+    this.closers = closers;
+    this.thread = new Thread(this::run, "braid-worker-" + spec.group());
+    this.ownExecutor =
+        given.isEmpty() && invoker.blocks() && spec.limits().concurrency() > 1
+            ? Optional.of(HandlerThreads.create(thread.getName()))
+            : Optional.empty();
+    this.executor = given.or(() -> ownExecutor).orElse(null);
+    closers.add(closer);
+    thread.start();
+    loop.execute(() -> core.start(Waits.nanos(timeout), () -> ready.complete(null)));
+  }
+
+  private void run() {
+    try {
+      while (!stopped.isDone()) {
+        woken = false;
+        submit();
+        HandlerCall call = isWaitingForExecutor() ? null : core.inbox().begin();
+        if (call == null) {
+          awaitWake();
+        } else if (executor == null) {
+          invoke(call);
+        } else {
+          unsubmitted.add(call);
+        }
+      }
+    } catch (RuntimeException | Error fatal) {
+      stopped.completeExceptionally(fatal);
+      loop.execute(core::abort);
+      throw fatal;
+    } finally {
+      ownExecutor.ifPresent(ExecutorService::shutdown);
+    }
+  }
+
+  private void awaitWake() {
+    parked = true;
+    if (!woken && !stopped.isDone()) {
+      LockSupport.park(this);
+    }
+    parked = false;
+    Thread.interrupted(); // A handler's leftover interrupt would turn parking into spinning.
+  }
+
+  /**
+   * A call that the executor rejects waits here as it would in the executor's queue. So it times
+   * out, and its slices go to other workers, if the executor never has room.
+   */
+  private void submit() {
+    try {
+      while (!unsubmitted.isEmpty()) {
+        HandlerCall call = unsubmitted.peek();
+        executor.execute(() -> invokeIfLeased(call));
+        unsubmitted.remove();
+        rejected = false;
+      }
+    } catch (RejectedExecutionException full) {
+      if (executor instanceof ExecutorService service && service.isShutdown()) {
+        throw full;
+      }
+      rejected = true;
+    }
+  }
+
+  /** Backpressure, until the call that it has rejected times out. */
+  private boolean isWaitingForExecutor() {
+    return !unsubmitted.isEmpty() && unsubmitted.peek().isLeased(loop.nanos());
+  }
+
+  private void invokeIfLeased(HandlerCall call) {
+    if (stopped.isDone() || !call.isLeased(loop.nanos())) {
+      core.inbox().cancel(call);
+      wake();
+      return;
+    }
+    inCall.set(true);
+    try {
+      invoke(call);
+    } finally {
+      inCall.remove();
+    }
+  }
+
+  /** An {@link Error} is a failure like any other: a message can cause one, on every worker. */
+  private void invoke(HandlerCall call) {
+    CompletionStage<?> stage;
+    try {
+      stage = invoker.invoke(call);
+    } catch (Throwable failure) {
+      end(call, failure);
+      return;
+    }
+    if (stage == null) {
+      end(call, null);
+    } else {
+      stage.whenComplete((result, failure) -> end(call, failure));
+    }
+  }
+
+  private void end(HandlerCall call, Throwable failure) {
+    if (failure != null) {
+      logFailure(call, failure);
+    }
+    boolean more = failure == null ? core.inbox().succeed(call) : core.inbox().fail(call, failure);
+    if ((more || rejected) && Thread.currentThread() != thread) {
+      wake();
+    }
+  }
+
+  private void logFailure(HandlerCall call, Throwable failure) {
+    if (call.size() == 1) {
+      LOG.warn(
+          "The handler of group {} failed on message {} (attempt {}), which will be retried",
+          spec.group(),
+          call.delivery(0).id(),
+          call.delivery(0).attempt(),
+          failure);
+    } else {
+      LOG.warn(
+          "The handler of group {} failed on a batch of {}, which will be retried in halves: {}",
+          spec.group(),
+          call.size(),
+          failure.toString());
+    }
+  }
+
+  /**
+   * A thread that is in the handler is left alone: if that has parked it, it would wake in vain.
+   */
+  @Override
+  public void wake() {
+    woken = true;
+    if (parked) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  @Override
+  public void onStopped(Optional<Problem> problem) {
+    closers.remove(closer);
+    ready.completeExceptionally(
+        problem.orElse(new Problem(ErrorCode.UNAVAILABLE, "the worker was stopped")).toException());
+    problem.ifPresentOrElse(
+        it -> stopped.completeExceptionally(it.toException()), () -> stopped.complete(null));
+    wake();
+  }
+
+  @Override
+  public long id() {
+    return spec.id();
+  }
+
+  @Override
+  public CompletableFuture<Void> ready() {
+    return ready.copy();
+  }
+
+  @Override
+  public CompletableFuture<Void> stopped() {
+    return stopped.copy();
+  }
+
+  @Override
+  public void pause() {
+    core.inbox().revokeAll();
+    onLoop(() -> core.setPaused(true));
+  }
+
+  @Override
+  public void resume() {
+    onLoop(() -> core.setPaused(false));
+  }
+
+  @Override
+  public void abort() {
+    onLoop(core::abort);
+  }
+
+  @Override
+  public void close() {
+    if (stopped.isDone()) {
+      return;
+    }
+    core.inbox().close();
+    onLoop(core::leave);
+    if (Thread.currentThread() != thread && inCall.get() == null && !loop.isCurrentThread()) {
+      stopped
+          .exceptionally(failure -> null)
+          .completeOnTimeout(null, spec.limits().timeoutNanos(), TimeUnit.NANOSECONDS)
+          .join();
+      abort();
+    }
+  }
+
+  private void onLoop(Runnable task) {
+    if (!stopped.isDone()) {
+      loop.execute(task);
+    }
+  }
+}

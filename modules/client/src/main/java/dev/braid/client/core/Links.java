@@ -1,0 +1,272 @@
+package dev.braid.client.core;
+
+import dev.braid.api.Address;
+import dev.braid.api.ErrorCode;
+import dev.braid.protocol.control.Backoff;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Result;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * A client's links to nodes, by node ID. A link that is lost is not dialled again at once.
+ *
+ * <p>A node is <em>unusable</em> while it leaves this client unanswered, or refuses it. That may be
+ * true of this client alone, so the node is then reached through another: a producer relays, and a
+ * worker tunnels. If no node answers, the seeds are asked where the cluster has gone.
+ */
+public final class Links implements Link.Listener {
+  /** Longer than an election, so that a failover needs no detours. */
+  public static final long UNUSABLE_NANOS = Clock.SECOND;
+
+  private static final Backoff REDIAL =
+      new Backoff(100 * Clock.MILLISECOND, 800 * Clock.MILLISECOND);
+  private static final Backoff SPARE = new Backoff(Links.UNUSABLE_NANOS, 8 * Links.UNUSABLE_NANOS);
+  private static final long REFUSAL_NANOS = 5 * Clock.SECOND;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private static final class Peer {
+    Address address;
+    Link link;
+    long redialAt;
+    int failures;
+
+    /** When its last link fell silent, unless one has been welcomed since. */
+    long silentSince = NEVER;
+
+    long refusesUntil;
+
+    /** Another way to it, which replaces {@link #link} if it is welcomed. */
+    Link spare;
+
+    long spareAt;
+    int spares;
+  }
+
+  private final Host host;
+  private final Bootstrap bootstrap;
+  private final Link.Listener listener;
+  private final Map<Integer, Peer> peers = new TreeMap<>();
+  private long clusterId;
+  private Rediscovery rediscovery;
+
+  public Links(Host host, Bootstrap bootstrap, Link.Listener listener) {
+    this.host = host;
+    this.bootstrap = bootstrap;
+    this.listener = listener;
+  }
+
+  /**
+   * Binds the client to the map's cluster, since IDs mean nothing in any other. Whenever no node
+   * answers, it fetches the map again from the seeds, and passes on its routes.
+   */
+  public void bindTo(String topic, Result.TopicMap first, Consumer<Routes> rediscovered) {
+    clusterId = first.clusterId();
+    Consumer<Result.TopicMap> onMap =
+        map -> {
+          if (isLost() && map.clusterId() == clusterId) {
+            learn(map.routes().nodes());
+            rediscovered.accept(map.routes());
+          }
+        };
+    rediscovery = new Rediscovery(host, bootstrap, topic, this::isLost, onMap);
+  }
+
+  private boolean isLost() {
+    return !peers.isEmpty() && peers.values().stream().noneMatch(Links::isWelcomed);
+  }
+
+  private static boolean isWelcomed(Peer peer) {
+    return peer.link != null && peer.link.wasWelcomed();
+  }
+
+  public void learn(List<Routes.ToNode> nodes) {
+    for (Routes.ToNode node : nodes) {
+      peers.computeIfAbsent(node.node(), id -> new Peer()).address = node.address();
+    }
+  }
+
+  public List<Integer> nodes() {
+    return List.copyOf(peers.keySet());
+  }
+
+  public int anyNode() {
+    return nodes().get(host.random().nextInt(peers.size()));
+  }
+
+  public List<Address> addresses() {
+    return peers.values().stream().map(peer -> peer.address).toList();
+  }
+
+  /** The link to a node, dialled if need be; null if the node is unknown or was lost just now. */
+  public Link to(int node) {
+    Peer peer = peers.get(node);
+    if (peer == null) {
+      return null;
+    }
+    if (peer.link == null && host.loop().nanos() >= peer.redialAt) {
+      peer.link = dial(node, Ids.NO_NODE);
+    }
+    return peer.link;
+  }
+
+  private Link dial(int node, int via) {
+    Address address = peers.get(via == Ids.NO_NODE ? node : via).address;
+    Link link = new Link(host, bootstrap, clusterId, node, address, this);
+    if (via != Ids.NO_NODE) {
+      link.tunnelThrough(via);
+    }
+    return link;
+  }
+
+  public boolean isUnusable(int node) {
+    Peer peer = peers.get(node);
+    long now = host.loop().nanos();
+    return peer != null
+        && (now < peer.refusesUntil
+            || peer.silentSince <= now - UNUSABLE_NANOS
+            || (peer.link != null && peer.link.silentNanos() >= UNUSABLE_NANOS));
+  }
+
+  /** The node has denied this client something that others may allow: its rules may be old. */
+  public void onRefused(int node) {
+    Peer peer = peers.get(node);
+    peer.refusesUntil = host.loop().nanos() + REFUSAL_NANOS;
+    if (peer.link != null) {
+      peer.link.onRefused();
+    }
+  }
+
+  /** In the past, if it has not refused this client lately. */
+  public long refusesUntil(int node) {
+    return peers.containsKey(node) ? peers.get(node).refusesUntil : 0;
+  }
+
+  public int majority() {
+    return peers.size() / 2 + 1;
+  }
+
+  /**
+   * Dials a tunnel to a node that is unusable, or a direct link to one that has a tunnel. The
+   * present link stays until the new one is welcomed, since this client's own network may be the
+   * cause.
+   */
+  public void seekBetterLink(int node) {
+    Peer peer = peers.get(node);
+    long now = host.loop().nanos();
+    if (peer == null || now < peer.spareAt) {
+      return;
+    }
+    closeSpare(peer);
+    if (!hasLiveTunnel(peer) && isUnusable(node)) {
+      int via = anyUsableNode();
+      peer.spare = via == Ids.NO_NODE ? null : dial(node, via);
+    } else if (hasLiveTunnel(peer) && now >= peer.refusesUntil) {
+      peer.spare = dial(node, Ids.NO_NODE);
+    }
+    if (peer.spare != null) {
+      peer.spareAt = now + SPARE.nanos(peer.spares++ / 4);
+    }
+  }
+
+  private static boolean hasLiveTunnel(Peer peer) {
+    return peer.link != null && peer.link.isTunnel() && peer.link.silentNanos() < UNUSABLE_NANOS;
+  }
+
+  private int anyUsableNode() {
+    List<Integer> usable =
+        nodes().stream()
+            .filter(node -> isWelcomed(peers.get(node)) && !isUnusable(node))
+            .filter(node -> !peers.get(node).link.isTunnel())
+            .toList();
+    return usable.isEmpty() ? Ids.NO_NODE : usable.get(host.random().nextInt(usable.size()));
+  }
+
+  private static void closeSpare(Peer peer) {
+    if (peer.spare != null) {
+      peer.spare.close();
+      peer.spare = null;
+    }
+  }
+
+  /** Closes the links to a node, without telling the listener. It may be dialled again at once. */
+  public void disconnect(int node) {
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      closeSpare(peer);
+      if (peer.link != null) {
+        peer.link.close();
+      }
+      Peer fresh = new Peer();
+      fresh.address = peer.address;
+      peers.put(node, fresh);
+    }
+  }
+
+  public int openCount() {
+    return (int) peers.values().stream().filter(peer -> peer.link != null).count();
+  }
+
+  public void close() {
+    peers.values().forEach(Links::closeSpare);
+    peers.values().stream().filter(peer -> peer.link != null).forEach(peer -> peer.link.close());
+    peers.clear();
+  }
+
+  @Override
+  public void onReply(Link link, Reply reply) {
+    if (reply instanceof Reply.Welcome welcome && !onWelcome(link, welcome)) {
+      link.abandon();
+      return;
+    } else if (reply instanceof Reply.Goodbye goodbye
+        && goodbye.problem().code() != ErrorCode.UNAVAILABLE) {
+      onRefused(link.firstHop());
+      peers.get(link.node()).failures = Backoff.MANY_FAILURES;
+    }
+    listener.onReply(link, reply);
+  }
+
+  /** False if another node has taken the address, or if a tunnel is no longer needed. */
+  private boolean onWelcome(Link link, Reply.Welcome welcome) {
+    Peer peer = peers.get(link.node());
+    if (welcome.node() != link.node() || (link.isTunnel() && !isUnusable(link.node()))) {
+      return false;
+    }
+    peer.failures = 0;
+    peer.spares = 0;
+    peer.silentSince = NEVER;
+    if (link == peer.spare) {
+      Link replaced = peer.link;
+      peer.link = link;
+      peer.spare = null;
+      if (replaced != null) {
+        replaced.close();
+        listener.onLost(replaced);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void onLost(Link link) {
+    Peer peer = peers.get(link.node());
+    long now = host.loop().nanos();
+    if (link == peer.spare) {
+      peer.spare = null;
+      return;
+    }
+    peer.link = null;
+    peer.redialAt = now + REDIAL.jitteredNanos(peer.failures++, host.random());
+    peer.silentSince = Math.min(peer.silentSince, now - link.silentNanos());
+    if (rediscovery != null && !link.wasWelcomed()) {
+      rediscovery.onDialFailed();
+    }
+    listener.onLost(link);
+  }
+}

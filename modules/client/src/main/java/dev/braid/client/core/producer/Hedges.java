@@ -1,0 +1,132 @@
+package dev.braid.client.core.producer;
+
+import dev.braid.client.core.Link;
+import dev.braid.client.core.Links;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.function.Consumer;
+
+/**
+ * Decides whether to retransmit or hedge the sends that have had no answer. A resend helps only if
+ * the send was lost or its route is broken, and harms if the leader or the link is merely full. So
+ * it first asks: a node, whether it has read the send; a relay, whether it can reach the leader;
+ * and another replica, who leads.
+ */
+final class Hedges {
+  private static final long RELAY_PATIENCE_NANOS = 12 * Clock.MILLISECOND;
+  private static final long SLOW_RELAY_NANOS = 600 * Clock.MILLISECOND;
+  private static final long RESEND_NANOS = 2 * Clock.SECOND;
+  private static final int MAX_DOUBLINGS = 6;
+
+  private final Loop loop;
+  private final NodeRouter router;
+  private final Leaders leaders;
+  private final RttEstimator trips;
+  private final Consumer<Outbox> pump;
+
+  Hedges(Loop loop, NodeRouter router, Leaders leaders, RttEstimator trips, Consumer<Outbox> pump) {
+    this.loop = loop;
+    this.router = router;
+    this.leaders = leaders;
+    this.trips = trips;
+    this.pump = pump;
+  }
+
+  /**
+   * Whether the outbox's first send left the connection well before now, and has still had no
+   * answer.
+   */
+  boolean isLost(Outbox outbox) {
+    return loop.nanos() - outbox.progressAt >= RESEND_NANOS && wasDelivered(outbox);
+  }
+
+  private static boolean wasDelivered(Outbox outbox) {
+    return outbox.link.hasDelivered(outbox.progressAt + RESEND_NANOS / 2);
+  }
+
+  /** For an outbox that has sends in flight. */
+  void onTick(Outbox outbox) {
+    long now = loop.nanos();
+    long silence = now - outbox.progressAt;
+    Link link = outbox.link;
+    long timeout = outbox.route.timeoutNanos();
+    boolean heard = now - link.heardAt() < timeout;
+    if (now - outbox.unansweredSince >= timeout && !(heard && link.node() == outbox.node)) {
+      router.locate(outbox.log(), leaders);
+    }
+    if ((silence >= timeout && !heard) || (silence >= RESEND_NANOS / 2 && !wasDelivered(outbox))) {
+      link.probe();
+    }
+    if (router.hasBetterThan(link, outbox.node)) {
+      outbox.rewind(link.node() == outbox.node);
+      pump.accept(outbox);
+    } else if (link.node() != outbox.node) {
+      replaceRelayIfUseless(outbox, now);
+      onRelaySilence(outbox, now);
+    }
+  }
+
+  /**
+   * If no relay gets through, the leader itself becomes one, which costs nothing if it is dead. If
+   * that fails too, a follower does: a leader stays one only while a follower reaches it.
+   */
+  private void replaceRelayIfUseless(Outbox outbox, long now) {
+    long unanswered = now - outbox.unansweredSince;
+    if (outbox.hedges > 0 && unanswered >= Links.UNUSABLE_NANOS && now >= outbox.replaceRelayAt) {
+      outbox.replaceRelayAt = now + Links.UNUSABLE_NANOS;
+      boolean followersTurn =
+          unanswered >= 2 * Links.UNUSABLE_NANOS && router.isUnusable(outbox.node);
+      router.moveHomeTo(followersTurn ? leaders.another(outbox.log()) : outbox.node);
+    }
+  }
+
+  private void onRelaySilence(Outbox outbox, long now) {
+    long patience =
+        Math.max(RELAY_PATIENCE_NANOS, 2 * trips.typicalNanos())
+            + (outbox.first().lingered ? Limits.REPLY_HOLD_NANOS : 0);
+    long unanswered = now - outbox.doubtedAt;
+    if (outbox.doubtedAt > Math.max(outbox.progressAt, outbox.vouchedAt)) {
+      // While a relay is answering earlier sends, the question is only queued behind them.
+      if (Math.min(unanswered, now - outbox.link.heardAt()) >= SLOW_RELAY_NANOS
+          || (unanswered >= patience * 2 / 3 && router.mayHedge(outbox.link, outbox.node))) {
+        router.distrust(outbox.link);
+        hedge(outbox);
+      }
+    } else if (now - outbox.progressAt
+        >= Math.max(
+            patience << Math.min(2 * outbox.hedges, MAX_DOUBLINGS),
+            3 * (outbox.vouchedAt - outbox.progressAt))) {
+      outbox.doubtedAt = now;
+      outbox.link.send(new Request.Reach(outbox.node));
+    }
+  }
+
+  /** The outbox's relay has reported whether it can reach the outbox's node. */
+  void onReached(Outbox outbox, Reply.Reached reached) {
+    long now = loop.nanos();
+    if (outbox.node == reached.node() && outbox.doubtedAt > outbox.progressAt) {
+      outbox.vouchedAt = now;
+      long silence = now - outbox.progressAt;
+      long millis = silence / Clock.MILLISECOND;
+      boolean broken = reached.soundMillis() <= millis || reached.silentMillis() > millis / 2;
+      // When a second relay cannot reach it either, the node is the likelier cause.
+      if (broken && (!router.isBypass(outbox.link, outbox.node) || silence >= SLOW_RELAY_NANOS)) {
+        router.bypass(outbox.link, outbox.node);
+        hedge(outbox);
+      }
+    }
+  }
+
+  /** Sends again by another relay, or else by the same. */
+  private void hedge(Outbox outbox) {
+    Link tried = outbox.link;
+    Link other = router.bestRelay(outbox.node, tried);
+    outbox.rewind(outbox.hedges++ > 0);
+    outbox.link = other == null ? tried : other;
+    outbox.progressAt = loop.nanos();
+    pump.accept(outbox);
+  }
+}

@@ -1,0 +1,279 @@
+package dev.braid.client.core.worker;
+
+import dev.braid.api.Delivery;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.SubKey;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.Optional;
+
+/** A slice that a worker holds. Guarded by its {@link Inbox}. */
+final class HeldSlice {
+  /**
+   * A leader assumes that a worker keeps up, so progress mostly waits for the worker's next tick. A
+   * slice that has had a queue for this much work reports at once.
+   */
+  private static final long QUEUED_REPORT_NANOS = 10 * Clock.MILLISECOND;
+
+  private static final int REPORT_BYTES = 64 << 10;
+
+  /**
+   * With this much buffered, the slice is reading a backlog, and the leader need only keep it
+   * supplied.
+   */
+  private static final int BACKLOG_BYTES = 128 << 10;
+
+  /** A slice only ever moves down this list. */
+  enum State {
+    ACTIVE,
+
+    /**
+     * It is to be returned. It reads no more messages, but finishes those that it has read, so that
+     * its progress has no gaps and the next worker repeats nothing.
+     */
+    DRAINING,
+
+    /** It begins no more calls, and is returned when those under way have ended or timed out. */
+    STOPPING,
+
+    RETURNED
+  }
+
+  final long grant;
+  final boolean oneKey;
+  final ParkedFilter parked;
+  final PageQueue pages;
+  final UnfinishedMessages unfinished = new UnfinishedMessages();
+
+  /** Unfinished messages whose predecessors have been handled, and that have never failed. */
+  final ArrayDeque<PendingMessage> unblocked = new ArrayDeque<>();
+
+  private final Reply.Assign assign;
+  private State state = State.ACTIVE;
+  private long drainingSince;
+  private long timedOutBelow;
+
+  /** How many of its messages in a row have been in failed calls, since it began to drain. */
+  private int failuresInDrain;
+
+  /** The node that leads its lane, as far as this worker knows. */
+  int node;
+
+  volatile long leaseUntil;
+  long leasedAt;
+
+  /** As its last lease said. */
+  int messagesPerSecond;
+
+  /** How many of its messages are in calls that have not timed out. */
+  int inCalls;
+
+  /** How many of its messages are in calls that are taking far longer than usual. */
+  int inSlowCalls;
+
+  /** How many of its sub-keys begin with a message that has failed alone. */
+  int failingSubKeys;
+
+  /** The size of those messages. It reads past them as if they were not there. */
+  long failingBytes;
+
+  /** Whether it is in the {@link Scheduler}'s run queue, and its virtual finish time there. */
+  boolean queued;
+
+  long pass;
+
+  /** The leader waits for its progress to reach this offset. */
+  private long urgentOffset = Long.MAX_VALUE;
+
+  /** Until when its leader is expected to send again a page for which there was no room. */
+  private long awaitsRoomUntil;
+
+  /** The work done since the last report, or since its pages last ran out. */
+  private long queuedNanos;
+
+  private long unreportedBytes;
+  private long unreportedPageBytes;
+  private long reportedMark = -1;
+
+  HeldSlice(Reply.Assign assign, long now) {
+    this.grant = assign.grant();
+    this.assign = assign;
+    this.parked = new ParkedFilter(assign.parked());
+    this.pages = new PageQueue(assign.offset());
+    this.oneKey = assign.range().isWithinOneKey();
+    this.leasedAt = now;
+    this.awaitsRoomUntil = now;
+  }
+
+  /** Adds the failures under earlier grants, which are known only for the slice's first message. */
+  Delivery withEarlierAttempts(Delivery delivery) {
+    return assign.attempts() > 0 && delivery.offset() == assign.offset()
+        ? delivery.afterFailures(assign.attempts())
+        : delivery;
+  }
+
+  State state() {
+    return state;
+  }
+
+  /** Moves on to a state, unless it is already there or beyond. */
+  void advanceTo(State next, long now) {
+    if (next.compareTo(state) > 0) {
+      drainingSince = state == State.ACTIVE ? now : drainingSince;
+      state = next;
+    }
+  }
+
+  boolean hasDrainedFor(long nanos, long now) {
+    return state == State.DRAINING && now - drainingSince >= nanos;
+  }
+
+  /** One of its messages is in a call that has timed out. */
+  void onTimedOut(PendingMessage message, long now) {
+    timedOutBelow = Math.max(timedOutBelow, message.delivery.offset() + 1);
+    advanceTo(State.STOPPING, now);
+  }
+
+  /** Whether it has yet to pass a call that timed out, and so must find the message at fault. */
+  boolean isCalledAlone() {
+    return assign.aloneBelow() > 0 && handled() < assign.aloneBelow();
+  }
+
+  Request.Return toReturn() {
+    return new Request.Return(grant, handled(), overtaken(), timedOutBelow);
+  }
+
+  int group() {
+    return assign.group();
+  }
+
+  /**
+   * A drain makes no retries: they could overlap for ever, and the slice never be out of a call.
+   */
+  boolean mayCall(long now) {
+    return now < leaseUntil
+        && (state == State.ACTIVE || (state == State.DRAINING && failingSubKeys == 0));
+  }
+
+  /**
+   * A slice cannot be returned during a call. So while a slow call holds it here anyway, its other
+   * sub-keys go on, and it drains afterwards; unless they fail too, as on a broken worker.
+   */
+  boolean isDrainDeferred(long now) {
+    return state == State.DRAINING && inSlowCalls > 0 && now < leaseUntil && failuresInDrain < 2;
+  }
+
+  void onFailed() {
+    failuresInDrain += state == State.DRAINING ? 1 : 0;
+  }
+
+  /** Whether it has yet to pass a message that failed under an earlier grant. */
+  boolean isRetrying() {
+    return assign.attempts() > 0 && handled() == assign.offset();
+  }
+
+  /**
+   * Whether it is in no call, and its oldest message has failed twice under this grant. By then its
+   * leader has heard of that, and a backoff has passed, which limits how often it can be evicted.
+   */
+  boolean isBackingOff() {
+    return inCalls == 0 && unfinished.first() != null && unfinished.first().failures >= 2;
+  }
+
+  boolean isIsolated() {
+    return assign.range().width() == 1;
+  }
+
+  void awaitRoomUntil(long nanos) {
+    awaitsRoomUntil = nanos;
+  }
+
+  boolean awaitsRoom(long now) {
+    return now < awaitsRoomUntil;
+  }
+
+  boolean isReadyToReturn(long now) {
+    return state != State.ACTIVE && state != State.RETURNED && !isInUse(now);
+  }
+
+  /** A drain does not wait for retries, nor for a lease: the next worker repeats what is left. */
+  private boolean isInUse(long now) {
+    return inCalls > 0 || (unfinished.first() != null && mayCall(now));
+  }
+
+  /** Everything below this offset has been handled. */
+  long handled() {
+    PendingMessage first = unfinished.first();
+    return first == null ? pages.consumed() : first.delivery.offset();
+  }
+
+  /**
+   * How far the other sub-keys have come, so that they are not repeated if the first is cut off.
+   */
+  private Optional<Request.Return.Overtaken> overtaken() {
+    PendingMessage first = unfinished.first();
+    SubKey behind = first == null ? null : SubKey.of(first.delivery.message());
+    if (behind == null || !behind.isExact()) {
+      return Optional.empty();
+    }
+    PendingMessage other = first;
+    while (other != null && SubKey.of(other.delivery.message()).equals(behind)) {
+      other = other.later;
+    }
+    long offset = other == null ? pages.consumed() : other.delivery.offset();
+    return Optional.of(new Request.Return.Overtaken(behind.position(), offset));
+  }
+
+  long bytes() {
+    return pages.bytes() + unfinished.bytes();
+  }
+
+  void reportOnReaching(long offset) {
+    urgentOffset = offset;
+  }
+
+  /** A page counts as it was sent, and one that fills a gap counts for those behind it. */
+  void add(Page page) {
+    long before = pages.queuedBytes();
+    pages.add(parked.apply(page));
+    unreportedPageBytes += Math.max(page.items().length, pages.queuedBytes() - before);
+  }
+
+  void onHandled(int bytes, long workNanos) {
+    failuresInDrain = 0;
+    unreportedBytes += bytes;
+    queuedNanos = pages.isEmpty() ? 0 : queuedNanos + workNanos;
+  }
+
+  boolean isWorthReporting(int creditBytes) {
+    long queuedBytes = pages.queuedBytes();
+    if (handled() >= urgentOffset
+        || unreportedPageBytes >= Limits.UNREPORTED_PAGE_BYTES
+        || unreportedBytes >= creditBytes / 2) {
+      return true;
+    }
+    return queuedBytes > BACKLOG_BYTES
+        ? unreportedBytes >= queuedBytes / 4
+        : queuedNanos >= QUEUED_REPORT_NANOS || unreportedBytes >= REPORT_BYTES;
+  }
+
+  boolean hasUnreportedProgress() {
+    return mark() != reportedMark;
+  }
+
+  private long mark() {
+    return handled() + pages.consumed() + pages.received();
+  }
+
+  Request.Progress report() {
+    queuedNanos = 0;
+    unreportedBytes = 0;
+    unreportedPageBytes = 0;
+    reportedMark = mark();
+    urgentOffset = handled() >= urgentOffset ? Long.MAX_VALUE : urgentOffset;
+    return new Request.Progress(grant, handled(), pages.consumed(), pages.received());
+  }
+}

@@ -1,0 +1,363 @@
+package dev.braid.client.core.worker;
+
+import dev.braid.api.Delivery;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Failure;
+import dev.braid.protocol.model.HandlerHealth;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.SubKey;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The slices that a worker holds. Its loop leaves pages and leases here, and whoever runs the
+ * handler begins and ends calls, from any thread. The {@link Scheduler} decides what is in each.
+ *
+ * <p>A slice is returned only when none of its messages is in a call, unless that call has timed
+ * out. So while a worker is alive, no other is given a sub-key that it is handling.
+ */
+public final class Inbox {
+  private static final int MAX_CREDIT_BYTES = 1 << 20;
+
+  /** Longer than a connection can hold a frame without breaking. */
+  private static final long REMEMBER_NANOS = 20 * 60 * Clock.SECOND;
+
+  private record Returned(Request.Return request, long at) {}
+
+  /** Sends a request to a node, from any thread. */
+  interface Reports {
+    void send(int node, Request request);
+  }
+
+  private final Clock clock;
+  private final HandlerLimits limits;
+  private final Reports reports;
+  private final HandlerTimer timer;
+  private final Scheduler scheduler;
+  private final PageAdmission admission;
+
+  private final CallOutcomes outcomes = new CallOutcomes();
+  private final Map<Long, HeldSlice> slices = new LinkedHashMap<>();
+
+  /**
+   * The grants that it has given back. None is taken up again, since its return may still be on its
+   * way to a later leader.
+   */
+  private final Map<Long, Returned> returned = new LinkedHashMap<>();
+
+  private int creditBytes;
+
+  private boolean closed;
+
+  Inbox(Clock clock, HandlerLimits limits, Reports reports) {
+    this.clock = clock;
+    this.limits = limits;
+    this.reports = reports;
+    this.timer = new HandlerTimer(limits);
+    this.scheduler = new Scheduler(limits, timer);
+    this.admission = new PageAdmission(limits.bufferBytes(), scheduler, slices.values());
+    shareBuffer();
+  }
+
+  /**
+   * Begins a call, whose leases hold at this moment; or returns null if none can begin yet. The
+   * caller must end it with {@link #succeed}, {@link #fail} or {@link #cancel}.
+   */
+  public synchronized HandlerCall begin() {
+    HandlerCall call =
+        scheduler.mayBegin() ? scheduler.begin(clock.nanos(), outcomes.isAllFailing()) : null;
+    if (call != null) {
+      outcomes.onBegun(call);
+    }
+    return call;
+  }
+
+  /** The handler has returned. Says whether another call may be able to begin. */
+  public synchronized boolean succeed(HandlerCall call) {
+    long now = clock.nanos();
+    outcomes.onSucceeded(call, now);
+    scheduler.onHandled(call, now);
+    return afterCall(call, now);
+  }
+
+  /** The handler has thrown. Says whether another call may be able to begin. */
+  public synchronized boolean fail(HandlerCall call, Throwable error) {
+    long now = clock.nanos();
+    if (call.size() == 1 && call.state != HandlerCall.State.TIMED_OUT) {
+      outcomes.onFailedAlone(call, call.messages.get(0), now);
+      if (call.delivery(0).attempt() > 1) { // Most failures end with the first retry.
+        reportFailure(call.messages.get(0), error.toString());
+      }
+    }
+    scheduler.onFailed(call, now);
+    return afterCall(call, now);
+  }
+
+  /** A batch does not say which message hung. The next worker calls them one at a time. */
+  private void onTimeout(HandlerCall call) {
+    if (call.size() == 1) {
+      reportFailure(call.messages.get(0), Failure.TIMEOUT);
+    }
+  }
+
+  /** The leader hears only of a message that holds up its slice. */
+  private void reportFailure(PendingMessage message, String error) {
+    Delivery delivery = message.delivery;
+    if (message == message.slice.unfinished.first()) {
+      var failure =
+          new Failure(
+              delivery.offset(),
+              delivery.id(),
+              SubKey.of(delivery.message()),
+              delivery.attempt(),
+              message.countedFailures,
+              error);
+      reports.send(message.slice.node, new Request.Failed(message.slice.grant, failure));
+    }
+  }
+
+  /** The handler was not called. */
+  public synchronized void cancel(HandlerCall call) {
+    long now = clock.nanos();
+    scheduler.onCancelled(call, now);
+    afterCall(call, now);
+  }
+
+  private boolean afterCall(HandlerCall call, long now) {
+    for (int i = 0; i < call.size(); i++) {
+      returnOrReport(call.messages.get(i).slice, now);
+    }
+    scheduler.recycle(call);
+    return scheduler.mayBegin();
+  }
+
+  private void returnOrReport(HeldSlice slice, long now) {
+    if (slice.isReadyToReturn(now)) {
+      giveBack(slice, now);
+    } else if (slice.state() != HeldSlice.State.RETURNED && slice.isWorthReporting(creditBytes)) {
+      reports.send(slice.node, slice.report());
+    }
+  }
+
+  synchronized void assign(int node, Reply.Assign assign) {
+    if (returned.containsKey(assign.grant()) || (closed && !slices.containsKey(assign.grant()))) {
+      giveUp(node, new Request.Return(assign.grant(), 0));
+      return;
+    }
+    HeldSlice slice =
+        slices.computeIfAbsent(assign.grant(), grant -> new HeldSlice(assign, clock.nanos()));
+    slice.node = node;
+    shareBuffer();
+    reports.send(node, slice.report());
+  }
+
+  synchronized void lease(int node, Reply.Lease lease) {
+    for (int i = 0; i < lease.grants().size(); i++) {
+      long grant = lease.grants().get(i);
+      HeldSlice slice = slices.get(grant);
+      if (slice == null) {
+        giveUp(node, new Request.Return(grant, 0));
+      } else {
+        slice.leaseUntil = Math.max(slice.leaseUntil, lease.stampNanos() + Limits.LEASE_NANOS);
+        slice.leasedAt = clock.nanos();
+        slice.messagesPerSecond = lease.rates().get(i);
+        scheduler.offer(slice, slice.leasedAt);
+        if (slice.node != node) {
+          slice.node = node; // A deposed leader's assignment came after its successor's.
+          reports.send(node, slice.report());
+        }
+      }
+    }
+  }
+
+  synchronized void deliver(Reply.Deliver deliver) {
+    HeldSlice slice = slices.get(deliver.grant());
+    long now = clock.nanos();
+    if (slice == null || !admission.admit(slice, deliver.page(), now, this::evict)) {
+      return;
+    }
+    long before = slice.bytes();
+    try {
+      slice.add(deliver.page());
+    } catch (MalformedException damaged) {
+      return; // Its leader sends it again.
+    }
+    scheduler.charge(slice.bytes() - before);
+    if (deliver.urgent()) {
+      slice.reportOnReaching(deliver.page().to());
+    }
+    scheduler.offer(slice, now);
+    returnOrReport(slice, now);
+  }
+
+  private void evict(HeldSlice slice) {
+    advance(slice, HeldSlice.State.STOPPING);
+  }
+
+  /** Each slice has an equal share: half for its pages, and half for its unfinished messages. */
+  private void shareBuffer() {
+    int half = Math.max(1, admission.shareBytes() / 2);
+    creditBytes = Math.min(half, MAX_CREDIT_BYTES);
+    scheduler.limitSlicesTo(half);
+  }
+
+  synchronized void revoke(int node, long grant) {
+    HeldSlice slice = slices.get(grant);
+    if (slice == null) {
+      giveUp(node, new Request.Return(grant, 0));
+    } else {
+      slice.node = node;
+      advance(slice, HeldSlice.State.DRAINING);
+    }
+  }
+
+  /** Returns every slice, once the messages that it has begun are handled. From any thread. */
+  public synchronized void revokeAll() {
+    List.copyOf(slices.values()).forEach(slice -> advance(slice, HeldSlice.State.DRAINING));
+  }
+
+  /** Begins no more calls. */
+  synchronized void stopAll() {
+    List.copyOf(slices.values()).forEach(slice -> advance(slice, HeldSlice.State.STOPPING));
+  }
+
+  /** Takes no more slices. From any thread, so that it holds as soon as a handler asks for it. */
+  public synchronized void close() {
+    closed = true;
+    revokeAll();
+  }
+
+  private void advance(HeldSlice slice, HeldSlice.State state) {
+    long now = clock.nanos();
+    slice.advanceTo(state, now);
+    scheduler.offer(slice, now);
+    returnOrReport(slice, now);
+  }
+
+  private void giveBack(HeldSlice slice, long now) {
+    slice.advanceTo(HeldSlice.State.RETURNED, now);
+    slices.remove(slice.grant);
+    scheduler.forget(slice);
+    shareBuffer();
+    giveUp(slice.node, slice.toReturn());
+  }
+
+  private void giveUp(int node, Request.Return request) {
+    returned.putIfAbsent(request.grant(), new Returned(request, clock.nanos()));
+    reports.send(node, returned.get(request.grant()).request());
+  }
+
+  /**
+   * Reports what is unreported, and lets go of slices that no leader has leased for a long time.
+   */
+  synchronized void tidy() {
+    long now = clock.nanos();
+    Iterator<Returned> oldest = returned.values().iterator();
+    while (oldest.hasNext() && now - oldest.next().at() > REMEMBER_NANOS) {
+      oldest.remove();
+    }
+    scheduler.tick(now, this::onTimeout);
+    for (HeldSlice slice : List.copyOf(slices.values())) {
+      if (now - slice.leasedAt > 3 * Limits.LEASE_NANOS) {
+        slice.advanceTo(HeldSlice.State.DRAINING, now);
+      }
+      // A drain needs calls, and there may never be room for another.
+      if (slice.hasDrainedFor(scheduler.isStuck() ? 0 : limits.timeoutNanos(), now)) {
+        slice.advanceTo(HeldSlice.State.STOPPING, now);
+      }
+      scheduler.offer(slice, now);
+      if (slice.isReadyToReturn(now)) {
+        giveBack(slice, now);
+      } else if (slice.hasUnreportedProgress()) {
+        reports.send(slice.node, slice.report());
+      }
+    }
+  }
+
+  /** Whether {@link #begin} is worth calling. */
+  synchronized boolean mayBegin() {
+    return scheduler.mayBegin();
+  }
+
+  /** Whether no call is under way, and none can begin. */
+  synchronized boolean isIdle() {
+    return scheduler.isIdle();
+  }
+
+  synchronized int size() {
+    return slices.size();
+  }
+
+  /** The nodes that lead its slices' lanes, as far as it knows. */
+  synchronized List<Integer> leaders() {
+    return slices.values().stream().map(slice -> slice.node).toList();
+  }
+
+  /** The logs from which it holds slices. */
+  synchronized Set<Integer> logs() {
+    return logsUnleasedFor(0);
+  }
+
+  /** The logs from which it holds a slice that has had no lease for this long. */
+  synchronized Set<Integer> logsUnleasedFor(long nanos) {
+    long now = clock.nanos();
+    Set<Integer> logs = new TreeSet<>();
+    for (HeldSlice slice : slices.values()) {
+      if (now - slice.leasedAt >= nanos) {
+        logs.add(Ids.logOf(slice.grant));
+      }
+    }
+    return logs;
+  }
+
+  synchronized boolean holdsFrom(int node) {
+    return slices.values().stream().anyMatch(slice -> slice.node == node);
+  }
+
+  /** See {@link Request.Status}. A lease may be on its way to a slice that has just come. */
+  synchronized int oldestGroup() {
+    long now = clock.nanos();
+    return slices.values().stream()
+        .filter(slice -> slice.inCalls > 0 || now - slice.leasedAt < Limits.LEASE_NANOS)
+        .mapToInt(HeldSlice::group)
+        .min()
+        .orElse(0);
+  }
+
+  synchronized long messagesPerSecond() {
+    return slices.values().stream().mapToLong(slice -> slice.messagesPerSecond).sum();
+  }
+
+  synchronized int creditBytes() {
+    return creditBytes;
+  }
+
+  /** The size of the pages and messages that it holds. */
+  public synchronized long heldBytes() {
+    return scheduler.heldBytes();
+  }
+
+  synchronized long costNanos() {
+    return timer.costNanos();
+  }
+
+  synchronized long busyNanos() {
+    return timer.busyNanos(clock.nanos());
+  }
+
+  synchronized HandlerHealth health() {
+    return outcomes.health(clock.nanos());
+  }
+
+  synchronized boolean isStuck() {
+    return scheduler.isStuck();
+  }
+}

@@ -1,0 +1,140 @@
+package dev.braid.client.core.worker;
+
+import dev.braid.protocol.control.Backoff;
+import dev.braid.protocol.port.Clock;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * The messages of failed calls. A failed batch is bisected, with no pause, until the message at
+ * fault fails alone. That message is retried with exponential backoff for ever, and only its
+ * sub-key waits for it.
+ *
+ * <p>Only the first unfinished message of a sub-key is kept here. The others follow it.
+ */
+final class Retries {
+  private static final Backoff BACKOFF =
+      new Backoff(20 * Clock.MILLISECOND, 5_120 * Clock.MILLISECOND);
+
+  /**
+   * With this many failing sub-keys a slice reads no further. When everything fails, as when a
+   * database is down, this bounds the rate of calls. It is more than a lane may park, since a dead
+   * letter needs a success beside it, and the next sound message may be behind them all.
+   */
+  private static final int MAX_FAILING_SUB_KEYS = 128;
+
+  /** Parts of failed batches, the smallest first, so that the bisection is depth first. */
+  private final ArrayDeque<PendingMessage> suspects = new ArrayDeque<>();
+
+  private final PriorityQueue<PendingMessage> backingOff =
+      new PriorityQueue<>(Comparator.comparingLong(message -> message.retryAt));
+
+  static boolean isAtLimit(HeldSlice slice) {
+    return slice.failingSubKeys >= MAX_FAILING_SUB_KEYS;
+  }
+
+  void onFailed(List<PendingMessage> messages, long now) {
+    // A batch of new messages waits its turn. Otherwise, while all fail, no bisection would ever
+    // end.
+    boolean fresh = messages.get(0).batchLimit == 0;
+    for (int i = 0; i < messages.size(); i++) {
+      PendingMessage message = messages.get(fresh ? i : messages.size() - 1 - i);
+      message.batchLimit = (messages.size() + 1) / 2;
+      if (messages.size() == 1) {
+        onFailedAlone(message, now);
+      } else if (!message.isBlocked() && fresh) {
+        suspects.addLast(message);
+      } else if (!message.isBlocked()) {
+        suspects.addFirst(message);
+      }
+    }
+  }
+
+  /** Every message that is itself at fault comes through here, once for each attempt. */
+  private void onFailedAlone(PendingMessage message, long now) {
+    if (message.failures == 0) {
+      countAsFailing(message, 1);
+    }
+    message.retryAt = now + BACKOFF.nanos(message.delivery.attempt() - 1);
+    message.delivery = message.delivery.afterFailures(1);
+    message.failures++;
+    backingOff.add(message);
+  }
+
+  void onHandled(PendingMessage message) {
+    if (message.failures > 0) {
+      countAsFailing(message, -1);
+    }
+  }
+
+  private static void countAsFailing(PendingMessage message, int sign) {
+    message.slice.failingSubKeys += sign;
+    message.slice.failingBytes += (long) sign * message.heapBytes;
+  }
+
+  /** A message of a failed call is free to be tried again. */
+  void add(PendingMessage message) {
+    suspects.addFirst(message);
+  }
+
+  boolean isEmpty() {
+    return suspects.isEmpty() && backingOff.isEmpty();
+  }
+
+  /** Fills a call with what is due: one message that failed alone, or a part of a failed batch. */
+  void fill(List<PendingMessage> call, long now, boolean allFail) {
+    while (!backingOff.isEmpty() && backingOff.peek().retryAt <= now) {
+      suspects.addLast(backingOff.poll());
+    }
+    if (allFail && fillWithOldest(call, now)) {
+      return;
+    }
+    int limit = 0;
+    for (Iterator<PendingMessage> all = suspects.iterator(); all.hasNext(); ) {
+      PendingMessage message = all.next();
+      if (!mayTry(message, now)) {
+        continue;
+      }
+      limit = call.isEmpty() ? message.batchLimit : limit;
+      if (message.batchLimit != limit || call.size() == limit) {
+        return;
+      }
+      all.remove();
+      while (message != null && message.batchLimit == limit && call.size() < limit) {
+        message.join(call);
+        message = message.successor;
+      }
+    }
+  }
+
+  /** The oldest message is exempt from the limit: the leader hears of no other. */
+  private static boolean mayTry(PendingMessage message, long now) {
+    HeldSlice slice = message.slice;
+    return slice.mayCall(now)
+        && (!isAtLimit(slice) || message.failures > 0 || message == slice.unfinished.first());
+  }
+
+  /**
+   * While every call fails, bisecting finds nothing. A slice's oldest message goes first, alone,
+   * since its failures are what make the leader move the slice.
+   */
+  private boolean fillWithOldest(List<PendingMessage> call, long now) {
+    for (Iterator<PendingMessage> all = suspects.iterator(); all.hasNext(); ) {
+      PendingMessage message = all.next();
+      if (message == message.slice.unfinished.first() && message.slice.mayCall(now)) {
+        all.remove();
+        message.join(call);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void forget(HeldSlice slice) {
+    suspects.removeIf(message -> message.slice == slice);
+    backingOff.removeIf(message -> message.slice == slice);
+  }
+}

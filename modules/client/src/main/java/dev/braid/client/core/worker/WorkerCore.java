@@ -1,0 +1,423 @@
+package dev.braid.client.core.worker;
+
+import dev.braid.api.ErrorCode;
+import dev.braid.api.GroupSettings;
+import dev.braid.client.core.Bootstrap;
+import dev.braid.client.core.Call;
+import dev.braid.client.core.Link;
+import dev.braid.client.core.Links;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A worker's side of its group. It tells some nodes, which {@link WorkerRoutes} chooses, that it is
+ * alive and how busy it is. Those that lead lanes then give it slices, which go to its {@link
+ * Inbox}.
+ */
+public final class WorkerCore implements Link.Listener {
+
+  private static final long STATUS_NANOS = 250 * Clock.MILLISECOND;
+  private static final long IDLE_STATUS_NANOS = Clock.SECOND;
+
+  /**
+   * A change of status goes to every node that it reports to, so the more there are, the less
+   * often.
+   */
+  private static final long NEWS_NANOS_PER_NODE = 3 * Clock.MILLISECOND;
+
+  private static final double NEWSWORTHY_BUSY = 0.2;
+
+  /** A node answers within this time even if it has no lease to renew. */
+  private static final long IDLE_LINK_NANOS = Limits.LEASE_NANOS + IDLE_STATUS_NANOS;
+
+  /** Who a worker is, and its limits. */
+  public record Spec(
+      long id,
+      String name,
+      String topic,
+      String group,
+      GroupSettings settings,
+      HandlerLimits limits) {}
+
+  /** What a worker asks of whoever runs its handler. */
+  public interface Owner {
+    /** The inbox may have a call to begin. */
+    void wake();
+
+    /** The worker has stopped, for this reason if it was not asked to. */
+    void onStopped(Optional<Problem> problem);
+  }
+
+  private final Host host;
+  private final Loop loop;
+  private final Bootstrap bootstrap;
+  private final Spec spec;
+  private final Owner owner;
+  private final Links links;
+  private final Inbox inbox;
+  private final LeaseDelays delays = new LeaseDelays();
+  private final WorkerRoutes routes;
+  private final Map<Integer, Long> toldAt = new HashMap<>();
+  private long locatedAt;
+  private long nodesVersion;
+  private int topicId;
+  private boolean paused;
+  private boolean leaving;
+  private Optional<Problem> reasonToLeave = Optional.empty();
+  private boolean stopped;
+  private double busy;
+  private long busyNanos;
+  private long sampledAt;
+  private Request.Status broadcast;
+  private long checkGroupAt;
+
+  public WorkerCore(Host host, Bootstrap bootstrap, Spec spec, Owner owner) {
+    this(host, bootstrap, spec, WorkerRoutes.Sampling.DEFAULT, owner);
+  }
+
+  public WorkerCore(
+      Host host, Bootstrap bootstrap, Spec spec, WorkerRoutes.Sampling sampling, Owner owner) {
+    this.host = host;
+    this.loop = host.loop();
+    this.bootstrap = bootstrap;
+    this.spec = spec;
+    this.owner = owner;
+    this.links = new Links(host, bootstrap, this);
+    this.routes = new WorkerRoutes(sampling, loop, host.random());
+    this.inbox =
+        new Inbox(
+            loop, spec.limits(), (node, request) -> loop.execute(() -> report(node, request)));
+  }
+
+  public Inbox inbox() {
+    return inbox;
+  }
+
+  /** The nodes that it reports to. */
+  public Set<Integer> nodes() {
+    return routes.nodes();
+  }
+
+  /** Finds the topic, creates the group if need be, and joins it. */
+  public void start(long timeoutNanos, Runnable joined) {
+    Call.start(
+        host,
+        bootstrap,
+        new Operation.FetchMap(spec.topic()),
+        timeoutNanos,
+        result -> {
+          if (!(result instanceof Result.TopicMap map)) {
+            stop(Optional.of(Result.problemOf(result)));
+          } else if (map.groups().contains(spec.group())) {
+            join(map, joined);
+          } else {
+            Call.start(
+                host,
+                bootstrap,
+                new Operation.EnsureGroup(spec.topic(), spec.group(), spec.settings()),
+                timeoutNanos,
+                ensured -> {
+                  if (ensured instanceof Result.Done) {
+                    join(map, joined);
+                  } else {
+                    stop(Optional.of(Result.problemOf(ensured)));
+                  }
+                });
+          }
+        });
+  }
+
+  private void join(Result.TopicMap map, Runnable joined) {
+    if (!stopped) {
+      topicId = map.topic();
+      links.bindTo(spec.topic(), map, found -> routes.setNodes(links.nodes()));
+      links.learn(map.routes().nodes());
+      routes.setNodes(links.nodes());
+      sampledAt = loop.nanos();
+      checkGroupAt = sampledAt + Limits.LEASE_NANOS;
+      tick();
+      joined.run();
+    }
+  }
+
+  public void setPaused(boolean value) {
+    paused = value;
+    tellAll();
+    if (paused) {
+      inbox.revokeAll();
+    }
+  }
+
+  /** Returns every slice, and stops once the messages that it has begun are handled. */
+  public void leave() {
+    leaving = true;
+    setPaused(true);
+    if (routes.nodes().isEmpty()) {
+      abort();
+    }
+  }
+
+  public void abort() {
+    stop(reasonToLeave);
+  }
+
+  private void stop(Optional<Problem> problem) {
+    if (!stopped) {
+      stopped = true;
+      links.close();
+      inbox.close();
+      inbox.stopAll();
+      owner.onStopped(problem);
+    }
+  }
+
+  @Override
+  public void onReply(Link link, Reply reply) {
+    if (reply instanceof Reply.Deliver deliver) {
+      inbox.deliver(deliver);
+      wakeIfUseful();
+    } else if (reply instanceof Reply.Lease lease) {
+      inbox.lease(link.node(), lease);
+      delays.onLease(link.node(), lease, loop.nanos());
+      routeBy(lease);
+      tellAllIfNews(status()); // Before other leaders count on room that it no longer has.
+      wakeIfUseful();
+    } else if (reply instanceof Reply.Assign assign) {
+      inbox.assign(link.node(), assign);
+      if (paused) {
+        inbox.revokeAll();
+      }
+      tell(link.node(), status());
+    } else if (reply instanceof Reply.Revoke revoke) {
+      inbox.revoke(link.node(), revoke.grant());
+    } else if (reply instanceof Reply.Nodes news && news.version() > nodesVersion) {
+      nodesVersion = news.version();
+      links.learn(news.nodes());
+      routes.setNodes(news.nodes().stream().map(Routes.ToNode::node).toList());
+    } else if (reply instanceof Reply.GroupSize size) {
+      routes.onGroupSize(link.node(), size.workers());
+    } else if (reply instanceof Reply.Located located) {
+      links.learn(located.routes().nodes());
+      located.routes().logs().forEach(routes::onLocated);
+    } else if (reply instanceof Reply.NoSuchGroup) {
+      toldAt.remove(link.node());
+      checkGroup();
+    } else if (reply instanceof Reply.Goodbye goodbye && isRefusedByMajority()) {
+      stop(Optional.of(goodbye.problem()));
+    }
+  }
+
+  private void routeBy(Reply.Lease lease) {
+    if (routes.isPartial() && !lease.grants().isEmpty()) {
+      routes.setReplicas(Ids.logOf(lease.grants().get(0)), lease.replicas());
+    }
+  }
+
+  private boolean isRefusedByMajority() {
+    long refusing =
+        routes.nodes().stream().filter(node -> loop.nanos() < links.refusesUntil(node)).count();
+    return 2 * refusing > routes.nodes().size();
+  }
+
+  private void wakeIfUseful() {
+    if (inbox.mayBegin()) {
+      owner.wake();
+    }
+  }
+
+  /**
+   * A node that does not know the group may only be behind. So the worker stops only if the
+   * controller agrees.
+   */
+  private void checkGroup() {
+    if (loop.nanos() < checkGroupAt) {
+      return;
+    }
+    checkGroupAt = loop.nanos() + Limits.LEASE_NANOS;
+    Bootstrap anyNode = new Bootstrap(links.addresses(), bootstrap.token());
+    Call.start(
+        host,
+        anyNode,
+        new Operation.DescribeCluster(true),
+        Limits.LEASE_NANOS,
+        result -> {
+          if (result instanceof Result.Cluster cluster) {
+            stopUnlessGroupIsIn(cluster.view());
+          }
+        });
+  }
+
+  private void stopUnlessGroupIsIn(ClusterView view) {
+    Optional<GroupInfo> group =
+        view.groups().stream()
+            .filter(it -> it.topic() == topicId && it.name().equals(spec.group()))
+            .findAny();
+    if (group.isEmpty()) {
+      leaveFor(
+          new Problem(
+              ErrorCode.UNKNOWN_GROUP, "group " + spec.group() + " or its topic was deleted"));
+    } else if (group.get().isOvertaken()) {
+      leaveFor(new Problem(ErrorCode.OVERTAKEN, group.get().overtakenMessage()));
+    }
+  }
+
+  /** It reports until its calls have ended, so that a group that replaces this one waits. */
+  private void leaveFor(Problem problem) {
+    reasonToLeave = Optional.of(problem);
+    inbox.close();
+    inbox.stopAll();
+    leave();
+  }
+
+  @Override
+  public void onLost(Link link) {
+    toldAt.remove(link.node());
+    routes.onLost(link.node());
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    } else if (leaving && inbox.size() == 0) {
+      loop.execute(this::abort); // Behind the last of the returns.
+      return;
+    }
+    long now = loop.nanos();
+    sampleBusy(now);
+    inbox.tidy();
+    Request.Status status = status();
+    inbox.leaders().forEach(routes::need);
+    if (routes.tick(inbox.logs(), status.taking(), this::hangUp)) {
+      tellAll();
+    }
+    tellAllIfNews(status);
+    locateLeaders(now);
+    for (int node : routes.nodes()) {
+      long since = now - toldAt.getOrDefault(node, now - IDLE_STATUS_NANOS);
+      if (since >= IDLE_STATUS_NANOS || (since >= STATUS_NANOS && inbox.holdsFrom(node))) {
+        tell(node, status);
+      }
+    }
+    if (!inbox.isIdle()) {
+      owner.wake(); // A backoff may have ended, or the executor may have room again.
+    }
+    loop.schedule(Limits.PROGRESS_NANOS, this::tick);
+  }
+
+  private void hangUp(int node) {
+    links.disconnect(node);
+    toldAt.remove(node);
+  }
+
+  /**
+   * A slice whose lease is not renewed may have a leader that the worker does not report to. That
+   * leader must hear from it within a lease, or it gives the slice away in the middle of a call.
+   */
+  private void locateLeaders(long now) {
+    if (routes.isPartial() && now - locatedAt >= STATUS_NANOS) {
+      locatedAt = now;
+      for (int log : inbox.logsUnleasedFor(Limits.LEASE_NANOS / 3)) {
+        routes.informantsOf(log).forEach(node -> report(node, new Request.Locate(log)));
+      }
+    }
+  }
+
+  private void sampleBusy(long now) {
+    long total = inbox.busyNanos();
+    if (now > sampledAt) {
+      busy =
+          (busy + Math.max(0, Math.min(1, (double) (total - busyNanos) / (now - sampledAt)))) / 2;
+    }
+    busyNanos = total;
+    sampledAt = now;
+  }
+
+  private void tellAllIfNews(Request.Status status) {
+    if (broadcast == null
+        || (isNews(status)
+            && status.stampNanos() - broadcast.stampNanos()
+                >= NEWS_NANOS_PER_NODE * routes.nodes().size())) {
+      tellAll();
+    }
+  }
+
+  private boolean isNews(Request.Status status) {
+    return status.taking() != broadcast.taking()
+        || status.health() != broadcast.health()
+        || status.slices() != broadcast.slices()
+        || (broadcast.costNanos() == 0 && status.costNanos() > 0)
+        || status.oldestGroup() != broadcast.oldestGroup()
+        || Math.abs(
+                Math.max(status.busy(), status.load())
+                    - Math.max(broadcast.busy(), broadcast.load()))
+            >= NEWSWORTHY_BUSY
+        || Math.abs(status.load() - broadcast.load()) >= NEWSWORTHY_BUSY / 2;
+  }
+
+  private Request.Status status() {
+    long costNanos = inbox.costNanos();
+    return new Request.Status(
+        topicId,
+        spec.group(),
+        spec.id(),
+        spec.name(),
+        loop.nanos(),
+        !paused && !inbox.isStuck(),
+        inbox.health(),
+        costNanos,
+        busy,
+        (double) inbox.messagesPerSecond() * costNanos / Clock.SECOND,
+        inbox.size(),
+        inbox.oldestGroup(),
+        inbox.creditBytes(),
+        0);
+  }
+
+  private void tellAll() {
+    broadcast = status();
+    routes.nodes().forEach(node -> tell(node, broadcast));
+  }
+
+  private void tell(int node, Request.Status status) {
+    links.seekBetterLink(node);
+    Link link = links.to(node);
+    if (link != null) {
+      toldAt.put(node, status.stampNanos());
+      link.send(status.withWeight(routes.weightAt(node)));
+      link.probeIfSilentFor(inbox.holdsFrom(node) ? 2 * STATUS_NANOS : IDLE_LINK_NANOS);
+    }
+  }
+
+  private void report(int node, Request request) {
+    if (broadcast != null && broadcast.costNanos() == 0) {
+      tellAllIfNews(status()); // No backlog can be shared out until its cost is known.
+    }
+    routes.need(node);
+    Link link = links.to(node);
+    if (link != null) {
+      // A new connection must say whose it is, and a failure is judged by the worker's health.
+      if (!toldAt.containsKey(node) || request instanceof Request.Failed) {
+        tell(node, status());
+      }
+      link.send(
+          request instanceof Request.Progress progress
+              ? progress.withDelay(delays.millisTo(node, loop.nanos()))
+              : request);
+    }
+  }
+}

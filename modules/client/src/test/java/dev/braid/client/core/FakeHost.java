@@ -1,0 +1,59 @@
+package dev.braid.client.core;
+
+import dev.braid.api.Address;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+
+/** A host on which only the test sets the clock, runs tasks and timers, and answers connections. */
+public final class FakeHost implements Loop, Connection {
+  public final Queue<Runnable> tasks = new ArrayDeque<>();
+  public final Queue<Runnable> timers = new ArrayDeque<>();
+  public final List<Connection.Listener> dialled = new ArrayList<>();
+  public final Host host = new Host(this, this::dial, new Random(1));
+  public long now = 1;
+
+  private Connection dial(Address address, Connection.Listener listener) {
+    dialled.add(listener);
+    return this;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    timers.add(task);
+  }
+
+  @Override
+  public long nanos() {
+    return now;
+  }
+
+  @Override
+  public long wallMillis() {
+    return now / MILLISECOND;
+  }
+
+  @Override
+  public void send(byte[] frame) {}
+
+  @Override
+  public boolean isWritable() {
+    return true;
+  }
+
+  @Override
+  public void expedite() {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,70 @@
+package dev.braid.client.core.worker;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.api.Message;
+import dev.braid.api.MessageId;
+import dev.braid.client.core.FakeHost;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Calls that wait in an application's executor, which the simulator does not have. */
+class InboxTest {
+  private static final int NODE = 1;
+  private static final long GRANT = 7;
+  private static final long TIMEOUT_NANOS = 30 * SECOND;
+
+  private final FakeHost host = new FakeHost();
+  private final List<Request> reports = new ArrayList<>();
+  private final Inbox inbox =
+      new Inbox(
+          host,
+          new HandlerLimits(1, 2, TIMEOUT_NANOS, 1 << 20),
+          (node, request) -> reports.add(request));
+
+  @Test
+  void aCallThatTimedOutInTheQueueIsNotMadeAfterItsSliceIsReturned() {
+    deliverOneMessage();
+    HandlerCall queued = inbox.begin();
+    assertThat(queued.isLeased(host.now)).isTrue();
+
+    pass(TIMEOUT_NANOS);
+
+    assertThat(reports).hasAtLeastOneElementOfType(Request.Return.class);
+    assertThat(queued.isLeased(host.now)).isFalse();
+  }
+
+  @Test
+  void aRecalledSliceIsReturnedThoughTheExecutorRejectsEveryCall() {
+    deliverOneMessage();
+    inbox.cancel(inbox.begin());
+    inbox.revoke(NODE, GRANT);
+
+    pass(TIMEOUT_NANOS);
+
+    assertThat(reports).hasAtLeastOneElementOfType(Request.Return.class);
+  }
+
+  private void deliverOneMessage() {
+    byte[] record = Records.encode(new MessageId(1, 0), Message.of("shop", "order", new byte[1]));
+    byte[] items = new ByteWriter().varint(0).varint(0).bytes(record).finish();
+    inbox.assign(NODE, new Reply.Assign(GRANT, 1, 1, Range.ALL, 0, 0, 0, List.of()));
+    pass(0);
+    inbox.deliver(new Reply.Deliver(GRANT, new Page(1, 0, 1, items), false));
+  }
+
+  /** Its leader keeps the lease fresh. */
+  private void pass(long nanos) {
+    host.now += nanos;
+    inbox.lease(NODE, new Reply.Lease(host.now, 0, List.of(GRANT), List.of(0), List.of()));
+    inbox.tidy();
+  }
+}

@@ -1,0 +1,136 @@
+package dev.braid.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.api.BraidException;
+import dev.braid.console.api.Api;
+import dev.braid.console.http.Request;
+import dev.braid.console.http.Response;
+import dev.braid.console.http.Site;
+import dev.braid.console.metrics.Metrics;
+import dev.braid.console.metrics.NodeSample;
+import dev.braid.view.MessageSearch;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Every path that a node answers. All of them only read. */
+public final class Console implements Site {
+  private static final Logger LOG = LoggerFactory.getLogger(Console.class);
+  private static final Response STUCK = Response.text(503, "the broker's loop does not answer");
+
+  private final Node node;
+  private final LoopQuery<Boolean> readiness;
+  private final LoopQuery<NodeSample> vitals;
+  private final Api api;
+
+  // Each kind of work has its own limit, so that page views cannot starve Prometheus's scrapes.
+  private final Semaphore scrapes = new Semaphore(4);
+  private final Semaphore views = new Semaphore(8);
+  private final Semaphore traces = new Semaphore(1);
+
+  public Console(Node node) {
+    this.node = node;
+    readiness = new LoopQuery<>(node::isReady);
+    vitals = new LoopQuery<>(node::vitals);
+    api = new Api(node::admin);
+  }
+
+  @Override
+  public boolean authorizes(Request request) {
+    return node.mayObserve(callerOf(request)) == Node.Admission.ALLOWED;
+  }
+
+  private static Node.Caller callerOf(Request request) {
+    return new Node.Caller(request.session(), request.authorization());
+  }
+
+  @Override
+  public Response answer(Request request) {
+    if (!request.isGet()) {
+      return Response.text(405, "only GET is served");
+    } else if (request.isRebound()) {
+      return Response.text(403, "this port is on loopback: call it localhost or 127.0.0.1");
+    }
+    try {
+      return route(request);
+    } catch (IllegalArgumentException e) {
+      return Response.text(400, String.valueOf(e.getMessage()));
+    } catch (BraidException e) {
+      return Response.text(503, String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      LOG.warn("the console could not answer", e);
+      return Response.text(500, "something went wrong: see this node's log");
+    }
+  }
+
+  private Response route(Request request) {
+    return switch (request.path()) {
+      case "/health" -> readiness.run().map(_ -> Response.text(200, "alive")).orElse(STUCK);
+      case "/ready" -> readiness.run().map(Console::ready).orElse(STUCK);
+      default -> ifAllowed(node.mayObserve(callerOf(request)), () -> observe(request));
+    };
+  }
+
+  private Response observe(Request request) {
+    return switch (request.path()) {
+      case "/metrics" -> within(scrapes, () -> vitals.run().map(Console::metrics).orElse(STUCK));
+      case "/api/cluster" -> within(views, () -> Response.json(api.cluster()));
+      case "/api/topic" ->
+          within(views, () -> Response.json(api.topic(request.parameter("topic"))));
+      case "/api/trace" -> trace(request);
+      case "/api/messages" -> messages(request);
+      default -> Assets.at(request.path());
+    };
+  }
+
+  private static Response ready(boolean isReady) {
+    return isReady ? Response.text(200, "ready") : Response.text(503, "not ready");
+  }
+
+  private static Response metrics(NodeSample now) {
+    return new Response(
+        200, "text/plain; version=0.0.4; charset=utf-8", Metrics.scrape(now).getBytes(UTF_8));
+  }
+
+  private Response trace(Request request) {
+    String topic = request.parameter("topic");
+    String key = request.parameter("key");
+    String subKey = request.parameter("sub_key");
+    return ifAllowed(
+        node.mayRead(callerOf(request), topic),
+        () -> within(traces, () -> Response.json(api.trace(topic, key, subKey))));
+  }
+
+  private Response messages(Request request) {
+    String topic = request.parameter("topic");
+    var query =
+        new MessageSearch.Query(
+            request.optional("key"),
+            request.optional("lane").map(Long::parseLong),
+            request.optional("from_millis").map(Long::parseLong).orElse(0L));
+    return ifAllowed(
+        node.mayRead(callerOf(request), topic),
+        () -> within(traces, () -> Response.json(api.messages(topic, query))));
+  }
+
+  private static Response ifAllowed(Node.Admission admission, Supplier<Response> work) {
+    return switch (admission) {
+      case ALLOWED -> work.get();
+      case UNKNOWN -> Response.text(401, "give a certificate, or a token as bearer or password");
+      case FORBIDDEN -> Response.text(403, "no rule allows you this");
+    };
+  }
+
+  private static Response within(Semaphore limit, Supplier<Response> work) {
+    if (!limit.tryAcquire()) {
+      return Response.text(429, "too many are asking at once: try again");
+    }
+    try {
+      return work.get();
+    } finally {
+      limit.release();
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.braid.console.api;
+
+import dev.braid.client.ClusterAdmin;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.port.Clock;
+import dev.braid.view.GroupLag;
+import dev.braid.view.Health;
+import dev.braid.view.HotKey;
+import dev.braid.view.MessageSearch;
+import dev.braid.view.Snapshot;
+import dev.braid.view.Timeline;
+import dev.braid.view.TopicRow;
+import dev.braid.view.Trace;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the page shows, as JSON. The cluster is asked only on demand, and all viewers share that.
+ */
+public final class Api {
+  private static final long FRESH_NANOS = 750 * Clock.MILLISECOND;
+  private static final int HOT_KEYS = 5;
+  private static final Duration SEARCH_TIME = Duration.ofSeconds(5);
+
+  record OfCluster(Health health, List<TopicRow> topics) {}
+
+  record OfTopic(long timeMillis, Timeline lineage, List<HotKey> hotKeys, List<GroupLag> groups) {}
+
+  private record Look(Snapshot snapshot, long timeMillis, long staleAt) {}
+
+  private final Supplier<ClusterAdmin> admin;
+  private @Nullable Look latest;
+
+  public Api(Supplier<ClusterAdmin> admin) {
+    this.admin = admin;
+  }
+
+  public byte[] cluster() {
+    Snapshot now = look().snapshot;
+    return Json.of(new OfCluster(Health.of(now), TopicRow.all(now)));
+  }
+
+  public byte[] topic(String name) {
+    Look look = look();
+    Snapshot now = look.snapshot;
+    TopicInfo topic = now.topic(name);
+    return Json.of(
+        new OfTopic(
+            look.timeMillis,
+            Timeline.of(now, topic),
+            HotKey.hottest(now, List.of(topic), HOT_KEYS),
+            now.groupsOf(topic).map(group -> GroupLag.of(now, topic, group).behind()).toList()));
+  }
+
+  public byte[] trace(String name, String key, String subKey) {
+    Snapshot now = Snapshot.take(admin.get());
+    return Json.of(Trace.of(now, admin.get(), now.topic(name), key, subKey, SEARCH_TIME));
+  }
+
+  public byte[] messages(String name, MessageSearch.Query query) {
+    Snapshot now = Snapshot.take(admin.get());
+    return Json.of(MessageSearch.run(now, admin.get(), now.topic(name), query, SEARCH_TIME));
+  }
+
+  private synchronized Look look() {
+    if (latest == null || System.nanoTime() - latest.staleAt > 0) {
+      long timeMillis = System.currentTimeMillis();
+      Snapshot snapshot = Snapshot.take(admin.get());
+      latest = new Look(snapshot, timeMillis, System.nanoTime() + FRESH_NANOS);
+    }
+    return latest;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.braid.console.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP request. A path or a parameter that is malformed throws an illegal argument. */
+public final class Request {
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
+
+  private final HttpRequest head;
+  private final QueryStringDecoder target;
+  private final @Nullable SSLSession session;
+  private final boolean onLoopback;
+
+  Request(HttpRequest head, @Nullable SSLSession session, boolean onLoopback) {
+    this.head = head;
+    this.target = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(head.uri());
+    this.session = session;
+    this.onLoopback = onLoopback;
+  }
+
+  public boolean isGet() {
+    return head.method().equals(HttpMethod.GET);
+  }
+
+  public String path() {
+    return target.path();
+  }
+
+  public String parameter(String name) {
+    List<String> values = target.parameters().get(name);
+    if (values == null) {
+      throw new IllegalArgumentException("'" + name + "' is missing");
+    }
+    return values.getFirst();
+  }
+
+  /** Empty if the parameter is missing or blank. */
+  public Optional<String> optional(String name) {
+    return target.parameters().getOrDefault(name, List.of()).stream()
+        .filter(it -> !it.isEmpty())
+        .findFirst();
+  }
+
+  /** Null without TLS. */
+  public @Nullable SSLSession session() {
+    return session;
+  }
+
+  /** Null if there is no such header. */
+  public @Nullable String authorization() {
+    return head.headers().get(HttpHeaderNames.AUTHORIZATION);
+  }
+
+  /** Without TLS, a web site can point its own name at 127.0.0.1 and read what is there. */
+  public boolean isRebound() {
+    return session == null
+        && onLoopback
+        && !LOOPBACK_HOST.matcher(head.headers().get(HttpHeaderNames.HOST, "")).matches();
+  }
+
+  boolean acceptsGzip() {
+    return head.headers().get(HttpHeaderNames.ACCEPT_ENCODING, "").contains("gzip");
+  }
+}

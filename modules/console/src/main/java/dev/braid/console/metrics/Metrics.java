@@ -1,0 +1,48 @@
+package dev.braid.console.metrics;
+
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A node's metrics, in Prometheus's text format. The broker's are registered afresh at each scrape,
+ * so that a log that has moved away, or a topic that was deleted, leaves no series behind.
+ */
+public final class Metrics {
+  private static final PrometheusMeterRegistry PROCESS =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+  /** Their names break Prometheus's conventions. */
+  private static final Set<String> LEFT_OUT = Set.of("process.cpu.time", "system.cpu.count");
+
+  static {
+    PROCESS.config().meterFilter(MeterFilter.deny(id -> LEFT_OUT.contains(id.getName())));
+    Stream.of(
+            new JvmMemoryMetrics(),
+            new JvmGcMetrics(),
+            new ProcessorMetrics(),
+            new FileDescriptorMetrics(),
+            new UptimeMetrics())
+        .forEach(binder -> binder.bindTo(PROCESS));
+  }
+
+  private Metrics() {}
+
+  public static String scrape(NodeSample vitals) {
+    PrometheusMeterRegistry broker = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    try {
+      new GaugeMetrics(vitals, broker).register();
+      new CounterMetrics(vitals.report(), broker).register();
+      return broker.scrape() + PROCESS.scrape();
+    } finally {
+      broker.close();
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** A node's Prometheus metrics. */
+@NullMarked
+package dev.braid.console.metrics;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,105 @@
+package dev.braid.gateway.kafka;
+
+import dev.braid.api.Address;
+import dev.braid.gateway.Gateway;
+import dev.braid.gateway.GatewayThread;
+import dev.braid.net.ConnectionSlots;
+import dev.braid.net.Transport;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Accepts connections, and gives each to one {@link GatewayThread} for life. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
+final class KafkaServer extends ChannelInboundHandlerAdapter implements Closeable {
+  private static final int UNAUTHENTICATED_CONNECTIONS = 512;
+  private static final Duration CHANCE_TO_AUTHENTICATE = Duration.ofSeconds(1);
+  private static final Duration LIMIT_TO_AUTHENTICATE = Duration.ofSeconds(10);
+  private static final int BACKLOG = 1_024;
+  private static final int MIN_READ_BYTES = 512;
+  private static final int MAX_READ_BYTES = 16 << 10;
+
+  private final Gateway gateway;
+  private final Brokers brokers;
+  private final ConnectionSlots unauthenticated;
+  private final ChannelGroup channels;
+  private final Map<GatewayThread, PortThread> threads = new ConcurrentHashMap<>();
+
+  private KafkaServer(Gateway gateway, Address listen, EventLoop acceptor) {
+    this.gateway = gateway;
+    this.brokers = new Brokers(gateway.node(), listen.port());
+    this.channels = new DefaultChannelGroup(acceptor, true);
+    this.unauthenticated =
+        new ConnectionSlots(
+            UNAUTHENTICATED_CONNECTIONS, CHANCE_TO_AUTHENTICATE, LIMIT_TO_AUTHENTICATE, acceptor);
+  }
+
+  static Closeable start(Gateway gateway, Address listen) throws IOException {
+    EventLoop acceptor = gateway.nextThread().eventLoop();
+    KafkaServer server = new KafkaServer(gateway, listen, acceptor);
+    ServerChannel listener = Transport.serverSockets().newChannel();
+    listener.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    listener.pipeline().addLast(server);
+    acceptor.register(listener).syncUninterruptibly();
+    server.channels.add(listener);
+    ChannelFuture bound =
+        listener.bind(new InetSocketAddress(listen.host(), listen.port())).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      server.close();
+      throw new IOException("cannot listen on " + listen + ": " + bound.cause(), bound.cause());
+    }
+    return server;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    Channel socket = (Channel) accepted;
+    if (!unauthenticated.tryAcquire(socket)) {
+      socket.unsafe().closeForcibly();
+      return;
+    }
+    GatewayThread next = gateway.nextThread();
+    PortThread thread = threads.computeIfAbsent(next, it -> new PortThread(gateway, it, brokers));
+    socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+    socket
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    gateway
+        .tls()
+        .ifPresent(tls -> socket.pipeline().addLast(tls.accepting().newHandler(socket.alloc())));
+    socket.pipeline().addLast(new KafkaConnection(socket, thread, unauthenticated));
+    next.eventLoop().register(socket);
+    channels.add(socket);
+    socket.closeFuture().addListener(_ -> unauthenticated.release(socket));
+  }
+
+  /** Accepting has failed, as it does when files run out. Trying again at once would spin. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.channel().config().setAutoRead(false);
+    context
+        .executor()
+        .schedule(() -> context.channel().config().setAutoRead(true), 1, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    channels.close().awaitUninterruptibly();
+  }
+}

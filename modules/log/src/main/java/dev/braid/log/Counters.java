@@ -1,0 +1,67 @@
+package dev.braid.log;
+
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.port.Clock;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Named counters, mostly of a node's rarer branches. Metrics show them, and the simulator proves
+ * that it reaches them.
+ */
+public final class Counters {
+  private final Map<String, Tally> counts = new TreeMap<>();
+
+  /** One counter. Hot paths keep a reference to it, to avoid a lookup for each message. */
+  public static final class Tally {
+    private long value;
+
+    public void add(long amount) {
+      value += amount;
+    }
+  }
+
+  /** A latency histogram, with the buckets of {@link NodeReport.Count}. */
+  public static final class Durations {
+    private static final long[] ENDS_NANOS =
+        NodeReport.Count.BUCKET_MILLIS.stream().mapToLong(it -> it * Clock.MILLISECOND).toArray();
+
+    private final Tally[] buckets = new Tally[NodeReport.Count.LAST_BUCKET + 1];
+    private final Tally micros;
+
+    private Durations(Counters counters, String name) {
+      Arrays.setAll(buckets, bucket -> counters.tally(name + "." + bucket));
+      micros = counters.tally(name + ".micros");
+    }
+
+    public void add(long nanos) {
+      int bucket = 0;
+      while (bucket < ENDS_NANOS.length && nanos > ENDS_NANOS[bucket]) {
+        bucket++;
+      }
+      buckets[bucket].add(1);
+      micros.add(nanos / 1_000);
+    }
+  }
+
+  public void hit(String name) {
+    tally(name).add(1);
+  }
+
+  public Tally tally(String name) {
+    return counts.computeIfAbsent(name, _ -> new Tally());
+  }
+
+  public Durations durations(String name) {
+    return new Durations(this, name);
+  }
+
+  public List<NodeReport.Count> counts() {
+    return counts.entrySet().stream()
+        .filter(it -> it.getValue().value > 0)
+        .map(it -> new NodeReport.Count(it.getKey(), it.getValue().value))
+        .toList();
+  }
+}

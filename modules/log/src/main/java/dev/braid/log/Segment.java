@@ -1,0 +1,134 @@
+package dev.braid.log;
+
+import dev.braid.protocol.port.Files;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * A closed segment: a log file and an index file, which never change.
+ *
+ * <p>As first written, they are the same on every replica, and the log file is a sequence of
+ * entries. A replica may later compact one or more segments into a new pair of files, which holds
+ * only the messages that are still retained. It may also divide them by topic among several
+ * segments with the same number and span. Each run is in exactly one of these siblings.
+ *
+ * @param span how many segment numbers this segment covers: a power of two that divides {@code
+ *     number}. So of any two replicas' segments, either one lies within the other or they do not
+ *     overlap.
+ */
+public record Segment(
+    int number,
+    int span,
+    boolean compacted,
+    long logBytes,
+    int logChecksum,
+    long indexBytes,
+    int indexChecksum) {
+  /** One file of a segment, with its expected size and checksum. */
+  public record Part(int segment, String name, long bytes, int checksum) {
+    private static final int STEP_BYTES = 1 << 20;
+
+    /** Whether the file called {@code actual} has this size and checksum. Runs on an I/O thread. */
+    public boolean isIn(Files files, String actual) {
+      if (files.size(actual) != bytes) {
+        return false;
+      }
+      CRC32C sum = new CRC32C();
+      for (long at = 0; at >= 0 && at < bytes; ) {
+        at = digest(files, actual, at, sum);
+      }
+      return (int) sum.getValue() == checksum;
+    }
+
+    /** Adds one block to the checksum. Returns the next block's offset, or -1 on a read error. */
+    public long digest(Files files, String actual, long at, CRC32C sum) {
+      byte[] step = new byte[(int) Math.min(STEP_BYTES, bytes - at)];
+      if (!files.read(actual, at, step, 0, step.length)) {
+        return -1;
+      }
+      sum.update(step);
+      return at + step.length;
+    }
+  }
+
+  public static String logFile(int number) {
+    return stem(number) + ".log";
+  }
+
+  public static String indexFile(int number) {
+    return stem(number) + ".index";
+  }
+
+  /** Whether a file of this name belongs to a segment. */
+  public static boolean isPart(String file) {
+    return file.endsWith(".log") || file.endsWith(".index");
+  }
+
+  private static String stem(int number) {
+    String digits = Integer.toString(number);
+    return "0".repeat(10 - digits.length()) + digits;
+  }
+
+  /** The first segment number after those that this segment covers. */
+  public int end() {
+    return number + span;
+  }
+
+  public boolean isSiblingOf(Segment other) {
+    return compacted && other.compacted && number == other.number && span == other.span;
+  }
+
+  public long bytes() {
+    return logBytes + indexBytes;
+  }
+
+  public String logFile() {
+    return stem() + ".log";
+  }
+
+  public String indexFile() {
+    return stem() + ".index";
+  }
+
+  /** A compacted segment is named after its contents, so that a name never changes its meaning. */
+  private String stem() {
+    return compacted
+        ? stem(number) + "-" + span + "-" + HexFormat.of().toHexDigits(indexChecksum)
+        : stem(number);
+  }
+
+  public List<Part> parts() {
+    Part log = new Part(number, logFile(), logBytes, logChecksum);
+    return indexBytes == 0
+        ? List.of(log)
+        : List.of(log, new Part(number, indexFile(), indexBytes, indexChecksum));
+  }
+
+  /** The segments of a sorted list that overlap the numbers from {@code from} up to {@code end}. */
+  public static List<Segment> overlapping(List<Segment> segments, int from, int end) {
+    int first = 0;
+    for (int high = segments.size(); first < high; ) {
+      int middle = (first + high) >>> 1;
+      if (segments.get(middle).end() <= from) {
+        first = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    int last = first;
+    while (last < segments.size() && segments.get(last).number < end) {
+      last++;
+    }
+    return segments.subList(first, last);
+  }
+
+  /** The segments of a sorted list that cover a number. If there are several, they are siblings. */
+  public static List<Segment> covering(List<Segment> segments, int number) {
+    return overlapping(segments, number, number + 1);
+  }
+
+  public static long bytesOf(List<Segment> segments) {
+    return segments.stream().mapToLong(Segment::bytes).sum();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.braid.log.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.log.EntryId;
+import dev.braid.log.Members;
+import dev.braid.log.store.Archive;
+import dev.braid.log.store.Entry;
+import dev.braid.log.store.Tail;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Applies committed entries in order, from memory or from disk, and takes a checkpoint as each
+ * segment closes.
+ */
+final class Applier {
+  private final Tail tail;
+  private final Archive archive;
+  private final StateMachine machine;
+  private final Runnable onLoaded;
+  private final Consumer<Entry> onUnreadable;
+  private EntryId applied;
+  private Members members;
+  private long target;
+  private boolean loading;
+  private boolean stopped;
+
+  /** Calls {@code onLoaded} after applying entries that had to be read from disk. */
+  Applier(
+      Tail tail,
+      Archive archive,
+      StateMachine machine,
+      Runnable onLoaded,
+      Consumer<Entry> onUnreadable) {
+    this.tail = tail;
+    this.archive = archive;
+    this.machine = machine;
+    this.onLoaded = onLoaded;
+    this.onUnreadable = onUnreadable;
+    this.applied = archive.latest().point();
+    this.members = archive.latest().members();
+    machine.restore(archive.latest().state());
+  }
+
+  EntryId applied() {
+    return applied;
+  }
+
+  /** The membership as of the last applied entry. */
+  Members members() {
+    return members;
+  }
+
+  /** The last membership known to be committed, then any that follows it in the log. */
+  List<Members> views() {
+    List<Members> views = new ArrayList<>(List.of(members));
+    tail.entriesAfter(applied.index()).stream()
+        .filter(entry -> entry.kind() == Entry.Kind.MEMBERS)
+        .forEach(entry -> views.add(entry.members()));
+    return List.copyOf(
+        views.subList(Math.max(0, views.size() - 2), views.size())); // One change at a time.
+  }
+
+  boolean isDone() {
+    return applied.index() >= target;
+  }
+
+  void applyUpTo(long commitIndex) {
+    target = Math.max(target, commitIndex);
+    while (!isDone() && !loading && !stopped) {
+      Entry next = requireNonNull(tail.entry(applied.index() + 1));
+      if (next.frame() != null) {
+        apply(next.frame());
+      } else {
+        loading = true;
+        tail.load(next.index(), target, frames -> onFrames(next, frames));
+      }
+    }
+    tail.release(applied.index());
+  }
+
+  private void onFrames(Entry first, List<byte[]> frames) {
+    if (stopped) {
+      return;
+    } else if (frames.isEmpty()) {
+      onUnreadable.accept(first);
+      return;
+    }
+    frames.forEach(this::apply);
+    loading = false;
+    applyUpTo(target);
+    onLoaded.run();
+  }
+
+  private void apply(byte[] frame) {
+    Entry entry = requireNonNull(tail.entry(applied.index() + 1));
+    applied = entry.point();
+    archive.onApplied(frame);
+    if (entry.kind() == Entry.Kind.DATA) {
+      machine.apply(entry, frame);
+    } else if (entry.kind() == Entry.Kind.MEMBERS) {
+      members = entry.members();
+    }
+    if (entry.closes()) {
+      archive.close(
+          entry,
+          members,
+          machine.snapshot(entry.segment()),
+          () -> {
+            if (!stopped) {
+              machine.onArchived(entry.segment());
+            }
+          });
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+}

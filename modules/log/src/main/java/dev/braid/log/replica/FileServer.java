@@ -1,0 +1,81 @@
+package dev.braid.log.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.log.LogMessage;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.Segment;
+import dev.braid.log.store.Archive;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Serves a replica's durable checkpoint and segments to its peers, a chunk at a time. */
+final class FileServer {
+  /** A checkpoint that a peer is still downloading. A newer one may have replaced it. */
+  private record Transfer(byte[] checkpoint, long askedAt) {}
+
+  private final ReplicaContext context;
+  private final Archive archive;
+  private final Map<ReplicaId, Transfer> transfers = new TreeMap<>();
+
+  FileServer(ReplicaContext context, Archive archive) {
+    this.context = context;
+    this.archive = archive;
+  }
+
+  void serve(ReplicaId to, LogMessage.Fetch request) {
+    switch (request) {
+      case LogMessage.FetchCheckpoint fetch -> sendCheckpoint(to, fetch.at());
+      case LogMessage.FetchChunk fetch -> sendChunk(to, fetch);
+      case LogMessage.ListSegments(int from, int end) -> {
+        if (end <= archive.durable().nextSegment()) {
+          List<Segment> segments = Segment.overlapping(archive.durable().segments(), from, end);
+          context.send(to, new LogMessage.Segments(from, end, segments));
+        }
+      }
+    }
+  }
+
+  private void sendCheckpoint(ReplicaId to, int at) {
+    Transfer earlier = transfers.remove(to);
+    if (at != 0 && (earlier == null || at < 0 || at >= earlier.checkpoint.length)) {
+      return;
+    }
+    byte[] whole = at == 0 ? archive.durable().encode() : requireNonNull(earlier).checkpoint;
+    int end = at + Math.min(whole.length - at, Download.CHUNK_BYTES);
+    if (end < whole.length) {
+      transfers.put(to, new Transfer(whole, context.nanos()));
+    }
+    context.send(
+        to,
+        new LogMessage.CheckpointChunk(
+            at, end == whole.length, Arrays.copyOfRange(whole, at, end)));
+  }
+
+  private void sendChunk(ReplicaId to, LogMessage.FetchChunk fetch) {
+    long size =
+        Segment.covering(archive.durable().segments(), fetch.segment()).stream()
+            .flatMap(segment -> segment.parts().stream())
+            .filter(part -> part.name().equals(fetch.file()))
+            .mapToLong(Segment.Part::bytes)
+            .sum();
+    int length = fetch.at() < 0 ? 0 : Math.clamp(size - fetch.at(), 0, Download.CHUNK_BYTES);
+    archive
+        .folder()
+        .read(
+            files -> {
+              byte[] bytes = new byte[length];
+              return length > 0 && files.read(fetch.file(), fetch.at(), bytes, 0, length)
+                  ? bytes
+                  : new byte[0];
+            },
+            bytes -> context.send(to, new LogMessage.Chunk(fetch.file(), fetch.at(), bytes)));
+  }
+
+  void tick() {
+    transfers.values().removeIf(it -> context.nanos() - it.askedAt > 2 * Download.TIMEOUT_NANOS);
+  }
+}

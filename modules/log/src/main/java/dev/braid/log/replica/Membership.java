@@ -1,0 +1,130 @@
+package dev.braid.log.replica;
+
+import dev.braid.log.Members;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.raft.Raft;
+import dev.braid.log.store.MemberChange;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a log's members towards those that the controller wants, by single-server changes.
+ *
+ * <pre>
+ * 3 voters ─ADD_LEARNER─▶ 3 voters and a learner ─PROMOTE─▶ 4 voters ─REMOVE─▶ 3 voters
+ * </pre>
+ *
+ * <p>Every step survives the loss of one node or one zone ({@code models/membership.pml}). For a
+ * zone, that needs the removal to be the next entry after the promotion.
+ */
+final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long CAUGHT_UP_NANOS = 200 * Clock.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final Raft raft;
+  private final FollowerProgress followers;
+
+  /** The desired replicas. Empty while this node's cluster metadata is too stale to tell. */
+  private List<ReplicaId> wanted = List.of();
+
+  /** The learner to promote once nothing is uncommitted; or null. */
+  private @Nullable ReplicaId promoting;
+
+  Membership(ReplicaContext context, Raft raft, FollowerProgress followers) {
+    this.context = context;
+    this.raft = raft;
+    this.followers = followers;
+  }
+
+  /** Called at each tick. Any pending promotion is dropped, to be decided again. */
+  void setWanted(List<ReplicaId> replicas) {
+    wanted = replicas;
+    promoting = null;
+  }
+
+  /** Adds or removes a learner, or decides to promote one. */
+  void step(Members members) {
+    if (wanted.isEmpty() || hasSurplusVoter(members)) {
+      return;
+    } else if (members.learners().isEmpty()) {
+      wanted.stream()
+          .filter(it -> !members.voters().contains(it))
+          .findFirst()
+          .ifPresent(it -> change(MemberChange.Step.ADD_LEARNER, it));
+      return;
+    }
+    ReplicaId learner = members.learners().getFirst();
+    if (!wanted.contains(learner)) {
+      change(MemberChange.Step.REMOVE, learner);
+    } else if (isReadyToVote(learner) && canSpareAVoter(members)) {
+      promoting = learner;
+    }
+  }
+
+  /**
+   * Promotes, or removes the outgoing voter, if nothing is uncommitted. Otherwise an earlier entry
+   * could commit on a replica that thinks itself a learner.
+   */
+  void stepIfAtRest(Members members) {
+    if (hasSurplusVoter(members) && raft.isAtRest()) {
+      outgoing(members).ifPresent(it -> change(MemberChange.Step.REMOVE, it));
+    } else if (promoting != null && raft.isAtRest() && members.learners().contains(promoting)) {
+      ReplicaId learner = promoting;
+      promoting = null;
+      change(MemberChange.Step.PROMOTE, learner);
+    }
+  }
+
+  private boolean hasSurplusVoter(Members members) {
+    return !wanted.isEmpty() && members.voters().size() > wanted.size();
+  }
+
+  /**
+   * The voter to remove, preferring one that lags. A leader never removes itself: it transfers
+   * leadership first.
+   */
+  private Optional<ReplicaId> outgoing(Members members) {
+    return members.voters().stream()
+        .filter(it -> !wanted.contains(it) && !it.equals(context.self()))
+        .min(Comparator.comparing(this::hasCaughtUp));
+  }
+
+  /** Whether there is a voter to remove, and the others are keeping up. */
+  private boolean canSpareAVoter(Members members) {
+    return outgoing(members)
+        .filter(
+            leaving ->
+                members.voters().stream()
+                    .allMatch(
+                        it -> it.equals(leaving) || it.equals(context.self()) || hasCaughtUp(it)))
+        .isPresent();
+  }
+
+  /**
+   * A promotion makes the learner's vote necessary if a voter is gone. So the learner's loss marker
+   * must be gone, or after a restart the learner would wait for that voter, and no operator could
+   * override the wait.
+   */
+  private boolean isReadyToVote(ReplicaId learner) {
+    return hasCaughtUp(learner) && raft.follower(learner).isIntact();
+  }
+
+  private boolean hasCaughtUp(ReplicaId peer) {
+    return followers.hasKeptUp(peer, CAUGHT_UP_NANOS);
+  }
+
+  private void change(MemberChange.Step step, ReplicaId subject) {
+    if (raft.changeMembers(step, subject)) {
+      context.counters().hit("log.members_changed");
+      LOG.info(
+          "log {}: repair step {} for the replica on node {}", context.log(), step, subject.node());
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package dev.braid.log.store;
+
+import dev.braid.log.DiskEpochs;
+import dev.braid.log.EntryId;
+import dev.braid.log.Segment;
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Reads what a replica has on disk: a checkpoint, and the contiguous entries after it.
+ *
+ * <p>Everything from the first bad frame on is truncated. A power loss may keep a later write and
+ * lose an earlier one, so a bad frame usually means a torn tail. It means damage only if a later
+ * frame says that this node had fsynced the bad one, or if the disk reports a read error. The
+ * replica treats a damaged disk like an old copy: it waits for its peers' answers, and no operator
+ * can override that wait.
+ */
+public final class Recovery {
+  /** The suffix of a snapshot's file that has been fetched and verified, but not yet installed. */
+  public static final String FETCHED = ".fetched";
+
+  /**
+   * The loss marker, which exists while a replica knows that it has lost data, so that a restart
+   * does not forget.
+   */
+  public static final String LOSS_FILE = "loss";
+
+  static final String TERM_FILE = "term";
+  static final Codec<SavedTerm> TERM = Codec.of(SavedTerm.class);
+
+  record SavedTerm(int term, DiskEpochs epochs, Optional<RestartTicket> ticket) {
+    static final SavedTerm NONE = new SavedTerm(0, DiskEpochs.NONE, Optional.empty());
+  }
+
+  /** How much of a damaged segment is searched at a time. */
+  private static final int SEARCH_BYTES = 256 << 10;
+
+  private final int log;
+  private final int node;
+  private final List<String> names;
+  private final Optional<Checkpoint> checkpoint;
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<Segment.Part> broken = new ArrayList<>();
+  private final SavedTerm saved;
+  private int term;
+  private int segment;
+  private int at;
+  private boolean torn;
+  private boolean damaged;
+  private boolean lostSynced;
+
+  /** Reads the replica's directory. Runs on an I/O thread. */
+  public Recovery(int log, int node, Files files) {
+    this.log = log;
+    this.node = node;
+    this.names = files.list();
+    this.checkpoint = readSmall(files, Checkpoint.FILE, Checkpoint::decode);
+    this.saved =
+        readSmall(files, TERM_FILE, bytes -> SmallFile.decode(TERM, bytes)).orElse(SavedTerm.NONE);
+    this.term = saved.term;
+    if (checkpoint.isEmpty()) {
+      damaged |= names.stream().anyMatch(name -> name.endsWith(".log"));
+      return;
+    }
+    for (Segment.Part part : checkpoint.get().parts()) {
+      if (files.size(part.name()) != part.bytes()
+          && files.size(part.name() + FETCHED) != part.bytes()) {
+        broken.add(part);
+      }
+    }
+    segment = checkpoint.get().nextSegment();
+    while (readSegment(files)) {
+      segment++;
+      at = 0;
+    }
+    term = Math.max(term, last().term());
+  }
+
+  private <T> Optional<T> readSmall(
+      Files files, String name, Function<byte[], Optional<T>> decoder) {
+    if (!names.contains(name)) {
+      return Optional.empty();
+    }
+    files.settle(name);
+    Optional<T> value = files.readAll(name).flatMap(decoder);
+    damaged |= value.isEmpty();
+    return value;
+  }
+
+  /** True if the segment was closed, so that the log goes on in the next. */
+  private boolean readSegment(Files files) {
+    String file = Segment.logFile(segment);
+    files.settle(file);
+    long size = files.size(file);
+    while (at < size) {
+      Optional<Entry> next =
+          frameAt(files, file, size, at)
+              .filter(
+                  entry ->
+                      entry.index() == last().index() + 1 && entry.point().term() >= last().term());
+      if (next.isEmpty()) {
+        torn = true;
+        break;
+      }
+      Entry entry = next.get();
+      entry.segment = segment;
+      entry.at = at;
+      entry.frame = null;
+      entries.add(entry);
+      at += entry.length();
+      if (entry.closes()) {
+        return true;
+      }
+    }
+    boolean proven =
+        provesSynced(files, file, at) || provesSynced(files, Segment.logFile(segment + 1), 0);
+    lostSynced |= proven;
+    return false;
+  }
+
+  private Optional<Entry> frameAt(Files files, String file, long size, long from) {
+    byte[] head = new byte[8];
+    int length =
+        from + 8 <= size && read(files, file, from, head) ? ByteBuffer.wrap(head).getInt(4) : 0;
+    if (length < Entry.HEADER_BYTES || length > Math.min(Entry.MAX_BYTES, size - from)) {
+      return Optional.empty();
+    }
+    byte[] frame = new byte[length];
+    try {
+      return read(files, file, from, frame)
+          ? Optional.of(Entry.parse(log, frame))
+          : Optional.empty();
+    } catch (MalformedException bad) {
+      return Optional.empty();
+    }
+  }
+
+  /** Reads bytes that the file is known to have. */
+  private boolean read(Files files, String file, long from, byte[] into) {
+    boolean read = files.read(file, from, into, 0, into.length);
+    if (!read) {
+      onReadError();
+    }
+    return read;
+  }
+
+  /** A power loss drops writes but leaves their sectors readable, so this is damage. */
+  private void onReadError() {
+    lostSynced = true;
+  }
+
+  /**
+   * Searches the rest of a file for a whole frame that says this node had synced the missing one.
+   */
+  private boolean provesSynced(Files files, String file, int from) {
+    long size = files.size(file);
+    for (long base = from; base + Entry.HEADER_BYTES <= size; base += SEARCH_BYTES) {
+      // Windows overlap by a header, so that each header is whole in one of them.
+      int length = (int) Math.min(size - base, SEARCH_BYTES + Entry.HEADER_BYTES);
+      ByteBuffer window = ByteBuffer.allocate(length);
+      if (!read(files, file, base, window.array())) {
+        return false;
+      }
+      for (int start = 0; start + Entry.HEADER_BYTES <= length; start++) {
+        long ahead = window.getLong(start + 12) - last().index();
+        if (window.getInt(start + 8) == log
+            && ahead > 1
+            && ahead < size
+            && frameAt(files, file, size, base + start)
+                .filter(entry -> entry.syncedOn(node) > last().index())
+                .isPresent()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Queues the changes that make the folder hold just what was recovered. */
+  public void tidy(Folder folder) {
+    Set<String> kept = new HashSet<>(List.of(Checkpoint.FILE, TERM_FILE, LOSS_FILE));
+    Set<String> listed = new HashSet<>();
+    checkpoint.ifPresent(it -> it.parts().forEach(part -> listed.add(part.name())));
+    checkpoint.ifPresent(
+        it ->
+            IntStream.rangeClosed(it.nextSegment(), segment)
+                .forEach(number -> kept.add(Segment.logFile(number))));
+    // Newest first, so that a crash part-way leaves no hole in the log.
+    for (String name : names.reversed()) {
+      String stem =
+          name.endsWith(FETCHED) ? name.substring(0, name.length() - FETCHED.length()) : name;
+      // Without a checkpoint, keep the segments: a snapshot fetch may reuse them.
+      boolean reusable = checkpoint.isEmpty() && Segment.isPart(stem);
+      if (listed.contains(stem) && !stem.equals(name)) {
+        folder.rename(name, stem);
+      } else if (!listed.contains(name) && !kept.contains(name) && !reusable) {
+        folder.delete(name);
+      }
+    }
+    if (torn) {
+      folder.truncate(Segment.logFile(segment), at);
+    }
+  }
+
+  private EntryId last() {
+    return entries.isEmpty() ? checkpoint.orElseThrow().point() : entries.getLast().point();
+  }
+
+  public Optional<Checkpoint> checkpoint() {
+    return checkpoint;
+  }
+
+  public int term() {
+    return term;
+  }
+
+  SavedTerm saved() {
+    return saved;
+  }
+
+  public boolean isTorn() {
+    return torn;
+  }
+
+  public boolean isDamaged() {
+    return damaged || lostSynced;
+  }
+
+  /** Whether an earlier run found the disk empty or damaged, and had yet to catch up. */
+  public boolean remembersLoss() {
+    return names.contains(LOSS_FILE);
+  }
+
+  /** Whether synced entries lie beyond the damage, and the log has no other replica. */
+  public boolean isOnlyCopyDamaged() {
+    return lostSynced
+        && checkpoint.orElseThrow().members().all().size() == 1
+        && entries.stream().noneMatch(entry -> entry.kind() == Entry.Kind.MEMBERS);
+  }
+
+  /** Files of closed segments that are missing or of the wrong size. */
+  public List<Segment.Part> broken() {
+    return broken;
+  }
+
+  /** The highest index that the recovered entries say was committed. */
+  public long commitIndex() {
+    return entries.stream().mapToLong(Entry::commitIndex).max().orElse(0);
+  }
+
+  /** Reads the recovered entries again, with their frames. False if one has become unreadable. */
+  public boolean replay(Files files, BiConsumer<Entry, byte[]> each) {
+    for (Entry entry : entries) {
+      Optional<byte[]> frame = entry.read(log, files);
+      if (frame.isEmpty()) {
+        return false;
+      }
+      each.accept(entry, frame.get());
+    }
+    return true;
+  }
+
+  List<Entry> entries() {
+    return entries;
+  }
+}

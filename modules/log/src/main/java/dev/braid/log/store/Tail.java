@@ -1,0 +1,349 @@
+package dev.braid.log.store;
+
+import static dev.braid.protocol.Invariant.check;
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.log.DiskBudget;
+import dev.braid.log.DiskEpochs;
+import dev.braid.log.EntryId;
+import dev.braid.log.LogSettings;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.Segment;
+import dev.braid.protocol.port.Folder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The active end of a replica's log: its recent entries, its term, and which of them are synced.
+ *
+ * <p>Writes return at once and share fsyncs (group commit). What must wait for the disk waits in
+ * {@link #whenDurable}. An entry's bytes stay in memory at least until it is both synced and
+ * applied.
+ */
+public final class Tail {
+  private static final int LOAD_BYTES = 1 << 20;
+
+  /**
+   * Disk reads are smaller, since arrays of half a megabyte are costly for the garbage collector.
+   */
+  private static final int READ_BYTES = 256 << 10;
+
+  private record Waiter(long write, Runnable action) {}
+
+  private final ReplicaContext context;
+  private final Folder folder;
+  private final DiskBudget.Charge unsynced;
+  private final List<Entry> entries;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final ArrayDeque<Long> syncsAskedAt = new ArrayDeque<>();
+
+  /** The entry before the first in {@code entries}. */
+  private EntryId base;
+
+  private int segment;
+  private int at;
+  private boolean closeSoon;
+  private boolean leading;
+  private int term;
+  private DiskEpochs epochs;
+  private Optional<RestartTicket> ticket;
+  private long appendedBytes;
+  private long syncedBytes;
+  private long writes;
+  private long writesAsked;
+  private long writesSynced;
+  private long durableIndex;
+  private long firstCached;
+  private long cachedBytes;
+  private @Nullable Entry lastFound;
+
+  public Tail(ReplicaContext context, Folder folder, Recovery recovery) {
+    Checkpoint checkpoint = recovery.checkpoint().orElseThrow();
+    this.context = context;
+    this.folder = folder;
+    this.entries = new ArrayList<>(recovery.entries());
+    this.base = checkpoint.point();
+    this.segment = checkpoint.nextSegment();
+    this.term = recovery.term();
+    this.epochs = recovery.saved().epochs();
+    this.ticket = recovery.saved().ticket();
+    this.unsynced = context.diskBudget().newCharge();
+    this.durableIndex = last().index();
+    this.firstCached = durableIndex + 1;
+    if (!entries.isEmpty()) {
+      movePast(entries.getLast());
+    }
+  }
+
+  public EntryId last() {
+    return entries.isEmpty() ? base : entries.getLast().point();
+  }
+
+  /** Null if the log does not reach that far, or no longer reaches back that far. */
+  public @Nullable Entry entry(long index) {
+    return index <= base.index() || index > last().index()
+        ? null
+        : entries.get((int) (index - base.index() - 1));
+  }
+
+  public List<Entry> entriesAfter(long index) {
+    return entries.subList((int) (index - base.index()), entries.size());
+  }
+
+  public boolean holds(EntryId point) {
+    Entry entry = entry(point.index());
+    return point.equals(entry == null ? base : entry.point());
+  }
+
+  /** Whether the entries in this range, both ends included, are here and take at most so much. */
+  public boolean fitsIn(long from, long to, long bytes) {
+    long left = bytes;
+    for (long index = from; index <= to && left >= 0; index++) {
+      Entry entry = entry(index);
+      left = entry == null ? -1 : left - entry.length();
+    }
+    return left >= 0;
+  }
+
+  public int term() {
+    return term;
+  }
+
+  public void setTerm(int value) {
+    check(value >= term, "a term never goes back", value, term);
+    if (value > term) {
+      term = value;
+      saveTerm();
+    }
+  }
+
+  public DiskEpochs epochs() {
+    return epochs;
+  }
+
+  public void setEpochs(DiskEpochs value) {
+    if (!value.equals(epochs)) {
+      epochs = value;
+      saveTerm();
+    }
+  }
+
+  public Optional<RestartTicket> ticket() {
+    return ticket;
+  }
+
+  public void setTicket(Optional<RestartTicket> value) {
+    ticket = value;
+    saveTerm();
+  }
+
+  private void saveTerm() {
+    var saved = new Recovery.SavedTerm(term, epochs, ticket);
+    SmallFile.replace(folder, Recovery.TERM_FILE, SmallFile.encode(Recovery.TERM, saved));
+    writes++;
+  }
+
+  /** Writes a new entry, as leader. */
+  public void create(EntryId point, Commit commit, Entry.Kind kind, byte[] body) {
+    LogSettings settings = context.settings();
+    // MicroRaft forgets entries at multiples of its interval, so a checkpoint must fall on each.
+    boolean closes =
+        closeSoon
+            || at + body.length >= settings.segmentBytes()
+            || point.index() % settings.tailEntries() == 0;
+    append(
+        Entry.create(
+            context.log(), point, commit, context.loop().wallMillis(), kind, closes, body));
+  }
+
+  public void append(Entry entry) {
+    check(
+        entry.index() == last().index() + 1,
+        "entries are dense",
+        entry.index(),
+        last().index() + 1);
+    entry.segment = segment;
+    entry.at = at;
+    entries.add(entry);
+    cachedBytes += entry.length();
+    appendedBytes += entry.length();
+    unsynced.set(appendedBytes - syncedBytes);
+    folder.write(Segment.logFile(segment), at, requireNonNull(entry.frame));
+    writes++;
+    movePast(entry);
+  }
+
+  private void movePast(Entry entry) {
+    segment = entry.closes() ? entry.segment + 1 : entry.segment;
+    at = entry.closes() ? 0 : entry.at + entry.length();
+    closeSoon &= !entry.closes();
+  }
+
+  /** Makes the next entry that this replica creates the last of its segment. */
+  public void closeSoon() {
+    closeSoon = true;
+  }
+
+  public void truncateFrom(long index) {
+    Entry first = requireNonNull(entry(index));
+    for (; segment > first.segment; segment--) {
+      folder.delete(Segment.logFile(segment));
+    }
+    at = first.at;
+    folder.truncate(Segment.logFile(segment), at);
+    writes++;
+    List<Entry> cut = entriesAfter(index - 1);
+    cachedBytes -= cut.stream().filter(entry -> entry.frame != null).mapToLong(Entry::length).sum();
+    cut.clear();
+    durableIndex = Math.min(durableIndex, index - 1);
+    firstCached = Math.min(firstCached, index);
+    lastFound = null;
+    context.counters().hit("log.truncated");
+  }
+
+  /** Runs the action once everything written so far is synced: at once, if it already is. */
+  public void whenDurable(Runnable action) {
+    if (writesSynced == writes && waiters.isEmpty()) {
+      action.run();
+      return;
+    }
+    waiters.add(new Waiter(writes, action));
+    if (writesAsked < writes) {
+      long upTo = writes;
+      long bytes = appendedBytes;
+      EntryId last = last();
+      writesAsked = upTo;
+      syncsAskedAt.add(context.nanos());
+      folder.sync(() -> onSynced(upTo, bytes, last));
+    }
+  }
+
+  private void onSynced(long upTo, long bytes, EntryId last) {
+    syncedBytes = bytes;
+    unsynced.set(appendedBytes - syncedBytes);
+    writesSynced = upTo;
+    syncsAskedAt.remove();
+    if (holds(last)) {
+      durableIndex = Math.max(durableIndex, last.index());
+    }
+    while (!waiters.isEmpty() && waiters.peek().write() <= upTo) {
+      waiters.poll().action().run();
+    }
+  }
+
+  public long durableIndex() {
+    return durableIndex;
+  }
+
+  /** How long the oldest unfinished sync has taken so far. */
+  public long syncDelayNanos() {
+    return syncsAskedAt.isEmpty() ? 0 : context.nanos() - syncsAskedAt.peek();
+  }
+
+  /**
+   * Only a leader caches applied entries. On a follower nothing reads them, and each garbage
+   * collection would copy them.
+   */
+  public void setLeading(boolean value) {
+    leading = value;
+  }
+
+  public long cachedBytes() {
+    return cachedBytes;
+  }
+
+  /** The lowest segment of which this replica has never held an entry. */
+  public int firstUnwrittenSegment() {
+    return at == 0 ? segment : segment + 1;
+  }
+
+  /** The length of the segment that is being written. */
+  public int openBytes() {
+    return at;
+  }
+
+  /** The entry that holds a byte of a segment, or null if it is only on disk. */
+  public @Nullable Entry cached(int inSegment, int byteAt) {
+    if (lastFound != null
+        && lastFound.frame != null
+        && compare(lastFound, inSegment, byteAt) == 0) {
+      return lastFound;
+    }
+    for (long low = firstCached, high = last().index(); low <= high; ) {
+      Entry middle = requireNonNull(entry((low + high) >>> 1));
+      int order = compare(middle, inSegment, byteAt);
+      if (order == 0) {
+        lastFound = middle;
+        return middle;
+      }
+      low = order < 0 ? middle.index() + 1 : low;
+      high = order > 0 ? middle.index() - 1 : high;
+    }
+    return null;
+  }
+
+  private static int compare(Entry entry, int inSegment, int byteAt) {
+    if (entry.segment != inSegment) {
+      return Integer.compare(entry.segment, inSegment);
+    }
+    return entry.at > byteAt ? 1 : entry.at + entry.length() <= byteAt ? -1 : 0;
+  }
+
+  /**
+   * Gets the frames of a run of entries that starts at {@code from}: about a megabyte at most. The
+   * callback runs at once if they are in memory, and gets none if the first cannot be read.
+   */
+  public void load(long from, long to, Consumer<List<byte[]>> done) {
+    List<Entry> wanted = new ArrayList<>();
+    long end = from < firstCached ? Math.min(to, firstCached - 1) : to;
+    long most =
+        from < firstCached
+            ? Math.clamp(4L * requireNonNull(entry(from)).length(), READ_BYTES, LOAD_BYTES)
+            : LOAD_BYTES;
+    for (long index = from, bytes = 0; index <= end && bytes < most; index++) {
+      wanted.add(entry(index));
+      bytes += wanted.getLast().length();
+    }
+    if (from >= firstCached) {
+      List<byte[]> frames = new ArrayList<>(wanted.size());
+      wanted.forEach(entry -> frames.add(entry.frame));
+      done.accept(frames);
+    } else {
+      int log = context.log();
+      folder.read(
+          files ->
+              wanted.stream()
+                  .map(entry -> entry.read(log, files))
+                  .takeWhile(Optional::isPresent)
+                  .map(Optional::get)
+                  .toList(),
+          done);
+    }
+  }
+
+  /** Releases the bytes, and eventually the handles, of entries up to {@code applied}. */
+  public void release(long applied) {
+    while (cachedBytes > (leading ? context.settings().cacheBytes() : 0)
+        && firstCached <= Math.min(applied, durableIndex)) {
+      Entry entry = requireNonNull(entry(firstCached++));
+      cachedBytes -= entry.length();
+      entry.frame = null;
+    }
+    // MicroRaft keeps a tenth of an interval before its snapshot, and may ask for all since.
+    int interval = context.settings().tailEntries();
+    long surplus = Math.min(applied - interval - interval / 8 - 2, durableIndex) - base.index();
+    if (surplus > interval / 8) {
+      List<Entry> old = entries.subList(0, (int) surplus);
+      cachedBytes -=
+          old.stream().filter(entry -> entry.frame != null).mapToLong(Entry::length).sum();
+      old.forEach(entry -> entry.frame = null);
+      base = old.getLast().point();
+      firstCached = Math.max(firstCached, base.index() + 1);
+      old.clear();
+    }
+  }
+}

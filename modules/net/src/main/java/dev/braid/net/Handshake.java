@@ -1,0 +1,81 @@
+package dev.braid.net;
+
+import dev.braid.api.Address;
+import dev.braid.api.ErrorCode;
+import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Reply;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import javax.net.ssl.SSLException;
+
+/**
+ * The client side of the TLS handshake. Nothing is sent, least of all a token, until the server has
+ * proved to be a node. Otherwise the connection's listener gets the reason, as a {@link
+ * Reply.Goodbye} frame.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The dialler watches for the close.
+final class Handshake extends ChannelInboundHandlerAdapter {
+  private final Address address;
+  private final NettyConnection connection;
+  private boolean trusted;
+  private boolean failed;
+
+  Handshake(Address address, NettyConnection connection) {
+    this.address = address;
+    this.connection = connection;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof SslHandshakeCompletionEvent ended)) {
+      return;
+    } else if (!ended.isSuccess()) {
+      exceptionCaught(context, ended.cause());
+    } else if (Tls.peerName(context.channel()).filter(Identities::isNode).isPresent()) {
+      trusted = true;
+      connection.attach(context.channel());
+    } else {
+      fail(context, "its certificate is not a node's");
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (trusted) {
+      context.fireChannelRead(bytes);
+      context.pipeline().remove(this); // The node has accepted our certificate.
+    } else {
+      ReferenceCountUtil.release(bytes);
+    }
+  }
+
+  /** In TLS 1.3, the rejection of our own certificate arrives after the handshake. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    Throwable cause = thrown instanceof IOException ? thrown : thrown.getCause();
+    if (cause instanceof NotSslRecordException) {
+      fail(context, "it does not use TLS");
+    } else if (cause instanceof SSLException) {
+      String why = cause.getCause() == null ? "" : ": " + cause.getCause().getMessage();
+      fail(context, cause.getMessage() + why);
+    } else {
+      context.fireExceptionCaught(thrown);
+    }
+  }
+
+  /** Reports a retriable error, since one node's bad certificate says nothing of the others'. */
+  private void fail(ChannelHandlerContext context, String why) {
+    if (!failed) {
+      failed = true;
+      String message = Problem.TLS_FAILED + address + " failed: " + why;
+      connection.onFrame(
+          Reply.CODEC.encode(new Reply.Goodbye(new Problem(ErrorCode.UNAVAILABLE, message))));
+    }
+    context.close();
+  }
+}

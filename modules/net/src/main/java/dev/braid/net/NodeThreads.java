@@ -1,0 +1,170 @@
+package dev.braid.net;
+
+import dev.braid.api.Address;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.MemoryAccount;
+import dev.braid.protocol.port.MemoryBudget;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's threads: one loop for the broker and its peers' sockets, and a few that read and write
+ * its clients' sockets.
+ *
+ * <pre>
+ * clients ── (TlsAcceptor) ── I/O threads ══ batches ══ loop ── peers
+ * </pre>
+ */
+public final class NodeThreads implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeThreads.class);
+
+  /** After a failover, thousands of clients dial at once. The kernel may allow fewer. */
+  private static final int BACKLOG = 16_384;
+
+  private static final int ACCEPTS_PER_TURN = 128;
+
+  /** With TLS, the most connections that may be waiting to authenticate. */
+  public static final int MAX_UNAUTHENTICATED = 1_024;
+
+  private final NettyLoop loop;
+  private final Host host;
+  private final Optional<TlsAcceptor> tlsAcceptor;
+  private final List<IoThread> ioThreads = new ArrayList<>();
+
+  private NodeThreads(
+      int ioThreadCount,
+      Optional<Tls> tls,
+      MemoryBudget memory,
+      UnaryOperator<Host> ioHosts,
+      Consumer<Throwable> onFailure) {
+    tlsAcceptor = tls.map(it -> new TlsAcceptor(it, ioThreadCount));
+    loop = new NettyLoop("braid-loop", onFailure).holdingClock();
+    host = new Host(loop, new Dialer(loop, tls), new WideRandom(), memory);
+    LoopInbox inbox = loop.openInbox();
+    MemoryAccount anonymous = memory.account(MemoryBudget.ANONYMOUS);
+    for (int i = 0; i < ioThreadCount; i++) {
+      NettyLoop ioLoop =
+          new NettyLoop("braid-io-" + i, onFailure)
+              .holdingClock()
+              .pacedBy(WakeupPacer.forIoThread());
+      Host ioHost = new Host(ioLoop, new Dialer(ioLoop, tls), new WideRandom(), memory);
+      ioThreads.add(new IoThread(ioLoop, ioHosts.apply(ioHost), loop, inbox, anonymous));
+    }
+  }
+
+  /**
+   * Starts the threads, which are daemons.
+   *
+   * @param onFailure given whatever escapes a task or a listener
+   */
+  public static NodeThreads start(int ioThreads, Consumer<Throwable> onFailure) {
+    return start(ioThreads, Optional.empty(), onFailure);
+  }
+
+  /** Starts threads that accept and open only TLS connections, if {@code tls} is present. */
+  public static NodeThreads start(int ioThreads, Optional<Tls> tls, Consumer<Throwable> onFailure) {
+    MemoryBudget memory = new MemoryBudget(MemoryBudget.DEFAULT_BYTES);
+    return start(ioThreads, tls, memory, UnaryOperator.identity(), onFailure);
+  }
+
+  /** The same, with each I/O thread's host replaced by what {@code ioHosts} makes of it. */
+  public static NodeThreads start(
+      int ioThreads,
+      Optional<Tls> tls,
+      MemoryBudget memory,
+      UnaryOperator<Host> ioHosts,
+      Consumer<Throwable> onFailure) {
+    if (ioThreads < 1) {
+      throw new IllegalArgumentException("at least one I/O thread is needed, not " + ioThreads);
+    }
+    return new NodeThreads(ioThreads, tls, memory, ioHosts, onFailure);
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  /**
+   * Binds the port, creates the listener on the loop, then accepts connections. The listener learns
+   * of each connection at its first frame.
+   */
+  public void listen(Address address, Supplier<Connection.Listener> listener) throws IOException {
+    ServerChannel socket = Transport.serverSockets().newChannel();
+    socket.config().setAutoRead(false);
+    socket.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    socket.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    socket
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
+    tlsAcceptor
+        .map(it -> it.acceptThread)
+        .orElse(ioThreads.get(0).thread)
+        .register(socket)
+        .syncUninterruptibly();
+    ChannelFuture bound = socket.bind(new InetSocketAddress(address.host(), address.port()));
+    if (!bound.awaitUninterruptibly().isSuccess()) {
+      socket.close().awaitUninterruptibly();
+      throw new IOException("cannot listen on " + address + ": " + bound.cause(), bound.cause());
+    }
+    loop.execute(
+        () -> {
+          socket.pipeline().addLast(new Acceptor(listener.get()));
+          socket.config().setAutoRead(true);
+        });
+  }
+
+  @Override
+  public void close() {
+    tlsAcceptor.ifPresent(TlsAcceptor::close);
+    loop.stop();
+    ioThreads.forEach(ioThread -> Transport.stop(ioThread.thread));
+  }
+
+  private final class Acceptor extends ChannelInboundHandlerAdapter {
+    private final Connection.Listener listener;
+    private int turn;
+
+    Acceptor(Connection.Listener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Channel socket = (Channel) message;
+      socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+      KeepAlive.enable(socket);
+      socket.config().setRecvByteBufAllocator(new ReadGate(socket));
+      turn = (turn + 1) % ioThreads.size();
+      IoThread ioThread = ioThreads.get(turn);
+      Runnable adopt = () -> ioThread.adopt(socket, listener);
+      tlsAcceptor.ifPresentOrElse(it -> it.enter(socket, adopt), adopt);
+    }
+
+    /** Most likely the process is out of file descriptors, and trying again at once would spin. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOG.warn("cannot accept connections for now: {}", cause.toString());
+      var config = context.channel().config().setAutoRead(false);
+      context.executor().schedule(() -> config.setAutoRead(true), 1, TimeUnit.SECONDS);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.braid.protocol;
+
+/**
+ * Checks that are always on. A broken invariant stops the node, since continuing could spread the
+ * corruption.
+ */
+public final class Invariant {
+  private Invariant() {}
+
+  public static void check(boolean holds, String what) {
+    if (!holds) {
+      throw new AssertionError(what);
+    }
+  }
+
+  public static void check(boolean holds, String what, long actual, long expected) {
+    if (!holds) {
+      throw new AssertionError(what + ": " + actual + " against " + expected);
+    }
+  }
+}

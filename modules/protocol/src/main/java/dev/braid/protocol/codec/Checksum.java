@@ -1,0 +1,26 @@
+package dev.braid.protocol.codec;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** The CRC-32C checksums that detect corruption. */
+public final class Checksum {
+  private Checksum() {}
+
+  public static int of(byte[] bytes, int from, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, from, length);
+    return (int) crc.getValue();
+  }
+
+  /** Fills the first four bytes with the checksum of the rest. */
+  public static byte[] stamp(byte[] bytes) {
+    ByteBuffer.wrap(bytes).putInt(0, of(bytes, 4, bytes.length - 4));
+    return bytes;
+  }
+
+  /** Whether the first four bytes of the range are the checksum of the rest of it. */
+  public static boolean isStamped(byte[] bytes, int from, int length) {
+    return length >= 4 && new ByteReader(bytes, from, 4).int32() == of(bytes, from + 4, length - 4);
+  }
+}

@@ -1,0 +1,15 @@
+package dev.braid.protocol.codec;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * The byte that distinguishes a record from the others of its sealed interface. Never reuse one.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.TYPE)
+public @interface Tag {
+  int value();
+}

@@ -1,0 +1,21 @@
+package dev.braid.protocol.model;
+
+import java.util.List;
+
+/** A lane's immutable properties. */
+public record LaneInfo(
+    long id, int topic, Range range, int epoch, List<Long> parents, Origin origin) {
+  /**
+   * What a lane inherits, and needs in order to merge back.
+   *
+   * @param root the range of the starting lane that it descends from
+   * @param homeLog the log that merges the lanes of that root
+   * @param depth the splits between that root and this lane
+   * @param quietMillis how long it must be quiet before it merges
+   */
+  public record Origin(Range root, int homeLog, int depth, long quietMillis) {}
+
+  public int log() {
+    return Ids.logOf(id);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.braid.protocol.model;
+
+import dev.braid.api.Message;
+import dev.braid.api.MessageId;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.Checksum;
+import dev.braid.protocol.codec.MalformedException;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.zip.CRC32;
+
+/**
+ * A record is a message with its ID, in the one form that it keeps from producer to disk to worker.
+ *
+ * <pre>
+ * checksum:int32  producer:int64  counter:varint  key:bytes  subKey:bytes
+ * headers:varint  (name:bytes value:bytes)*  value:bytes
+ * </pre>
+ */
+public final class Records {
+  private Records() {}
+
+  /** Throws {@link IllegalArgumentException} if the message is over a limit. */
+  public static byte[] encode(MessageId id, Message message) {
+    byte[] key = message.key().getBytes(StandardCharsets.UTF_8);
+    byte[] subKey = message.subKey().getBytes(StandardCharsets.UTF_8);
+    require(Math.max(key.length, subKey.length), Limits.KEY_BYTES, "bytes in a key or sub-key");
+    require(message.headers().size(), Limits.HEADERS, "headers");
+    long size = (long) key.length + subKey.length + message.value().length;
+    ByteWriter out = new ByteWriter();
+    out.int32(0).int64(id.producer()).varint(id.counter()).bytes(key).bytes(subKey);
+    out.varint(message.headers().size());
+    for (Map.Entry<String, byte[]> header : message.headers().entrySet()) {
+      byte[] name = header.getKey().getBytes(StandardCharsets.UTF_8);
+      size += name.length + header.getValue().length;
+      out.bytes(name).bytes(header.getValue());
+    }
+    require(size, Limits.MESSAGE_BYTES, "bytes in a message");
+    return Checksum.stamp(out.bytes(message.value()).finish());
+  }
+
+  private static void require(long actual, int limit, String what) {
+    if (actual > limit) {
+      throw new IllegalArgumentException(actual + " " + what + "; the limit is " + limit);
+    }
+  }
+
+  /** Throws {@link MalformedException} unless every reader will be able to decode the record. */
+  public static void validate(byte[] record) {
+    if (record.length > Limits.RECORD_BYTES) {
+      throw new MalformedException("a record of " + record.length + " bytes is over the limit");
+    } else if (!Checksum.isStamped(record, 0, record.length)) {
+      throw new MalformedException("the record's checksum is wrong");
+    }
+    ByteReader in = atKey(record, 0, record.length);
+    in.skip(in.length(Limits.KEY_BYTES, "bytes in a key"));
+    in.skip(in.length(Limits.KEY_BYTES, "bytes in a sub-key"));
+    for (int fields = 2 * in.length(Limits.HEADERS, "headers") + 1; fields > 0; fields--) {
+      in.skip(in.length());
+    }
+    in.expectEnd();
+  }
+
+  /** The checksum that the record claims to have. */
+  public static int checksum(byte[] bytes, int from) {
+    return new ByteReader(bytes, from, 4).int32();
+  }
+
+  /**
+   * The record's CRC-32C in the high half, and the CRC-32 of the rest of the record in the low
+   * half. One CRC is not enough: it is the same for all values of one length that end in their own
+   * CRC of that polynomial.
+   */
+  public static long fingerprint(byte[] bytes, int from, int length) {
+    CRC32 crc = new CRC32();
+    crc.update(bytes, from + 4, length - 4);
+    return (long) checksum(bytes, from) << Integer.SIZE | crc.getValue();
+  }
+
+  /**
+   * Extends the digest of a producer's sequence of appends by one record. As in Raft's log
+   * matching, equal digests at one sequence number mean equal records up to it. So two processes
+   * with one producer ID, such as clones of a VM, cannot mistake each other's appends for their
+   * own.
+   */
+  public static int digest(int previous, byte[] bytes, int from, int length) {
+    long fingerprint = fingerprint(bytes, from, length);
+    return chain(previous, (int) (fingerprint >>> Integer.SIZE) + (int) fingerprint);
+  }
+
+  /** Like {@link #digest}, given the record's own digest: the one with a {@code previous} of 0. */
+  public static int chain(int previous, int digestAlone) {
+    return previous * 0x9E3779B1 + digestAlone;
+  }
+
+  public static long producer(byte[] bytes, int from) {
+    return new ByteReader(bytes, from + 4, 8).int64();
+  }
+
+  public static long position(byte[] bytes, int from, int length) {
+    ByteReader in = atKey(bytes, from, length);
+    long keyHash = hashNext(bytes, in);
+    return Position.of(keyHash, hashNext(bytes, in));
+  }
+
+  public static String key(byte[] record) {
+    return atKey(record, 0, record.length).string();
+  }
+
+  public static MessageId id(byte[] bytes, int from, int length) {
+    ByteReader in = new ByteReader(bytes, from, length);
+    in.skip(4);
+    return new MessageId(in.int64(), in.varint());
+  }
+
+  public static Message message(byte[] bytes, int from, int length) {
+    ByteReader in = atKey(bytes, from, length);
+    String key = in.string();
+    String subKey = in.string();
+    int count = in.length();
+    Map<String, byte[]> headers = count == 0 ? Map.of() : new LinkedHashMap<>();
+    for (int i = 0; i < count; i++) {
+      headers.put(in.string(), in.bytes());
+    }
+    return new Message(key, subKey, headers, in.bytes());
+  }
+
+  private static ByteReader atKey(byte[] bytes, int from, int length) {
+    ByteReader in = new ByteReader(bytes, from, length);
+    in.skip(4 + 8);
+    in.varint();
+    return in;
+  }
+
+  private static long hashNext(byte[] bytes, ByteReader in) {
+    int length = in.length();
+    return Position.hash(bytes, in.skip(length), length);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.braid.protocol.wire;
+
+import dev.braid.api.GroupSettings;
+import dev.braid.api.MessageId;
+import dev.braid.api.TopicSettings;
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.DeadLetterPolicy;
+import dev.braid.protocol.model.Range;
+import java.util.List;
+
+/** What a {@link Request.Call} asks for. A node that cannot answer names one that can. */
+public sealed interface Operation {
+  /**
+   * An operation that is not idempotent, and so needs a {@link Ticket}. Answered by {@link
+   * Result.Done}, or if it has no ticket, by {@link Result.Issued}.
+   */
+  sealed interface Command extends Operation {}
+
+  /** Changes the cluster metadata, so only the controller can execute it. */
+  sealed interface OnController extends Command {}
+
+  /** Done by the leader of the lane's log. It needs no ticket: a lane is sealed only once. */
+  sealed interface OnLane extends Operation {
+    long lane();
+  }
+
+  /** Changes one group's progress in the lane. Answered by {@link Result.Done} once committed. */
+  sealed interface OnCursor extends OnLane {
+    int group();
+  }
+
+  /** Answered by a {@link Result.TopicMap} that reflects every command answered before it. */
+  @Tag(1)
+  record FetchMap(String topic) implements Operation {}
+
+  /**
+   * Answered by {@link Result.Cluster}.
+   *
+   * @param fresh whether it must come from the controller, and not from the node's own copy
+   */
+  @Tag(2)
+  record DescribeCluster(boolean fresh) implements Operation {}
+
+  /** Answered by the {@link Result.Report} of the node that is asked. */
+  @Tag(3)
+  record Inspect() implements Operation {}
+
+  /**
+   * Tells the node that is asked that its disk is not an old copy, so its replicas need not wait.
+   */
+  @Tag(4)
+  record Vouch(String reason) implements Command {}
+
+  /**
+   * Tells the node that is asked to bootstrap a cluster of this many nodes with its first seeds.
+   */
+  @Tag(9)
+  record FoundCluster(int nodes) implements Command {}
+
+  /** Answered by {@link Result.Principal}. */
+  @Tag(50)
+  record WhoAmI() implements Operation {}
+
+  @Tag(10)
+  record CreateTopic(String topic, int lanes, TopicSettings settings) implements OnController {}
+
+  @Tag(11)
+  record AlterTopic(String topic, TopicSettings settings) implements OnController {}
+
+  @Tag(12)
+  record DeleteTopic(String topic) implements OnController {}
+
+  /** Does nothing if the group exists. */
+  @Tag(13)
+  record EnsureGroup(String topic, String group, GroupSettings settings) implements OnController {}
+
+  @Tag(14)
+  record SeekGroup(String topic, String group, long startMillis) implements OnController {}
+
+  @Tag(15)
+  record DeleteGroup(String topic, String group) implements OnController {}
+
+  /** Starts or cancels moving every replica off a node. */
+  @Tag(16)
+  record DrainNode(int node, boolean draining) implements OnController {}
+
+  /** Turns on a format version, if every node is up and knows it. */
+  @Tag(60)
+  record RaiseFormat(int format) implements OnController {}
+
+  /** Limits a group's hold on retention; {@code Long.MAX_VALUE} lifts the limit. */
+  @Tag(17)
+  record LimitGroup(String topic, String group, long maxLagMillis) implements OnController {}
+
+  /**
+   * Gives a group a dead-letter topic, which is created if need be, or changes its attempts.
+   *
+   * @param attempts as in {@link DeadLetterPolicy}
+   */
+  @Tag(19)
+  record SetDeadLetters(String topic, String group, String deadLetterTopic, int attempts)
+      implements OnController {}
+
+  /** Answered by {@link Result.Done} once the lane is sealed. */
+  @Tag(20)
+  record SplitLane(long lane, int ways) implements OnLane {}
+
+  /** Moves a lane to another log. Answered by {@link Result.Moved}. */
+  @Tag(21)
+  record MoveLane(long lane, int log) implements OnLane {}
+
+  /**
+   * Merges a lane with the {@code others}, which must be in its log and follow it in range order.
+   */
+  @Tag(22)
+  record MergeLanes(long lane, List<Long> others) implements OnLane {}
+
+  /**
+   * Reads outside any group. Answered by {@link Result.Messages}, whose page is empty at the end.
+   * For an offset beyond the end, the page says where the end is.
+   */
+  @Tag(23)
+  record ReadLane(long lane, Range range, long offset) implements OnLane {}
+
+  /** Skips a message that the group is stuck on. */
+  @Tag(30)
+  record SkipMessage(long lane, int group, MessageId id) implements OnCursor {}
+
+  /** Sends a message that the group is stuck on to its dead-letter topic, and parks its sub-key. */
+  @Tag(31)
+  record DeadLetterMessage(long lane, int group, MessageId id) implements OnCursor {}
+
+  /**
+   * Replays a parked sub-key's dead letters to the group, and then resumes its live messages.
+   *
+   * @param from the dead letters with lower numbers are discarded
+   */
+  @Tag(32)
+  record ReleaseSubKey(long lane, int group, long parked, long from) implements OnCursor {}
+}

@@ -1,0 +1,59 @@
+package dev.braid.protocol.wire;
+
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Routes;
+
+/**
+ * Why an append was not acknowledged. All but {@link InDoubt} mean that this attempt was not
+ * written.
+ */
+public sealed interface Refusal {
+  /** Try the node that the routes name. */
+  @Tag(1)
+  record NotLeader(Routes routes) implements Refusal {}
+
+  /** Leadership was lost with the append in flight. Resend it to the same lane. */
+  @Tag(2)
+  record InDoubt(Routes routes) implements Refusal {}
+
+  /**
+   * The lane is sealed, which determines the outcome of every append that the producer has sent to
+   * it.
+   *
+   * @param next appends with lower sequence numbers are saved, and the others never will be
+   * @param digest the digest of the last append saved
+   * @param forgottenBeforeMillis the lane no longer knows about appends with earlier timestamps
+   * @param successors routes that cover the lane's range
+   */
+  @Tag(3)
+  record Sealed(long next, int digest, long forgottenBeforeMillis, Routes successors)
+      implements Refusal {
+    /** The {@code next} of a lane that retention has removed. Its successors are a whole map. */
+    public static final long RETIRED = -1;
+  }
+
+  /** Backpressure: resend the append after a pause. */
+  @Tag(4)
+  record Busy(String reason) implements Refusal {}
+
+  /** An earlier append is missing. Send them all again. */
+  @Tag(5)
+  record OutOfOrder() implements Refusal {}
+
+  /** The timestamp is too far from the log's clock: too old to deduplicate by, or in the future. */
+  @Tag(6)
+  record BadStamp(long logMillis) implements Refusal {}
+
+  /** The append will never be accepted. */
+  @Tag(7)
+  record Rejected(Problem problem) implements Refusal {}
+
+  /** A named producer knew only part of the lane's range. This is the whole range. */
+  @Tag(30)
+  record WrongRange(Range range) implements Refusal {}
+
+  /** A named producer has used this number for another record, or has skipped it before. */
+  @Tag(31)
+  record Conflict(String reason) implements Refusal {}
+}

@@ -1,0 +1,59 @@
+package dev.braid.protocol.wire;
+
+import dev.braid.api.Address;
+import dev.braid.api.ErrorCode;
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Routes;
+import java.util.List;
+
+/** The answer to an {@link Operation}. */
+public sealed interface Result {
+  /** What is wrong with a result that is not the one expected. */
+  static Problem problemOf(Result result) {
+    return result instanceof Failed failed
+        ? failed.problem()
+        : new Problem(ErrorCode.MALFORMED, "an unexpected answer: " + result);
+  }
+
+  @Tag(1)
+  record Done() implements Result {}
+
+  @Tag(2)
+  record Failed(Problem problem) implements Result {
+    public static Failed of(ErrorCode code, String message) {
+      return new Failed(new Problem(code, message));
+    }
+  }
+
+  /** Ask that node instead. */
+  @Tag(3)
+  record Redirect(int node, Address address) implements Result {}
+
+  /** Routes to all of a topic's open lanes, and to every node. */
+  @Tag(4)
+  record TopicMap(long clusterId, int topic, List<String> groups, Routes routes)
+      implements Result {}
+
+  @Tag(5)
+  record Cluster(ClusterView view) implements Result {}
+
+  @Tag(6)
+  record Report(NodeReport report) implements Result {}
+
+  @Tag(7)
+  record Moved(long child) implements Result {}
+
+  @Tag(8)
+  record Messages(Page page) implements Result {}
+
+  /** The command has not been executed. Send it again, with this ticket. */
+  @Tag(9)
+  record Issued(Ticket ticket) implements Result {}
+
+  /** The caller's authenticated principal. Empty in a cluster without credentials. */
+  @Tag(30)
+  record Principal(String name) implements Result {}
+}

@@ -1,0 +1,37 @@
+package dev.braid.server;
+
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Disk;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.port.Network;
+
+/** Lets a program that embeds a node stand between the broker and its ports. */
+public interface Decorators {
+  Decorators NONE = new Decorators() {};
+
+  /** The broker's thread and clock. */
+  default Loop loop(Loop real) {
+    return real;
+  }
+
+  default Disk disk(Disk real, Loop loop) {
+    return real;
+  }
+
+  /** The connections that the node dials. */
+  default Network network(Network real, Loop loop) {
+    return real;
+  }
+
+  /** Called for the node's loop, and for each I/O thread, from which it relays. */
+  default Host host(Host real) {
+    return new Host(
+        loop(real.loop()), network(real.network(), real.loop()), real.random(), real.memory());
+  }
+
+  /** The connections that the node accepts. */
+  default Connection.Listener listener(Connection.Listener broker, Loop loop) {
+    return broker;
+  }
+}

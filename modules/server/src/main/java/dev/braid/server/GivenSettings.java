@@ -1,0 +1,149 @@
+package dev.braid.server;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.RecordComponent;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.function.Function;
+
+/** The settings that were given, as text, each with its source for the sake of error messages. */
+final class GivenSettings {
+  private static final String PREFIX = "BRAID_";
+
+  /** The other commands read this, so an operator's shell may well have it. */
+  private static final String CLIENT_TOKEN = "BRAID_TOKEN";
+
+  private record Value(String text, String source) {}
+
+  private final Map<String, Value> values = new HashMap<>();
+
+  /** Flags win over the environment, which wins over the file. */
+  GivenSettings(List<String> flags, Map<String, String> environment) {
+    addFlags(flags);
+    environment.forEach(
+        (variable, text) -> {
+          if (variable.startsWith(PREFIX)
+              && !variable.equals(CLIENT_TOKEN)
+              && !isServiceLink(variable, text)) {
+            String name = variable.substring(PREFIX.length()).replace('_', '-');
+            addLasting(name.toLowerCase(Locale.ROOT), text, variable);
+          }
+        });
+    get("config", Path::of).ifPresent(this::addFile);
+  }
+
+  /** Kubernetes describes each Service to every pod, so one named braid makes such variables. */
+  private static boolean isServiceLink(String variable, String text) {
+    return variable.matches(".*_(SERVICE_(HOST|PORT.*)|PORT_\\d+_(TCP|UDP|SCTP).*)")
+        || (variable.endsWith("_PORT") && text.matches("(tcp|udp|sctp)://.*"));
+  }
+
+  <T> Optional<T> get(String name, Function<String, T> parse) {
+    Value value = values.get(name);
+    if (value == null) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(value.text()).map(parse);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(value.source() + ": " + e.getMessage(), e);
+    }
+  }
+
+  Optional<Integer> integer(String name, int least, int most) {
+    return get(name, text -> (int) Quantity.parse(text, least, most));
+  }
+
+  /** A copy of the defaults, with each field that was given replaced. */
+  <R extends Record> R fill(Class<R> type, R defaults) {
+    RecordComponent[] fields = type.getRecordComponents();
+    Class<?>[] types = Arrays.stream(fields).map(RecordComponent::getType).toArray(Class[]::new);
+    Object[] arguments = Arrays.stream(fields).map(field -> valueFor(field, defaults)).toArray();
+    try {
+      return type.getDeclaredConstructor(types).newInstance(arguments);
+    } catch (InvocationTargetException e) {
+      throw new IllegalArgumentException(e.getTargetException().getMessage(), e);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private Object valueFor(RecordComponent field, Record defaults) {
+    Object fallback = Setting.valueOf(field, defaults);
+    Function<String, Object> parse =
+        switch (fallback) {
+          case Boolean _ -> GivenSettings::truth;
+          case Integer _ -> text -> (int) Quantity.parse(text, 1, Integer.MAX_VALUE);
+          case Long _ -> text -> Quantity.parse(text, 1, Long.MAX_VALUE);
+          default -> throw new IllegalStateException("no way to read " + field);
+        };
+    return get(Setting.nameOf(field), parse).orElse(fallback);
+  }
+
+  static boolean truth(String text) {
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new IllegalArgumentException("'" + text + "' is neither true nor false");
+    }
+    return text.equals("true");
+  }
+
+  private void addFlags(List<String> flags) {
+    for (Iterator<String> words = flags.iterator(); words.hasNext(); ) {
+      String[] parts = words.next().replaceFirst("^--insecure$", "$0=true").split("=", 2);
+      String flag = parts[0];
+      String name = flag.startsWith("--") ? flag.substring(2) : "";
+      requireKnown(name, flag);
+      if (parts.length == 1 && !words.hasNext()) {
+        throw new IllegalArgumentException(flag + " needs a value");
+      } else if (values.containsKey(name)) {
+        throw new IllegalArgumentException(flag + " is given twice");
+      }
+      add(name, parts.length == 2 ? parts[1] : words.next(), flag);
+    }
+  }
+
+  private void addFile(Path file) {
+    Properties lines = new Properties();
+    try (Reader reader = Files.newBufferedReader(file)) {
+      lines.load(reader);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
+    }
+    for (String name : lines.stringPropertyNames()) {
+      addLasting(name, lines.getProperty(name), "'" + name + "' in " + file);
+    }
+  }
+
+  /** From a source that will still be there at the next start, perhaps on a wiped disk. */
+  private void addLasting(String name, String text, String source) {
+    requireKnown(name, source);
+    if (name.equals("format")) {
+      throw new IllegalArgumentException(
+          source + ": format is for one start only, so it must be given as --format");
+    }
+    add(name, text, source);
+  }
+
+  private void add(String name, String text, String source) {
+    if (text.isBlank()) {
+      throw new IllegalArgumentException(source + " needs a value");
+    }
+    values.putIfAbsent(name, new Value(text.strip(), source));
+  }
+
+  private static void requireKnown(String name, String source) {
+    if (Setting.ALL.stream().noneMatch(setting -> setting.name().equals(name))) {
+      throw new IllegalArgumentException(source + " is not a setting; see 'braid server --help'");
+    }
+  }
+}

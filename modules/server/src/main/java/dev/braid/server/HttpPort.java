@@ -1,0 +1,113 @@
+package dev.braid.server;
+
+import dev.braid.api.Address;
+import dev.braid.api.Braid;
+import dev.braid.broker.access.Action;
+import dev.braid.broker.access.Rules;
+import dev.braid.broker.node.Broker;
+import dev.braid.client.ClusterAdmin;
+import dev.braid.console.Console;
+import dev.braid.console.Node;
+import dev.braid.console.http.WebServer;
+import dev.braid.console.metrics.NodeSample;
+import dev.braid.protocol.port.Loop;
+import dev.braid.server.security.Security;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects the console to a broker. The broker never waits for the console, and runs without it.
+ */
+final class HttpPort implements Node, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpPort.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ServerSettings settings;
+  private final Security security;
+  private final Broker broker;
+  private final Loop loop;
+  private @Nullable WebServer console;
+  private @Nullable Braid client;
+  private boolean closed;
+
+  HttpPort(ServerSettings settings, Security security, Broker broker, Loop loop) {
+    this.settings = settings;
+    this.security = security;
+    this.broker = broker;
+    this.loop = loop;
+  }
+
+  void openSoon() {
+    settings
+        .http()
+        .ifPresent(
+            address -> Thread.ofPlatform().name("braid-http-start").start(() -> open(address)));
+  }
+
+  private synchronized void open(Address address) {
+    try {
+      if (!closed) {
+        console = WebServer.start(address, security.tls(), new Console(this));
+        LOG.info("the console and metrics are at {}", settings.consoleUrl().orElseThrow());
+      }
+    } catch (IOException e) {
+      LOG.error("no console, metrics or probes: cannot listen at {}: {}", address, e.getMessage());
+    }
+  }
+
+  @Override
+  public Admission mayObserve(Caller caller) {
+    return judge(caller, Action.OBSERVE, Rules.ALL);
+  }
+
+  @Override
+  public Admission mayRead(Caller caller, String topic) {
+    return judge(caller, Action.CONSUME, topic);
+  }
+
+  private Admission judge(Caller caller, Action action, String topic) {
+    return switch (security.judge(caller.session(), caller.authorization(), action, topic)) {
+      case ALLOWED -> Admission.ALLOWED;
+      case UNKNOWN -> Admission.UNKNOWN;
+      case FORBIDDEN -> Admission.FORBIDDEN;
+    };
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isReady() {
+    return CompletableFuture.supplyAsync(broker::isReady, loop);
+  }
+
+  @Override
+  public CompletableFuture<NodeSample> vitals() {
+    return CompletableFuture.supplyAsync(
+        () -> new NodeSample(broker.isReady(), broker.view(), broker.report()), loop);
+  }
+
+  @Override
+  public synchronized ClusterAdmin admin() {
+    if (client == null) {
+      List<Address> self = List.of(settings.broker().self().address());
+      Braid.Builder builder = Braid.builder().seeds(self).timeout(CALL_TIMEOUT);
+      settings.security().credentials().ifPresent(builder::credentials);
+      client = builder.build();
+    }
+    return ClusterAdmin.of(client);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (console != null) {
+      console.close();
+    }
+    if (client != null) {
+      client.close();
+    }
+  }
+}

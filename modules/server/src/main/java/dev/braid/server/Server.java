@@ -1,0 +1,160 @@
+package dev.braid.server;
+
+import dev.braid.broker.UnsupportedClusterException;
+import dev.braid.broker.WrongFolderException;
+import dev.braid.broker.access.Rules;
+import dev.braid.broker.node.Broker;
+import dev.braid.net.NodeThreads;
+import dev.braid.protocol.codec.UnknownFormatException;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.port.MemoryBudget;
+import dev.braid.server.disk.FileDisk;
+import dev.braid.server.memory.Heap;
+import dev.braid.server.security.Security;
+import dev.braid.server.warmup.NodeWarmUp;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A broker on real sockets and a real disk. A broken invariant or a failed disk halts the whole
+ * process at once, since whatever the node did next could spread the harm.
+ */
+public final class Server implements AutoCloseable {
+  /** How the line ends that a node logs when it begins to serve. */
+  public static final String READY = "is ready";
+
+  static final int CANNOT_START_STATUS = 2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final int FAILED_STATUS = 70;
+  private static final long READY_POLL_NANOS = 10 * Clock.MILLISECOND;
+  private static final long HAND_OVER_SECONDS = 10;
+  private static final long WORKING_BYTES = 8 << 20;
+
+  private final NodeInfo self;
+  private final Security security;
+  private final NodeThreads threads;
+  private final FileDisk disk;
+  private final Loop loop;
+  private Broker broker;
+  private volatile HttpPort http;
+  private GatewayPorts gatewayPorts;
+
+  @SuppressWarnings("NullAway.Init") // startBroker sets the rest, before start returns.
+  private Server(NodeInfo self, Security security, NodeThreads threads, FileDisk disk) {
+    this.self = self;
+    this.security = security;
+    this.threads = threads;
+    this.disk = disk;
+    this.loop = threads.host().loop();
+  }
+
+  /** Returns once the node listens, or throws if its folder or its port is unavailable. */
+  public static Server start(ServerSettings settings, Decorators decorators) throws IOException {
+    Security security = new Security(settings.security(), settings.broker().self().id());
+    MemoryBudget memory = new MemoryBudget(settings.memoryBudgetBytes());
+    NodeThreads threads =
+        NodeThreads.start(
+            settings.ioThreads(), security.tls(), memory, decorators::host, Server::halt);
+    FileDisk disk = null;
+    GatewayPorts gatewayPorts = null;
+    try {
+      disk = FileDisk.open(settings.data(), threads.host().loop(), Server::halt);
+      Server server = new Server(settings.broker().self(), security, threads, disk);
+      gatewayPorts = GatewayPorts.open(settings, security);
+      server.gatewayPorts = gatewayPorts;
+      threads.listen(settings.listen(), () -> server.startBroker(settings, decorators));
+      return server;
+    } catch (IOException | RuntimeException e) {
+      if (gatewayPorts != null) {
+        gatewayPorts.close();
+      }
+      if (disk != null) {
+        disk.close();
+      }
+      threads.close();
+      throw e;
+    }
+  }
+
+  /** Transfers its leaderships to other nodes, within a time limit, and then stops. */
+  @Override
+  public void close() throws IOException {
+    gatewayPorts.close();
+    CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
+    loop.execute(() -> broker.stop(() -> handedOver.complete(true)));
+    if (!handedOver.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join()) {
+      LOG.warn("node {} could not hand over its logs in time", self.id());
+    }
+    try (threads;
+        security) {
+      http.close();
+      disk.close();
+    }
+    LOG.info("node {} has stopped", self.id());
+  }
+
+  private Connection.Listener startBroker(ServerSettings settings, Decorators decorators) {
+    LOG.info(
+        "node {} is starting: address={} zone={} machine={} data={}",
+        self.id(),
+        self.address(),
+        self.zone(),
+        self.machine(),
+        settings.data().toAbsolutePath());
+    Host host = decorators.host(threads.host());
+    broker = new Broker(host, decorators.disk(disk, loop), settings.broker());
+    security.rules().ifPresent(this::enforce);
+    security.watch(rules -> loop.execute(() -> enforce(rules)));
+    boolean founding = settings.broker().formatNodes() > 0;
+    broker.setWarmingUp(!founding);
+    broker.start();
+    http = new HttpPort(settings, security, broker, loop);
+    http.openSoon();
+    awaitReady(founding);
+    awaitWork();
+    return decorators.listener(broker, loop);
+  }
+
+  private void enforce(Rules rules) {
+    broker.enforce(rules, security.connections());
+  }
+
+  private void awaitReady(boolean founding) {
+    if (broker.isReady()) {
+      LOG.info("node {} {}", self.id(), READY);
+      NodeWarmUp.start(founding, () -> loop.execute(() -> broker.setWarmingUp(false)));
+    } else {
+      loop.schedule(READY_POLL_NANOS, () -> awaitReady(founding));
+    }
+  }
+
+  private void awaitWork() {
+    if (disk.writtenBytes() > WORKING_BYTES) {
+      Heap.touchInBackground();
+    } else {
+      loop.schedule(Clock.SECOND, this::awaitWork);
+    }
+  }
+
+  static void halt(Throwable failure) {
+    if (failure instanceof WrongFolderException
+        || failure instanceof UnsupportedClusterException
+        || failure instanceof UnknownFormatException) {
+      System.err.println("braid: " + failure.getMessage());
+      Runtime.getRuntime().halt(CANNOT_START_STATUS);
+    }
+    try {
+      LOG.error("stopping at once: {}", failure.toString(), failure);
+    } finally {
+      Runtime.getRuntime().halt(FAILED_STATUS);
+    }
+  }
+}

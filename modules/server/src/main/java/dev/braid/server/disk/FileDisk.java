@@ -1,0 +1,192 @@
+package dev.braid.server.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.braid.protocol.port.Disk;
+import dev.braid.protocol.port.Folder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** A data folder on a real file system: a thread for each queue of changes, and a few for reads. */
+public final class FileDisk implements Disk, AutoCloseable {
+  private static final int READER_THREADS = 6;
+
+  /**
+   * Every reader has only a few reads under way, so more than this is a bug, and stops the node.
+   */
+  private static final int WAITING_READS = 65_536;
+
+  private static final long FREE_SPACE_MILLIS = 250;
+
+  final OpenFiles openFiles = new OpenFiles();
+
+  final LongAdder writtenBytes = new LongAdder();
+  private final Path root;
+  private final FileChannel lock;
+  private final Executor loop;
+  private final Consumer<Throwable> onFailure;
+  private final Map<String, FolderLife> lives = new ConcurrentHashMap<>();
+  private final Set<FolderQueue> queues = ConcurrentHashMap.newKeySet();
+  private final ExecutorService readers =
+      new ThreadPoolExecutor(
+          READER_THREADS,
+          READER_THREADS,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(WAITING_READS),
+          Thread.ofPlatform().name("braid-read-", 0).daemon().factory());
+  private final ScheduledExecutorService gauge =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("braid-free-space").daemon().factory());
+
+  /** The free space when it was last measured, plus all that had been written by then. */
+  private volatile long capacityBytes;
+
+  private volatile boolean closed;
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private FileDisk(Path root, FileChannel lock, Executor loop, Consumer<Throwable> onFailure) {
+    this.root = root;
+    this.lock = lock;
+    this.loop = loop;
+    this.onFailure = onFailure;
+    measure();
+    gauge.scheduleWithFixedDelay(this::measure, 0, FREE_SPACE_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Creates the folder if need be, and locks it against every other node.
+   *
+   * @param onFailure must stop the node; the queue that failed does nothing more
+   */
+  public static FileDisk open(Path folder, Executor loop, Consumer<Throwable> onFailure)
+      throws IOException {
+    Path root = folder.toAbsolutePath().normalize();
+    Folders.createDurably(root);
+    FileChannel lock = FileChannel.open(root.resolve(".lock"), CREATE, WRITE);
+    if (!tryLock(lock)) {
+      lock.close();
+      throw new IOException("another node is using " + root);
+    }
+    FolderLife.finishRemovals(root);
+    Folders.sync(root); // A killed process may have left a folder that is only in the cache.
+    return new FileDisk(root, lock, loop, onFailure);
+  }
+
+  private static boolean tryLock(FileChannel lock) throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException inThisProcess) {
+      return false;
+    }
+  }
+
+  /** The folders that a node has made in this data folder, which need not exist. */
+  public static List<String> foldersIn(Path root) {
+    try {
+      return Folders.names(root).stream()
+          .filter(name -> !name.startsWith(".") && !name.equals("lost+found"))
+          .filter(name -> Files.isDirectory(root.resolve(name)))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public List<String> folders() {
+    return foldersIn(root);
+  }
+
+  @Override
+  public Folder open(String folder) {
+    FolderLife life =
+        lives.compute(
+            folder,
+            (_, old) ->
+                old == null || old.isDoomed() ? new FolderLife(root.resolve(folder), old) : old);
+    FolderQueue queue = new FolderQueue(this, life);
+    queues.add(queue);
+    queue.start();
+    return queue;
+  }
+
+  @Override
+  public long freeBytes() {
+    return Math.max(0, capacityBytes - writtenBytes.sum());
+  }
+
+  /** Since it was opened. */
+  public long writtenBytes() {
+    return writtenBytes.sum();
+  }
+
+  /** Finishes what is queued, calls nobody back, and unlocks the folder. */
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    gauge.shutdown();
+    readers.shutdown();
+    List<FolderQueue> ending = List.copyOf(queues);
+    ending.forEach(queue -> queue.close(false));
+    if (!ending.stream().allMatch(FolderQueue::awaitEnd)) {
+      throw new IOException("writes to " + root + " are stuck, so it stays locked");
+    }
+    openFiles.forget(root);
+    lock.close();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void offLoop(Runnable task) {
+    if (!closed) {
+      readers.execute(
+          () -> {
+            try {
+              task.run();
+            } catch (Throwable failure) {
+              fail(failure);
+            }
+          });
+    }
+  }
+
+  void onLoop(Runnable task) {
+    if (!closed) {
+      loop.execute(task);
+    }
+  }
+
+  void fail(Throwable failure) {
+    onFailure.accept(failure);
+  }
+
+  void ended(FolderQueue queue) {
+    queues.remove(queue);
+    lives.values().removeIf(FolderLife::isGone);
+  }
+
+  private void measure() {
+    capacityBytes = writtenBytes.sum() + root.toFile().getUsableSpace();
+  }
+}

@@ -1,0 +1,213 @@
+package dev.braid.server.local;
+
+import dev.braid.api.Address;
+import dev.braid.server.Server;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node of a local cluster. All that is known of it is in its folder, so that another process
+ * can find it again: {@code node.conf}, {@code node.log}, {@code pid} and {@code data/}.
+ */
+public final class LocalNode {
+  private static final Duration STOP_WAIT = Duration.ofSeconds(25);
+  private static final Duration POLL = Duration.ofMillis(10);
+  private static final int LOG_LINES_IN_ERRORS = 20;
+
+  private final int id;
+  private final Path folder;
+  private final Address address;
+  private final Launch launch;
+  private volatile @Nullable ProcessHandle process;
+  private volatile long logBytesAtStart;
+
+  LocalNode(int id, Path folder, Address address, Launch launch) {
+    this.id = id;
+    this.folder = folder;
+    this.address = address;
+    this.launch = launch;
+    this.process = findProcess().orElse(null);
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  public Path data() {
+    return folder.resolve("data");
+  }
+
+  /** Its standard output and error, over all of its starts. */
+  public Path log() {
+    return folder.resolve("node.log");
+  }
+
+  /** Its process, if that is running. */
+  public Optional<ProcessHandle> process() {
+    return Optional.ofNullable(process).filter(LocalNode::isRunning);
+  }
+
+  /** Starts the process, with any further flags, and does not wait for it. */
+  public synchronized void start(String... flags) {
+    if (process().isPresent()) {
+      throw new IllegalStateException("node " + id + " is running already");
+    }
+    List<String> command = launch.command(id);
+    command.addAll(List.of(configFlag(), "--data=" + data()));
+    command.addAll(List.of(flags));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log().toFile()));
+    Map<String, String> environment = builder.environment();
+    environment.keySet().removeIf(name -> name.startsWith("BRAID_") || name.equals("LC_ALL"));
+    environment.put("LC_MESSAGES", "C");
+    environment.put("CLASSPATH", launch.classpath());
+    try {
+      logBytesAtStart = log().toFile().length();
+      process = builder.start().toHandle();
+      Files.writeString(folder.resolve("pid"), process.pid() + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Waits until it serves. If it dies or is late, the exception holds the end of its log. */
+  public void awaitReady(Duration limit) {
+    long deadline = System.nanoTime() + limit.toNanos();
+    while (!logSinceStart().contains("node " + id + " " + Server.READY)) {
+      boolean ended = process().isEmpty();
+      if (ended || System.nanoTime() - deadline > 0) {
+        List<String> lines = logSinceStart().lines().toList();
+        int from = Math.max(0, lines.size() - LOG_LINES_IN_ERRORS);
+        throw new IllegalStateException(
+            "node %d %s. The end of %s:%n%s"
+                .formatted(
+                    id,
+                    ended ? "has ended" : "is not ready in time",
+                    log(),
+                    String.join("\n", lines.subList(from, lines.size()))));
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  /** SIGKILL. Returns once the process has gone. */
+  public void kill() {
+    process().ifPresent(ProcessHandle::destroyForcibly);
+    if (!awaitEnd()) {
+      throw new IllegalStateException("node " + id + " will not die");
+    }
+  }
+
+  /** SIGTERM, and SIGKILL if that takes too long. Returns once the process has gone. */
+  public void stop() {
+    process().ifPresent(ProcessHandle::destroy);
+    if (!awaitEnd()) {
+      kill();
+    }
+  }
+
+  /** SIGSTOP. */
+  public void pause() {
+    signal("STOP");
+  }
+
+  /** SIGCONT. */
+  public void resume() {
+    signal("CONT");
+  }
+
+  /** Kills it, and deletes its data. */
+  public void wipe() {
+    kill();
+    deleteTree(data());
+  }
+
+  static void deleteTree(Path root) {
+    if (!Files.exists(root)) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean awaitEnd() {
+    long deadline = System.nanoTime() + STOP_WAIT.toNanos();
+    while (process().isPresent() && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    return process().isEmpty();
+  }
+
+  /** An orphan that has ended still counts as alive until it is reaped, which may be never. */
+  private static boolean isRunning(ProcessHandle process) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid(), "status"));
+      return process.isAlive()
+          && !(status.contains("(zombie)") && status.contains("Threads:\t1\n"));
+    } catch (IOException goneOrNotLinux) {
+      return process.isAlive();
+    }
+  }
+
+  private void signal(String name) {
+    long pid =
+        process().orElseThrow(() -> new IllegalStateException("node " + id + " is down")).pid();
+    try {
+      Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start();
+      if (kill.onExit().join().exitValue() != 0) {
+        throw new IOException("could not send SIG" + name + " to node " + id);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String logSinceStart() {
+    try (InputStream log = Files.newInputStream(log())) {
+      log.skipNBytes(logBytesAtStart);
+      return new String(log.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String configFlag() {
+    return "--config=" + folder.resolve(LocalCluster.CONFIG);
+  }
+
+  /** Process IDs are reused, so the process must also have been started with this node's file. */
+  private Optional<ProcessHandle> findProcess() {
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(folder.resolve("pid")).strip()))
+          .filter(found -> found.info().commandLine().orElse("").contains(configFlag()));
+    } catch (IOException | NumberFormatException neverStarted) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.braid.server.memory;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.FileDescriptor;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Advice to Linux for which Java has no call. Elsewhere, or if it is refused, nothing happens. */
+public final class Kernel {
+  private static final int READ_ONLY = 0;
+  private static final int FADVISE_RANDOM = 1;
+  private static final int FADVISE_DONT_NEED = 4;
+  private static final int MADVISE_POPULATE_WRITE = 23;
+
+  private static final @Nullable MethodHandle OPEN = bind("open", ADDRESS, JAVA_INT);
+  private static final @Nullable MethodHandle CLOSE = bind("close", JAVA_INT);
+  private static final @Nullable MethodHandle FADVISE =
+      bind("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final @Nullable MethodHandle MADVISE =
+      bind("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
+
+  private Kernel() {}
+
+  /** Drops a part of a file from the page cache, so that the next writes reuse its pages. */
+  public static void evict(Path file, long from, long to) {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = call(OPEN, arena.allocateFrom(file.toString()), READ_ONLY);
+      if (descriptor >= 0) {
+        call(FADVISE, descriptor, from, to - from, FADVISE_DONT_NEED);
+        call(CLOSE, descriptor);
+      }
+    }
+  }
+
+  /**
+   * Has a file read only what is asked for. The kernel would fetch megabytes more, which may be
+   * another replica's to read, and a sync would wait behind them. It needs {@code sun.nio.ch} open.
+   */
+  public static void stopReadingAhead(FileChannel file) {
+    try {
+      Field field = file.getClass().getDeclaredField("fd");
+      Method number = Class.forName("sun.nio.ch.IOUtil").getMethod("fdVal", FileDescriptor.class);
+      if (field.trySetAccessible()) {
+        call(FADVISE, number.invoke(null, field.get(file)), 0L, 0L, FADVISE_RANDOM);
+      }
+    } catch (ReflectiveOperationException anotherJdk) {
+      // The advice is optional.
+    }
+  }
+
+  /** Each call is linked when it is first made, which would otherwise be in a sale. */
+  public static void rehearse() {
+    evict(Path.of("/dev/null"), 0, 1);
+  }
+
+  /** Gives pages to addresses of this process that have none yet. It changes no byte. */
+  static void populate(long address, long bytes) {
+    call(MADVISE, address, bytes, MADVISE_POPULATE_WRITE);
+  }
+
+  @SuppressWarnings("restricted")
+  private static @Nullable MethodHandle bind(String name, MemoryLayout... parameters) {
+    if (!System.getProperty("os.name").equals("Linux")) {
+      return null;
+    }
+    Linker linker = Linker.nativeLinker();
+    return linker
+        .defaultLookup()
+        .find(name)
+        .map(it -> linker.downcallHandle(it, FunctionDescriptor.of(JAVA_INT, parameters)))
+        .orElse(null);
+  }
+
+  private static int call(@Nullable MethodHandle function, Object... arguments) {
+    try {
+      return function == null ? -1 : (int) function.invokeWithArguments(arguments);
+    } catch (Throwable impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}

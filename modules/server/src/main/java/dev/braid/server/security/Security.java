@@ -1,0 +1,210 @@
+package dev.braid.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.braid.broker.access.Action;
+import dev.braid.broker.access.Rules;
+import dev.braid.net.CredentialWatcher;
+import dev.braid.net.NodeThreads;
+import dev.braid.net.Tls;
+import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.port.MemoryBudget;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node's TLS, and its rules as they are now. Any thread may use it. */
+public final class Security implements AutoCloseable {
+  public enum Verdict {
+    ALLOWED,
+    /** The caller has not authenticated. */
+    UNKNOWN,
+    FORBIDDEN
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Security.class);
+  private static final Duration REREAD = Duration.ofSeconds(1);
+
+  /** For the disk, peers and the HTTP port. */
+  private static final int RESERVED_FILES = 2_560;
+
+  private static final int MOST_CONNECTIONS = 32_768;
+  private static final int FEWEST_CONNECTIONS = 256;
+
+  private final SecuritySettings settings;
+  private final Optional<Tls> tls;
+  private final Optional<CredentialWatcher> credentialWatcher;
+  private volatile @Nullable Rules rules;
+  private volatile boolean closed;
+  private @Nullable List<String> lines;
+
+  /** Throws {@link IllegalArgumentException} if the credentials or the rules are invalid. */
+  public Security(SecuritySettings settings, int node) {
+    this.settings = settings;
+    this.tls = settings.credentials().map(Tls::read);
+    tls.ifPresent(it -> requireOwn(it.certificate(), node));
+    settings.access().ifPresent(this::read);
+    this.credentialWatcher =
+        settings.credentials().map(it -> new CredentialWatcher(it, () -> reloadTls(node)));
+    if (settings.insecure()) {
+      LOG.warn("node {} is insecure: whoever can reach it can do anything", node);
+    }
+  }
+
+  private void reloadTls(int node) {
+    requireOwn(tls.orElseThrow().certificate(), node);
+    tls.orElseThrow().reload();
+  }
+
+  private static void requireOwn(X509Certificate certificate, int node) {
+    String name = Tls.nameIn(certificate).orElse("nobody");
+    if (!name.equals(Identities.ofNode(node))) {
+      throw new IllegalArgumentException(
+          "the certificate's common name is " + name + ", and must be " + Identities.ofNode(node));
+    }
+    try {
+      certificate.checkValidity();
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException("the certificate is out of date: " + e.getMessage(), e);
+    }
+  }
+
+  public Optional<Tls> tls() {
+    return tls;
+  }
+
+  /** Empty if the node has no credentials. */
+  public Optional<Rules> rules() {
+    return Optional.ofNullable(rules);
+  }
+
+  /** How many connections clients may have. */
+  public int connections() {
+    return settings.maxConnections().orElseGet(Security::connectionsThatFit);
+  }
+
+  /** Calls back, from a thread of its own, whenever the file of rules has changed. */
+  public void watch(Consumer<Rules> onChange) {
+    settings
+        .access()
+        .ifPresent(
+            file ->
+                Thread.ofPlatform()
+                    .name("braid-access")
+                    .daemon()
+                    .start(() -> watch(file, onChange)));
+  }
+
+  private void watch(Path file, Consumer<Rules> onChange) {
+    String complaint = "";
+    while (!closed) {
+      try {
+        if (read(file)) {
+          onChange.accept(rules);
+          LOG.info("AUDIT: the rules in {} have changed, and now apply", file);
+        }
+        complaint = "";
+      } catch (IllegalArgumentException e) {
+        if (!complaint.equals(e.getMessage())) {
+          LOG.error("keeping the earlier rules: {}", e.getMessage());
+        }
+        complaint = String.valueOf(e.getMessage());
+      }
+      LockSupport.parkNanos(REREAD.toNanos());
+    }
+  }
+
+  /** Rereads the rules, and returns whether they have changed. */
+  private boolean read(Path file) {
+    try {
+      List<String> now = Files.readAllLines(file);
+      if (now.equals(lines)) {
+        return false;
+      }
+      rules = Rules.parse(now);
+      lines = now;
+      return true;
+    } catch (IOException e) {
+      throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static int connectionsThatFit() {
+    long files =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Long.MAX_VALUE;
+    return Math.clamp(
+        files - NodeThreads.MAX_UNAUTHENTICATED - RESERVED_FILES,
+        FEWEST_CONNECTIONS,
+        MOST_CONNECTIONS);
+  }
+
+  /** Whom a gateway may act for. Empty unless a rule names the principal. */
+  public Optional<String> principal(Optional<String> certifiedName, String token) {
+    Rules now = rules;
+    return now == null
+        ? Optional.of(MemoryBudget.ANONYMOUS)
+        : now.principal(certifiedName, token).filter(now::knows);
+  }
+
+  /**
+   * Authorizes an HTTP request.
+   *
+   * @param session null without TLS
+   * @param authorization null, or a header with a token: as a bearer's, or as anyone's password
+   */
+  public Verdict judge(
+      @Nullable SSLSession session, @Nullable String authorization, Action action, String topic) {
+    Rules now = rules;
+    if (now == null) {
+      return Verdict.ALLOWED;
+    }
+    return now.principal(
+            Optional.ofNullable(session).flatMap(Tls::peerName),
+            authorization == null ? "" : tokenIn(authorization))
+        .map(it -> now.allows(it, action, topic) ? Verdict.ALLOWED : Verdict.FORBIDDEN)
+        .orElse(Verdict.UNKNOWN);
+  }
+
+  /** Empty if the header holds none. */
+  static String tokenIn(String authorization) {
+    String[] words = authorization.strip().split(" +", 2);
+    try {
+      return switch (words.length == 2 ? words[0].toLowerCase(Locale.ROOT) : "") {
+        case "bearer" -> words[1];
+        case "basic" -> passwordIn(new String(Base64.getDecoder().decode(words[1]), UTF_8));
+        default -> "";
+      };
+    } catch (IllegalArgumentException notBase64) {
+      return "";
+    }
+  }
+
+  private static String passwordIn(String userAndPassword) {
+    return userAndPassword.substring(userAndPassword.indexOf(':') + 1);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    credentialWatcher.ifPresent(CredentialWatcher::close);
+  }
+}

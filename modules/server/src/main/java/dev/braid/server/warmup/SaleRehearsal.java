@@ -1,0 +1,247 @@
+package dev.braid.server.warmup;
+
+import dev.braid.api.Address;
+import dev.braid.api.GroupSettings;
+import dev.braid.api.Message;
+import dev.braid.api.MessageId;
+import dev.braid.api.TopicSettings;
+import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.Tuning;
+import dev.braid.broker.node.Broker;
+import dev.braid.client.core.Bootstrap;
+import dev.braid.client.core.Call;
+import dev.braid.client.core.producer.ProducerCore;
+import dev.braid.client.core.producer.Send;
+import dev.braid.client.core.worker.HandlerCall;
+import dev.braid.client.core.worker.HandlerLimits;
+import dev.braid.client.core.worker.WorkerCore;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Refusal;
+import dev.braid.protocol.wire.Reply;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Runs a small split, merge, move, backlog and leadership transfer, on three brokers in memory. A
+ * node's first real split comes at its busiest moment, and loading and linking that code then would
+ * stall its loop for 100 ms. The JDK's AOT cache does this less well: see {@code
+ * journal/aot-cache.md}.
+ */
+final class SaleRehearsal {
+  /** Reflection writes code for a record once it has been used about half this often. */
+  private static final int CROWD = 256;
+
+  private static final String TOPIC = "rehearsal";
+  private static final int NODES = 3;
+  private static final int WORKERS = 3;
+  private static final long COST_NANOS = 5 * Clock.MILLISECOND;
+  private static final long TIMEOUT_NANOS = 10 * Clock.SECOND;
+  private static final LogSettings LOG_SETTINGS =
+      new LogSettings(8 << 10, 1_024, 2 << 10, 100 << 20, 4 << 20, false);
+  private static final Tuning TUNING =
+      new Tuning(1, 10_000_000, 80_000, 40 << 20, 500, 120_000, 30_000, 0);
+
+  private final VirtualLoop loop = new VirtualLoop();
+  private final MemoryNetwork network = new MemoryNetwork(loop);
+  private final List<Broker> brokers = new ArrayList<>();
+  private final Host clients = new Host(loop, network, new Random(0));
+  private final Bootstrap bootstrap;
+  private final Runnable betweenSteps;
+  private long sent;
+  private long handled;
+  private long workers;
+
+  SaleRehearsal(Runnable betweenSteps) {
+    this.betweenSteps = betweenSteps;
+    List<Address> seeds =
+        IntStream.rangeClosed(1, NODES).mapToObj(id -> new Address("node-" + id, 1)).toList();
+    bootstrap = new Bootstrap(seeds, "");
+    for (Address address : seeds) {
+      NodeInfo self = new NodeInfo(brokers.size() + 1, address, "", address.host());
+      brokers.add(
+          new Broker(
+              new Host(loop, network, new Random(self.id())),
+              new MemoryDisk(loop),
+              new BrokerSettings(self, seeds, NODES, LOG_SETTINGS, TUNING)));
+      network.listen(address, brokers.getLast());
+      brokers.getLast().start();
+    }
+  }
+
+  static void runQuietly(Runnable betweenSteps) {
+    betweenSteps.run();
+    encodeManyRedirects();
+    withoutLogging(() -> new SaleRehearsal(betweenSteps).play());
+  }
+
+  /** The small sale has one producer to tell of its split, and a real one has thousands. */
+  private static void encodeManyRedirects() {
+    Routes routes =
+        new Routes(
+            List.of(new Routes.ToLane(2, 1, Range.ALL)),
+            List.of(new Routes.ToLog(1, 1, 1, List.of(1))),
+            List.of(new Routes.ToNode(1, new Address("node", 1))));
+    for (int i = 0; i < CROWD; i++) {
+      Reply.CODEC.decode(
+          Reply.CODEC.encode(new Reply.Refused(1, i, 0, new Refusal.Sealed(0, 0, 0, routes))));
+    }
+  }
+
+  /** The log is on standard error, and must not tell of nodes and splits that are not real. */
+  private static void withoutLogging(Runnable play) {
+    Thread thread = Thread.currentThread();
+    PrintStream real = System.err;
+    OutputStream filter =
+        new OutputStream() {
+          @Override
+          public void write(int value) {
+            write(new byte[] {(byte) value}, 0, 1);
+          }
+
+          @Override
+          public void write(byte[] bytes, int from, int length) {
+            if (!Thread.currentThread().equals(thread)) {
+              real.write(bytes, from, length);
+            }
+          }
+        };
+    System.setErr(new PrintStream(filter, true, real.charset()));
+    try {
+      play.run();
+    } finally {
+      System.setErr(real);
+    }
+  }
+
+  /** Returns the cluster as the rehearsal leaves it. */
+  ClusterView play() {
+    Call.start(
+        clients,
+        bootstrap,
+        new Operation.CreateTopic(TOPIC, 1, TopicSettings.DEFAULT),
+        TIMEOUT_NANOS,
+        created -> {});
+    runUntil(() -> brokers.getFirst().view().topic(TOPIC).isPresent());
+    startWorkers("prompt");
+    ProducerCore producer = new ProducerCore(clients, bootstrap, TOPIC, NODES);
+    producer.start(TIMEOUT_NANOS, problem -> {});
+    for (int i = 0; i < 100; i++) {
+      send(producer, "quiet-" + i, 40 * Clock.MILLISECOND);
+    }
+    for (int i = 0; i < 400; i++) {
+      send(producer, "hot", Clock.MILLISECOND / 4);
+    }
+    runUntilSealed(Seal.Kind.MERGE);
+    moveALane();
+    startWorkers("late");
+    runUntil(() -> handled >= 2 * sent);
+    transferLeadership(producer);
+    return brokers.getFirst().view();
+  }
+
+  private void moveALane() {
+    ClusterView view = brokers.getFirst().view();
+    LaneInfo lane = view.openLanes(view.topic(TOPIC).orElseThrow().id()).getFirst();
+    Operation move = new Operation.MoveLane(lane.id(), lane.log() % NODES + 1);
+    Call.start(clients, bootstrap, move, TIMEOUT_NANOS, moved -> {});
+    runUntilSealed(Seal.Kind.MOVE);
+  }
+
+  private void runUntilSealed(Seal.Kind kind) {
+    runUntil(() -> brokers.getFirst().view().seals().stream().anyMatch(it -> it.kind() == kind));
+  }
+
+  /** The first node is given every log, under load, as one that has restarted is given its own. */
+  private void transferLeadership(ProducerCore producer) {
+    for (Broker broker : brokers.subList(1, NODES)) {
+      broker.stop(() -> {});
+      for (int i = 0; i < 40; i++) {
+        send(producer, "quiet-" + i, 10 * Clock.MILLISECOND);
+      }
+    }
+    var _ = brokers.getFirst().report();
+  }
+
+  private void runUntil(BooleanSupplier condition) {
+    loop.runUntil(
+        () -> {
+          betweenSteps.run();
+          return condition.getAsBoolean();
+        },
+        TIMEOUT_NANOS);
+  }
+
+  private void startWorkers(String group) {
+    for (int i = 0; i < WORKERS; i++) {
+      new Reader(++workers, group).core.start(TIMEOUT_NANOS, () -> {});
+    }
+  }
+
+  private void send(ProducerCore producer, String key, long pauseNanos) {
+    Message message = Message.of(key, "order-" + sent, new byte[64]);
+    producer.send(
+        new Send(Records.encode(new MessageId(1, sent++), message), Long.MAX_VALUE) {
+          @Override
+          protected void saved() {}
+
+          @Override
+          protected void failed(String reason) {}
+        });
+    loop.runFor(pauseNanos);
+    betweenSteps.run();
+  }
+
+  /** A slow worker. */
+  private final class Reader implements WorkerCore.Owner {
+    final WorkerCore core;
+
+    Reader(long id, String group) {
+      core =
+          new WorkerCore(
+              clients,
+              bootstrap,
+              new WorkerCore.Spec(
+                  id,
+                  "",
+                  TOPIC,
+                  group,
+                  GroupSettings.DEFAULT,
+                  new HandlerLimits(1, 1, TIMEOUT_NANOS, 4 << 20)),
+              this);
+    }
+
+    @Override
+    public void wake() {
+      HandlerCall call = core.inbox().begin();
+      if (call != null) {
+        clients.loop().schedule(COST_NANOS, () -> end(call));
+      }
+    }
+
+    private void end(HandlerCall call) {
+      handled++;
+      core.inbox().succeed(call);
+      wake();
+    }
+
+    @Override
+    public void onStopped(Optional<Problem> problem) {}
+  }
+}

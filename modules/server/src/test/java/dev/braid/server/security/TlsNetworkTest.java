@@ -1,0 +1,159 @@
+package dev.braid.server.security;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.api.Address;
+import dev.braid.net.ClientThreads;
+import dev.braid.net.NodeThreads;
+import dev.braid.net.Tls;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The network under TLS, on real sockets. It is here because certificates are made here. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TlsNetworkTest {
+  private static final int HANDSHAKES = 32;
+
+  private final BlockingQueue<Integer> closed = new LinkedBlockingQueue<>();
+  private Authority authority;
+  private ClientThreads threads;
+  private Host client;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    authority = Authority.in(folder);
+    threads =
+        ClientThreads.start("test", 1, Optional.of(Tls.read(authority.client(Authority.ADMIN))));
+    client = threads.next();
+  }
+
+  @AfterEach
+  void stop() {
+    threads.close();
+  }
+
+  @Test
+  void handshakesBeginAFewAtATimeTheNewestFirstAndNeverOnceGivenUp() throws Exception {
+    try (ServerSocket mute = new ServerSocket(0, 200)) {
+      Address address = new Address("127.0.0.1", mute.getLocalPort());
+      List<Connection> dialled =
+          CompletableFuture.supplyAsync(
+                  () ->
+                      IntStream.range(0, 100)
+                          .mapToObj(n -> dial(address, n, (_, _) -> {}))
+                          .toList(),
+                  client.loop())
+              .join();
+      List<Socket> begun = acceptAll(mute);
+      assertThat(begun).hasSize(HANDSHAKES);
+
+      begun.getFirst().close();
+      assertThat(closed.take()).isLessThan(HANDSHAKES);
+      mute.setSoTimeout(0);
+      mute.accept().close();
+      assertThat(closed.take()).isEqualTo(99);
+      Socket last = mute.accept();
+
+      client.loop().execute(() -> dialled.forEach(Connection::close));
+      for (int i = 2; i < dialled.size(); i++) {
+        closed.take();
+      }
+      last.getInputStream().readAllBytes(); // Its handshake has been broken off.
+      assertThat(acceptAll(mute)).isEmpty();
+      assertThat(closed).isEmpty();
+    }
+  }
+
+  /** The kernel takes half of some record, and the rest must leave before any other. */
+  @Test
+  void smallFramesThatFillTheSocketArriveWholeAndInOrder() throws Exception {
+    int count = 8_000;
+    Address address = freeAddress();
+    Tls tls = Tls.read(authority.node(1, List.of(address.host())));
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    CompletableFuture<Void> allSent = new CompletableFuture<>();
+    BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
+    try (NodeThreads node =
+        NodeThreads.start(1, Optional.of(tls), allSent::completeExceptionally)) {
+      node.listen(address, () -> listener(0, (from, _) -> accepted.complete(from)));
+      BiConsumer<Connection, byte[]> deafAtFirst =
+          (_, frame) -> {
+            allSent.join();
+            heard.add(frame);
+          };
+      client.loop().execute(() -> dial(address, 1, deafAtFirst).send(new byte[1]));
+      Connection connection = accepted.get();
+      for (int i = 0; i < count; i++) {
+        byte[] frame = frame(i);
+        CompletableFuture.runAsync(() -> connection.send(frame), node.host().loop()).get();
+        Thread.sleep(0, 200_000);
+      }
+      allSent.complete(null);
+      for (int i = 0; i < count; i++) {
+        assertThat(Arrays.equals(heard.poll(20, SECONDS), frame(i))).as("frame %d", i).isTrue();
+      }
+    }
+  }
+
+  private static byte[] frame(int number) {
+    byte[] frame = new byte[1_000 + number % 1_000];
+    Arrays.fill(frame, (byte) number);
+    return frame;
+  }
+
+  private Connection dial(Address address, int number, BiConsumer<Connection, byte[]> handler) {
+    return client.network().connect(address, listener(number, handler));
+  }
+
+  private Connection.Listener listener(int number, BiConsumer<Connection, byte[]> handler) {
+    return new Connection.Listener() {
+      @Override
+      public void onFrame(Connection connection, byte[] frame) {
+        handler.accept(connection, frame);
+      }
+
+      @Override
+      public void onClosed(Connection connection) {
+        closed.add(number);
+      }
+    };
+  }
+
+  private static List<Socket> acceptAll(ServerSocket server) throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    server.setSoTimeout(2_000);
+    try {
+      while (true) {
+        sockets.add(server.accept());
+      }
+    } catch (SocketTimeoutException noMore) {
+      return sockets;
+    }
+  }
+
+  private static Address freeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0)) {
+      return new Address("127.0.0.1", socket.getLocalPort());
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.braid.view;
+
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.NodeReport.OfReplica;
+import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether the cluster is well.
+ *
+ * @param problems what keeps it from being healthy
+ * @param notes what an operator should know even so
+ */
+public record Health(
+    Status status,
+    List<String> problems,
+    List<String> notes,
+    List<NodeRow> nodes,
+    List<LogRow> logs) {
+  private static final int FULL_REPLICAS = 3;
+  private static final long LOW_DISK_BYTES = 1L << 30;
+
+  /** How well. */
+  public enum Status {
+    HEALTHY,
+    /** Every log serves, but something needs time or attention. */
+    DEGRADED,
+    /** Some log has no leader. */
+    UNAVAILABLE
+  }
+
+  /** One log. Its leader is null if none answered. */
+  public record LogRow(
+      int id, @Nullable Integer leader, List<Integer> voters, List<Integer> inSync) {}
+
+  public static Health of(Snapshot now) {
+    List<NodeRow> nodes = now.view.nodes().stream().map(node -> NodeRow.of(now, node)).toList();
+    List<LogRow> logs = now.view.logs().stream().map(log -> row(now, log)).toList();
+    List<String> problems = new ArrayList<>();
+    if (logs.isEmpty()) {
+      problems.add(
+          "no node that answers knows its cluster: check the seeds; a new one needs 'cluster"
+              + " init'");
+    }
+    nodes.forEach(node -> checkNode(node, problems));
+    now.view.logs().forEach(log -> checkLog(log, row(now, log), problems));
+    now.reports.forEach(report -> checkReplicas(report, problems));
+    now.reports.forEach(report -> checkClock(report, problems));
+
+    Status status = problems.isEmpty() ? Status.HEALTHY : Status.DEGRADED;
+    if (logs.isEmpty() || logs.stream().anyMatch(log -> log.leader == null)) {
+      status = Status.UNAVAILABLE;
+    }
+    return new Health(status, problems, notes(now), nodes, logs);
+  }
+
+  public String text() {
+    Table<LogRow> logTable =
+        new Table<>(logs)
+            .left("LOG", log -> log.id == Ids.CONTROLLER_LOG ? "0 (controller)" : log.id)
+            .right("LEADER", LogRow::leader)
+            .left("VOTERS", LogRow::voters)
+            .left("IN SYNC", LogRow::inSync);
+    return verdict() + "\n" + NodeRow.table(nodes) + "\n" + logTable;
+  }
+
+  String verdict() {
+    return "The cluster is "
+        + Units.word(status)
+        + ".\n"
+        + lines("  ! ", problems)
+        + lines("  ", notes);
+  }
+
+  private static String lines(String margin, List<String> lines) {
+    return lines.stream().map(line -> margin + line + "\n").collect(Collectors.joining());
+  }
+
+  private static LogRow row(Snapshot now, LogInfo log) {
+    return new LogRow(
+        log.id(),
+        now.leaderOf(log.id()),
+        nodesOf(log.voters()),
+        now.leader(log.id()).stream()
+            .flatMap(it -> it.replica().inSync().stream())
+            .sorted()
+            .toList());
+  }
+
+  private static List<Integer> nodesOf(List<ReplicaId> replicas) {
+    return replicas.stream().map(ReplicaId::node).sorted().toList();
+  }
+
+  private static void checkNode(NodeRow node, List<String> problems) {
+    if (node.state() == NodeRow.State.DOWN) {
+      problems.add("node " + node.id() + " does not answer at " + node.address());
+    } else if (node.freeBytes() != null && node.freeBytes() < LOW_DISK_BYTES) {
+      problems.add("node " + node.id() + " has only " + Units.bytes(node.freeBytes()) + " free");
+    }
+  }
+
+  private static void checkClock(NodeReport report, List<String> problems) {
+    long skew = report.clockSkewMillis();
+    if (Math.abs(skew) > NodeReport.MAX_CLOCK_SKEW_MILLIS) {
+      problems.add(
+          "node %d's clock is %d s %s its peers'"
+              .formatted(report.node(), Math.abs(skew) / 1_000, skew > 0 ? "ahead of" : "behind"));
+    }
+  }
+
+  private static void checkLog(LogInfo log, LogRow row, List<String> problems) {
+    if (row.leader == null) {
+      problems.add("log " + log.id() + " has no leader");
+    } else if (!log.isSettled()) {
+      problems.add(
+          "log "
+              + log.id()
+              + " is moving from nodes "
+              + row.voters
+              + " to "
+              + nodesOf(log.wanted()));
+    } else if (!row.inSync.containsAll(row.voters)) {
+      problems.add(
+          "log " + log.id() + " is in sync only on nodes " + row.inSync + " of " + row.voters);
+    }
+  }
+
+  private static void checkReplicas(NodeReport report, List<String> problems) {
+    for (OfReplica replica : report.replicas()) {
+      if (replica.role() != Role.LEADER && replica.role() != Role.FOLLOWER) {
+        String detail = replica.detail().isEmpty() ? "" : ": " + replica.detail();
+        problems.add(
+            "node %d's replica of log %d is %s%s"
+                .formatted(report.node(), replica.log(), Units.word(replica.role()), detail));
+      }
+    }
+  }
+
+  private static List<String> notes(Snapshot now) {
+    List<String> notes = new ArrayList<>();
+    int fewest =
+        now.view.logs().stream().mapToInt(log -> log.wanted().size()).min().orElse(FULL_REPLICAS);
+    if (fewest == 1) {
+      notes.add("It is unreplicated: if a disk is lost, so are its messages.");
+    } else if (fewest < FULL_REPLICAS) {
+      notes.add("With fewer than three machines, it stops when one does.");
+    }
+    if (now.reports.stream()
+        .flatMap(it -> it.replicas().stream())
+        .anyMatch(it -> it.role() == Role.WAITING)) {
+      notes.add(
+          "A restarted replica waits for both of the others, in case its disk is an old copy.");
+      notes.add("Bring them back. If one is gone for good, see 'braid node vouch --help'.");
+    }
+    now.view.groups().stream()
+        .filter(GroupInfo::isOvertaken)
+        .forEach(
+            group ->
+                notes.add(
+                    "Retention has overtaken group "
+                        + group.name()
+                        + ", which is stopped until it is sought."));
+    return notes;
+  }
+}

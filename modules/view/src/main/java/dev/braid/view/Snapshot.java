@@ -1,0 +1,170 @@
+package dev.braid.view;
+
+import dev.braid.api.Address;
+import dev.braid.api.BraidException;
+import dev.braid.client.ClusterAdmin;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.NodeReport.OfLane;
+import dev.braid.protocol.model.NodeReport.OfReplica;
+import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's metadata, and what each node that answered is doing, at about one moment. */
+public final class Snapshot {
+  /** The replica that leads a log, and its node. */
+  record Leader(int node, OfReplica replica) {}
+
+  final ClusterView view;
+  final List<NodeReport> reports;
+
+  private final Map<Integer, Leader> leaders = new HashMap<>();
+  private final Map<Long, OfLane> lanes = new HashMap<>();
+
+  public Snapshot(ClusterView view, List<NodeReport> reports) {
+    this.view = view;
+    this.reports = reports;
+    for (NodeReport report : reports) {
+      for (OfReplica replica : report.replicas()) {
+        Leader rival = leaders.get(replica.log());
+        if (replica.role() == Role.LEADER
+            && (rival == null || rival.replica.term() < replica.term())) {
+          leaders.put(replica.log(), new Leader(report.node(), replica));
+        }
+      }
+    }
+    for (NodeReport report : reports) {
+      report.lanes().stream()
+          .filter(lane -> Integer.valueOf(report.node()).equals(leaderOf(Ids.logOf(lane.lane()))))
+          .forEach(lane -> lanes.put(lane.lane(), lane));
+    }
+  }
+
+  /** Works without the controller, since that is when it is most needed. */
+  public static Snapshot take(ClusterAdmin admin) {
+    ClusterView view = admin.cachedCluster();
+    Snapshot now = new Snapshot(view, admin.inspect(view));
+    boolean isBehind = now.reports.stream().anyMatch(r -> r.directoryVersion() > view.version());
+    if (isBehind && now.leader(Ids.CONTROLLER_LOG).isPresent()) {
+      try {
+        ClusterView fresh = admin.cluster();
+        return new Snapshot(fresh, admin.inspect(fresh));
+      } catch (BraidException controllerHasGone) {
+        return now;
+      }
+    }
+    return now;
+  }
+
+  /** For health. A node that has no metadata can still say what it is waiting for. */
+  public static Snapshot takeOrInspect(ClusterAdmin admin, List<Address> seeds) {
+    try {
+      return take(admin);
+    } catch (BraidException noDirectory) {
+      List<NodeReport> reports = admin.inspect(only(seeds));
+      if (reports.isEmpty()) {
+        throw noDirectory;
+      }
+      return new Snapshot(only(List.of()), reports);
+    }
+  }
+
+  private static ClusterView only(List<Address> seeds) {
+    List<NodeStatus> nodes =
+        seeds.stream()
+            .map(
+                seed ->
+                    new NodeStatus(
+                        new NodeInfo(seeds.indexOf(seed) + 1, seed, "", ""), true, false))
+            .toList();
+    return new ClusterView(0, 0, nodes, List.of(), List.of(), List.of(), List.of(), List.of());
+  }
+
+  public TopicInfo topic(String name) {
+    return view.topic(name).orElseThrow(() -> missing("topic '" + name + "'"));
+  }
+
+  /** The one that is named, or all if the name is null. */
+  public List<TopicInfo> topics(@Nullable String name) {
+    return name != null
+        ? List.of(topic(name))
+        : view.topics().stream().sorted(Comparator.comparing(TopicInfo::name)).toList();
+  }
+
+  public GroupInfo group(String topic, String name) {
+    return groupsOf(topic(topic))
+        .filter(group -> group.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> missing("group '" + name + "' on topic '" + topic + "'"));
+  }
+
+  public List<Long> inRangeOrder(List<Long> ids) {
+    return ids.stream()
+        .map(
+            id ->
+                view.lanes().stream()
+                    .filter(lane -> lane.id() == id)
+                    .findFirst()
+                    .orElseThrow(() -> missing("lane " + id)))
+        .sorted(Comparator.comparingLong(lane -> lane.range().start()))
+        .map(LaneInfo::id)
+        .toList();
+  }
+
+  /** The logs that have, or should have, a replica on the node. */
+  public List<Integer> logsOn(int node) {
+    return view.logs().stream()
+        .filter(log -> log.replicas().stream().anyMatch(replica -> replica.node() == node))
+        .map(LogInfo::id)
+        .toList();
+  }
+
+  public Stream<GroupInfo> groupsOf(TopicInfo topic) {
+    return view.groups().stream()
+        .filter(group -> group.topic() == topic.id())
+        .sorted(Comparator.comparing(GroupInfo::name));
+  }
+
+  /** Open and sealed, oldest generation first. */
+  List<LaneInfo> lanesOf(TopicInfo topic) {
+    return view.lanes().stream()
+        .filter(lane -> lane.topic() == topic.id())
+        .sorted(Comparator.comparingInt(LaneInfo::epoch).thenComparingLong(l -> l.range().start()))
+        .toList();
+  }
+
+  Optional<NodeReport> report(int node) {
+    return reports.stream().filter(report -> report.node() == node).findFirst();
+  }
+
+  Optional<Leader> leader(int log) {
+    return Optional.ofNullable(leaders.get(log));
+  }
+
+  /** Null if no node that answered leads it. */
+  @Nullable Integer leaderOf(int log) {
+    return leader(log).map(Leader::node).orElse(null);
+  }
+
+  /** Empty if its leader did not answer. */
+  Optional<OfLane> activity(long lane) {
+    return Optional.ofNullable(lanes.get(lane));
+  }
+
+  private static IllegalArgumentException missing(String what) {
+    return new IllegalArgumentException("there is no " + what);
+  }
+}

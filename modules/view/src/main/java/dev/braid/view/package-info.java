@@ -1,0 +1,8 @@
+/**
+ * What the commands and the console show, worked out from a {@link dev.braid.view.Snapshot}. Each
+ * view is a record, which is also its JSON, and can write itself as text.
+ */
+@NullMarked
+package dev.braid.view;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,149 @@
+package dev.braid.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.api.Address;
+import dev.braid.api.GroupSettings;
+import dev.braid.api.TopicSettings;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.NodeReport.OfCursor;
+import dev.braid.protocol.model.NodeReport.OfLane;
+import dev.braid.protocol.model.NodeReport.OfReplica;
+import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Lane 10001 splits into 20001 and 30001, which merge into 40001. */
+class ViewsTest {
+  private static final TopicInfo TOPIC = new TopicInfo(1, "pay", 1, TopicSettings.DEFAULT, 0, "");
+  private static final GroupInfo GROUP = new GroupInfo(7, 1, "ledger", GroupSettings.DEFAULT, "");
+  private static final LaneInfo ROOT = lane(10_001, Range.ALL, 0);
+  private static final LaneInfo LEFT = lane(20_001, Range.ALL.part(0, 2), 1, 10_001L);
+  private static final LaneInfo RIGHT = lane(30_001, Range.ALL.part(1, 2), 1, 10_001L);
+  private static final LaneInfo MERGED = lane(40_001, Range.ALL, 2, 20_001L, 30_001L);
+
+  @Test
+  void theTreeShowsEachLaneOnceAndWhyItWasSealed() {
+    Snapshot now = new Snapshot(view(1), List.of(report(1, Role.LEADER, 1, 1)));
+    assertThat(LaneTree.of(now, TOPIC).text().lines().skip(1))
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("10001").contains("split 2 ways").endsWith("hot"),
+            line -> assertThat(line).startsWith("|- 20001").contains("merged into 40001"),
+            line -> assertThat(line).startsWith("`- 30001").contains("50.00% of keys"),
+            line -> assertThat(line).startsWith("=> 40001").endsWith("open"));
+  }
+
+  @Test
+  void lagComesFromTheNewestLeaderAndNamesTheParentThatIsAwaited() {
+    Snapshot now =
+        new Snapshot(view(3), List.of(report(2, Role.LEADER, 2), report(1, Role.LEADER, 1)));
+    GroupLag lag = GroupLag.of(now, TOPIC, GROUP);
+    assertThat(lag.group().lagMessages()).isEqualTo(2 * 200);
+    assertThat(lag.group().lagSeconds()).isEqualTo(2.5);
+    assertThat(lag.lanes()).extracting(GroupLag.InLane::lane).containsExactly(30_001L, 40_001L);
+    assertThat(lag.lanes().getLast().waitingFor()).containsExactly(30_001L);
+  }
+
+  @Test
+  void lagThatIsNotKnownIsNotShownAsNone() {
+    assertThat(GroupLag.of(new Snapshot(view(3), List.of()), TOPIC, GROUP).text())
+        .contains("0 or more");
+  }
+
+  @Test
+  void aSingleNodeIsHealthyButUnreplicated() {
+    Health health = Health.of(new Snapshot(view(1), List.of(report(1, Role.LEADER, 1, 1))));
+    assertThat(health.status()).isEqualTo(Health.Status.HEALTHY);
+    assertThat(health.text()).contains("unreplicated");
+  }
+
+  @Test
+  void aSilentNodeDegradesAndAWaitingReplicaIsExplained() {
+    NodeReport second = report(2, Role.FOLLOWER, 1);
+    Health oneDown =
+        Health.of(new Snapshot(view(3), List.of(report(1, Role.LEADER, 1, 1, 2), second)));
+    assertThat(oneDown.status()).isEqualTo(Health.Status.DEGRADED);
+    assertThat(oneDown.text()).contains("node 3 does not answer", "in sync only on nodes [1, 2]");
+
+    Health waiting = Health.of(new Snapshot(view(3), List.of(report(1, Role.WAITING, 1), second)));
+    assertThat(waiting.status()).isEqualTo(Health.Status.UNAVAILABLE);
+    assertThat(waiting.text()).contains("node 1's replica of log 1 is waiting", "node vouch");
+  }
+
+  @Test
+  void aKeyCannotSteerTheTerminal() {
+    assertThat(HotKey.table(List.of(new HotKey("pay", "a\u001b[2J\n", 1, 1, false))))
+        .contains("a?[2J?");
+  }
+
+  private static LaneInfo lane(long id, Range range, int epoch, Long... parents) {
+    return new LaneInfo(
+        id, 1, range, epoch, List.of(parents), new LaneInfo.Origin(Range.ALL, 1, 0, 0));
+  }
+
+  private static ClusterView view(int nodes) {
+    List<ReplicaId> replicas =
+        IntStream.rangeClosed(1, nodes).mapToObj(id -> new ReplicaId(id, 0)).toList();
+    return new ClusterView(
+        1,
+        1,
+        IntStream.rangeClosed(1, nodes)
+            .mapToObj(
+                id -> new NodeStatus(new NodeInfo(id, new Address("n", id), "z", "m"), true, false))
+            .toList(),
+        List.of(new LogInfo(1, replicas, replicas, 0, 1, 1)),
+        List.of(TOPIC),
+        List.of(GROUP),
+        List.of(ROOT, LEFT, RIGHT, MERGED),
+        List.of(
+            new Seal(Seal.Kind.SPLIT, List.of(ROOT.id()), List.of(LEFT, RIGHT), "hot", 0),
+            new Seal(Seal.Kind.MERGE, MERGED.parents(), List.of(MERGED), "quiet", 0)));
+  }
+
+  /** A node's lag is 100 messages for each term, so that a test can tell whose it was shown. */
+  private static NodeReport report(int node, Role role, int term, Integer... inSync) {
+    List<OfLane> lanes =
+        List.of(
+            activity(ROOT, 0),
+            activity(LEFT, 0),
+            activity(RIGHT, 100L * term),
+            activity(MERGED, 100L * term, RIGHT.id()));
+    OfReplica replica = new OfReplica(1, role, term, node, 9, 9, 0, List.of(inSync), "");
+    return new NodeReport(
+        node,
+        1,
+        1L << 40,
+        0,
+        List.of(replica),
+        role == Role.LEADER ? lanes : List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of());
+  }
+
+  private static OfLane activity(LaneInfo lane, long lag, Long... waitingFor) {
+    OfCursor cursor =
+        new OfCursor(
+            GROUP.id(),
+            lag,
+            lag == 0 ? 0 : 2_500,
+            List.of(waitingFor),
+            List.of(),
+            List.of(),
+            List.of());
+    return new OfLane(
+        lane.id(), 1, !lane.equals(MERGED), 0, 500, 1, 1, 0, List.of(), List.of(cursor));
+  }
+}

@@ -1,2 +1,0 @@
-/** A cluster of real processes on this machine. */
-package dev.braid.server.local;

@@ -1,0 +1,210 @@
+package dev.braid.sim.world;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.api.Address;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.MemoryBudget;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A disk, an address and at most one process. A fault may strike at any time, even from within one
+ * of the process's own tasks: the rest of that task then sends and writes nothing.
+ */
+public final class Machine {
+  private final World world;
+  private final Address address;
+  private final int index;
+  private final Dice dice;
+  private final SimDisk disk;
+  private final Map<Machine, Long> heardAt = new HashMap<>();
+  private SimProcess process;
+  private Bottleneck bottleneck;
+  private long nanosPerEvent;
+  private Optional<String> certifiedName = Optional.empty();
+  private long memoryBytes = MemoryBudget.DEFAULT_BYTES;
+  private boolean powered = true;
+  private long wallSkewMillis;
+  private Consumer<Throwable> onPanic = this::failTheRun;
+  private Consumer<Runnable> taskRunner = Runnable::run;
+
+  Machine(World world, String name, int index) {
+    this.world = world;
+    this.address = new Address(name, 7000);
+    this.index = index;
+    this.dice = world.dice().fork();
+    this.disk = new SimDisk(world, this, dice.fork());
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  /** Starts a process, with a new origin for its monotonic clock. */
+  public Host boot() {
+    check(!isUp(), this + " is already running");
+    world.say("boot " + this);
+    powered = true;
+    process = new SimProcess(world, this, dice.fork());
+    process.host = new Host(process, process, dice.fork(), new MemoryBudget(memoryBytes));
+    return process.host;
+  }
+
+  /** Sets the memory budget of the processes that it starts from now on. */
+  public void setMemoryBytes(long bytes) {
+    memoryBytes = bytes;
+  }
+
+  /** Makes the running process accept connections. */
+  public void listen(Connection.Listener listener) {
+    process.listen(listener);
+  }
+
+  public boolean isUp() {
+    return process != null && process.isAlive();
+  }
+
+  public boolean isPaused() {
+    return isUp() && process.isPaused();
+  }
+
+  /** Ends the process. Its peers are told, and what it wrote stays in the page cache. */
+  public void kill() {
+    if (isUp()) {
+      world.say("kill " + this);
+      process.end(true);
+    }
+  }
+
+  /** Ends the process without a word to its peers, and loses or tears what was not synced. */
+  public void losePower() {
+    world.say("power loss on " + this);
+    if (isUp()) {
+      process.end(false);
+    }
+    powered = false;
+    disk.losePageCache();
+  }
+
+  /** Freezes the process. Its clock runs on, and its connections stay open. */
+  public void pause() {
+    if (isUp()) {
+      world.say("pause " + this);
+      process.pause();
+    }
+  }
+
+  public void resume() {
+    if (isPaused()) {
+      world.say("resume " + this);
+      process.resume();
+    }
+  }
+
+  /** Resumes as a suspended VM does: its monotonic clock missed this much of the pause. */
+  public void resumeAfterSuspension(long nanos) {
+    process.suspendedNanos += nanos;
+    resume();
+  }
+
+  /** Sets how wrong the wall clock is. A running process sees it jump. */
+  public void skewWallClock(long millis) {
+    wallSkewMillis = millis;
+  }
+
+  public long wallSkewMillis() {
+    return wallSkewMillis;
+  }
+
+  /** Gives it a certificate in this name, which it shows on the connections that it dials. */
+  public void certify(String name) {
+    certifiedName = Optional.of(name);
+  }
+
+  Optional<String> certifiedName() {
+    return certifiedName;
+  }
+
+  /** Limits what it can send and receive, together. By default there is no limit. */
+  public void narrow(long packetsPerSecond, long bytesPerSecond) {
+    bottleneck = new Bottleneck(packetsPerSecond, bytesPerSecond);
+  }
+
+  /**
+   * Limits the frames, timers and disk events that it handles a second. 0, the default, is none.
+   */
+  public void limitCpu(long eventsPerSecond) {
+    nanosPerEvent = eventsPerSecond == 0 ? 0 : Clock.SECOND / eventsPerSecond;
+  }
+
+  long nanosPerEvent() {
+    return nanosPerEvent;
+  }
+
+  /** What follows once a throwable has ended the process. By default, the run fails. */
+  public void onPanic(Consumer<Throwable> handler) {
+    onPanic = handler;
+  }
+
+  /** Hands each of its tasks to a runner, which may time it. */
+  public void runTasksWith(Consumer<Runnable> runner) {
+    taskRunner = runner;
+  }
+
+  public int connections() {
+    return isUp() ? process.connections().size() : 0;
+  }
+
+  /** How long a frame that is sent now, to or from here, queues here. */
+  /** When a frame from another machine last arrived; 0 if none has. */
+  public long heardAt(Machine other) {
+    return heardAt.getOrDefault(other, 0L);
+  }
+
+  void onHeard(Machine other) {
+    heardAt.put(other, world.now());
+  }
+
+  long queue(int packets, int bytes) {
+    return bottleneck == null || !isUp() ? 0 : bottleneck.pass(world.now(), packets, bytes);
+  }
+
+  void run(Runnable task) {
+    taskRunner.accept(task);
+  }
+
+  void panic(Throwable cause) {
+    kill();
+    onPanic.accept(cause);
+  }
+
+  private void failTheRun(Throwable cause) {
+    throw new AssertionError(this + " stopped: " + cause, cause);
+  }
+
+  SimProcess process() {
+    return process;
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  int index() {
+    return index;
+  }
+
+  @Override
+  public String toString() {
+    return address.host();
+  }
+}

@@ -1,0 +1,258 @@
+package dev.braid.sim.world;
+
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.Checksum;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.IoSide;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Predicate;
+
+/** One end of a connection, with all that it has sent and that has yet to arrive. */
+final class SimConnection implements Connection {
+  private static final long CONNECT_TIMEOUT_NANOS = 2 * Clock.SECOND;
+
+  /** How long the kernel retransmits into silence before it breaks the connection. */
+  private static final long GIVE_UP_NANOS = 900 * Clock.SECOND;
+
+  /** How long TCP keepalive takes to close a connection whose other end has lost power. */
+  private static final long KEEPALIVE_NANOS = 120 * Clock.SECOND;
+
+  private static final long UNREAD_BYTES = 128 << 20;
+
+  /** A frame in flight, or with null bytes the end of the stream. */
+  private record Packet(long dueAt, byte[] bytes) {}
+
+  private final World world;
+  private final SimNetwork network;
+  private final SimProcess owner;
+  private final Machine remote;
+  private final Listener listener;
+  private final long number;
+  private final Queue<Packet> inFlight = new ArrayDeque<>();
+  private SimConnection peer;
+  private int frameLimit;
+  private long unreadBytes;
+  private long sentAt;
+  private boolean accepted;
+  private boolean pumping;
+  private boolean swallowing;
+  private boolean deaf;
+  private boolean closed;
+  private Predicate<byte[]> interceptor = _ -> false;
+
+  private SimConnection(
+      World world, SimProcess owner, Machine remote, Listener listener, long number) {
+    this.world = world;
+    this.network = world.network();
+    this.owner = owner;
+    this.remote = remote;
+    this.listener = listener;
+    this.number = number;
+    this.closed = !owner.isAlive();
+    owner.connections().add(this);
+  }
+
+  static SimConnection dial(World world, SimProcess owner, Machine remote, Listener listener) {
+    SimNetwork network = world.network();
+    var end = new SimConnection(world, owner, remote, listener, network.nextConnection());
+    end.frameLimit = Limits.FRAME_BYTES;
+    long deadline = world.now() + CONNECT_TIMEOUT_NANOS;
+    world.after(2 * network.transitNanos(), () -> end.shakeHands(deadline));
+    return end;
+  }
+
+  private void shakeHands(long deadline) {
+    if (closed || world.now() > deadline) {
+      shut();
+    } else if (!getsThrough() || !network.mayDial(owner.machine(), remote)) {
+      world.after(network.retransmitNanos(), () -> shakeHands(deadline));
+    } else if (!remote.isUp() || remote.process().acceptor() == null) {
+      shut();
+    } else {
+      SimProcess server = remote.process();
+      peer = new SimConnection(world, server, owner.machine(), server.acceptor(), number);
+      peer.peer = this;
+      peer.accepted = true;
+      peer.frameLimit = Limits.REQUEST_BYTES;
+      pumpLater();
+    }
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (closed) {
+      return;
+    }
+    world.record(Checksum.of(frame, 0, frame.length));
+    long holdNanos = network.showTaps(new SimNetwork.Frame(owner.machine(), remote, number, frame));
+    if (unreadBytes > UNREAD_BYTES) {
+      reset();
+    } else if (!closed) {
+      unreadBytes += frame.length;
+      launch(holdNanos + network.lagNanos(owner.machine()) + queue(frame.length), frame);
+    }
+  }
+
+  /** Frames that are sent at one instant share a packet. */
+  private long queue(int bytes) {
+    int packets = sentAt == world.now() ? 0 : 1;
+    sentAt = world.now();
+    return owner.machine().queue(packets, bytes)
+        + (peer == null ? 0 : remote.queue(packets, bytes));
+  }
+
+  /** A simulated process has one thread, which is its I/O thread too. */
+  @Override
+  public Optional<IoSide> ioSide() {
+    return Optional.of(new Side(this, owner.host));
+  }
+
+  private record Side(SimConnection end, Host host) implements IoSide {
+    @Override
+    public void send(byte[] frame) {
+      end.send(frame);
+    }
+
+    @Override
+    public void intercept(Predicate<byte[]> handler) {
+      end.interceptor = handler;
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed && unreadBytes < network.writableBytes();
+  }
+
+  @Override
+  public void expedite() {
+    frameLimit = Limits.FRAME_BYTES;
+  }
+
+  @Override
+  public Optional<String> certifiedName() {
+    return remote.certifiedName();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      launch(0, null);
+      shut();
+    }
+  }
+
+  private void launch(long holdNanos, byte[] bytes) {
+    inFlight.add(new Packet(world.now() + holdNanos + network.transitNanos(), bytes));
+    pumpLater();
+  }
+
+  private void pumpLater() {
+    if (!pumping && peer != null && !inFlight.isEmpty()) {
+      pumping = true;
+      world.after(Math.max(0, inFlight.element().dueAt - world.now()), this::pump);
+    }
+  }
+
+  private void pump() {
+    while (!inFlight.isEmpty() && inFlight.element().dueAt <= world.now()) {
+      if (getsThrough()) {
+        arrive(inFlight.remove().bytes);
+      } else if (world.now() - inFlight.element().dueAt < GIVE_UP_NANOS) {
+        world.after(network.retransmitNanos(world.now() - inFlight.element().dueAt), this::pump);
+        return;
+      } else {
+        inFlight.clear();
+        shut();
+      }
+    }
+    pumping = false;
+    pumpLater();
+  }
+
+  private boolean getsThrough() {
+    return !swallowing && network.reaches(owner.machine(), remote);
+  }
+
+  private void arrive(byte[] frame) {
+    remote.onHeard(owner.machine());
+    if (frame == null) {
+      peer.owner.deliver(peer::shut);
+    } else if (!peer.closed) {
+      peer.owner.deliver(() -> peer.read(frame));
+    } else if (peer.inFlight.isEmpty()) {
+      peer.launch(0, null); // A machine answers a frame for a connection that it has forgotten.
+    }
+  }
+
+  private void read(byte[] frame) {
+    peer.unreadBytes -= frame.length;
+    if (closed || deaf) {
+      return;
+    }
+    deaf = frame.length > frameLimit;
+    if (deaf) {
+      listener.onOversized(this, frame.length);
+    } else if (!interceptor.test(frame)) {
+      listener.onFrame(this, frame);
+    }
+  }
+
+  private void shut() {
+    if (!closed) {
+      closed = true;
+      owner.connections().remove(this);
+      owner.execute(() -> listener.onClosed(this));
+    }
+  }
+
+  /** Its process has ended. Any tail of what it sent may never have left the machine. */
+  void orphan(boolean tellPeer) {
+    Packet[] sent = inFlight.toArray(Packet[]::new);
+    inFlight.clear();
+    int escaped = network.dice().between(0, sent.length);
+    for (int i = 0; i < escaped; i++) {
+      inFlight.add(sent[i]);
+    }
+    if (tellPeer) {
+      launch(0, null);
+    } else if (peer != null) {
+      // What had arrived unread was acknowledged, so the peer's window is open again.
+      peer.unreadBytes =
+          peer.inFlight.stream().mapToLong(it -> it.bytes == null ? 0 : it.bytes.length).sum();
+      world.after(KEEPALIVE_NANOS, peer::onKeepAliveTimeout);
+    }
+    shut();
+  }
+
+  /** Only accepted sockets have keepalive, and TCP sends no probe while data is unacknowledged. */
+  private void onKeepAliveTimeout() {
+    if (accepted && inFlight.isEmpty()) {
+      shut();
+    }
+  }
+
+  void reset() {
+    inFlight.clear();
+    shut();
+    if (peer != null) {
+      peer.inFlight.clear();
+      world.after(network.transitNanos(), peer::shut);
+    }
+  }
+
+  void blackHole() {
+    swallowing = true;
+    if (peer != null) {
+      peer.swallowing = true;
+    }
+  }
+
+  boolean leadsTo(Machine machine) {
+    return remote == machine;
+  }
+}

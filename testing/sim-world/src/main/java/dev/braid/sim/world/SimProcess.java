@@ -1,0 +1,176 @@
+package dev.braid.sim.world;
+
+import dev.braid.api.Address;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.port.Network;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/** One life of a program on a machine: its loop, its clocks and its connections. */
+final class SimProcess implements Loop, Network {
+
+  private static final long WAKE_UP_NANOS = 20_000;
+  private static final int DRIFT_PPM = 200;
+
+  private final World world;
+  private final Machine machine;
+  private final Dice dice;
+  private final long origin;
+  private final long driftPpm;
+
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> missedEvents = new ArrayDeque<>();
+  private final Queue<Runnable> missedTimers = new ArrayDeque<>();
+  private final Set<SimConnection> connections = new LinkedHashSet<>();
+  private Connection.Listener acceptor;
+  private boolean alive = true;
+  private boolean paused;
+  private long busyUntil;
+
+  /** The time that its monotonic clock has missed. */
+  long suspendedNanos;
+
+  /** Set as it boots. */
+  Host host;
+
+  SimProcess(World world, Machine machine, Dice dice) {
+    this.world = world;
+    this.machine = machine;
+    this.dice = dice;
+    this.origin = dice.scale(SECOND, 10_000_000 * SECOND);
+    this.driftPpm = dice.between(0, DRIFT_PPM);
+  }
+
+  @Override
+  public long nanos() {
+    return origin - suspendedNanos + world.now() + world.now() * driftPpm / 1_000_000;
+  }
+
+  @Override
+  public long wallMillis() {
+    return world.wallMillis() + machine.wallSkewMillis();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (alive) {
+      tasks.add(task);
+      if (tasks.size() == 1) {
+        wakeUp();
+      }
+    }
+  }
+
+  /** Frames, timers and disk events may slip in between one turn of tasks and the next. */
+  private void wakeUp() {
+    world.after(dice.around(WAKE_UP_NANOS), () -> deliver(this::runTasks));
+  }
+
+  private void runTasks() {
+    for (int turn = tasks.size(); turn > 0 && alive && !paused; turn--) {
+      tasks.element().run();
+      tasks.remove();
+    }
+    if (alive && !tasks.isEmpty()) {
+      wakeUp();
+    }
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    if (alive) {
+      long delay = Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2) + WAKE_UP_NANOS;
+      world.after(delay, () -> runOrQueue(task, missedTimers));
+    }
+  }
+
+  @Override
+  public Connection connect(Address address, Connection.Listener listener) {
+    return SimConnection.dial(world, this, world.network().find(address), listener);
+  }
+
+  /** Hands the loop an event from outside. Events keep their order. */
+  void deliver(Runnable event) {
+    runOrQueue(event, missedEvents);
+  }
+
+  /** On a machine of limited CPU, an event waits for those before it, and then takes its time. */
+  private void runOrQueue(Runnable task, Queue<Runnable> missed) {
+    if (machine.nanosPerEvent() == 0 && busyUntil <= world.now()) {
+      runUnlessPaused(task, missed);
+    } else {
+      busyUntil = Math.max(busyUntil, world.now()) + machine.nanosPerEvent();
+      world.after(busyUntil - world.now(), () -> runUnlessPaused(task, missed));
+    }
+  }
+
+  private void runUnlessPaused(Runnable task, Queue<Runnable> missed) {
+    if (alive && (paused || !missed.isEmpty())) {
+      missed.add(task);
+    } else if (alive) {
+      run(task);
+    }
+  }
+
+  private void run(Runnable task) {
+    try {
+      world.actAs(machine, task);
+    } catch (Violation e) {
+      throw e;
+    } catch (RuntimeException | AssertionError e) {
+      machine.panic(e);
+    }
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  /** A process that wakes may see its overdue timers before what arrived meanwhile, or after. */
+  void resume() {
+    paused = false;
+    boolean timersFirst = dice.nextBoolean();
+    world.after(0, () -> catchUp(timersFirst ? missedTimers : missedEvents));
+    world.after(0, () -> catchUp(timersFirst ? missedEvents : missedTimers));
+  }
+
+  private void catchUp(Queue<Runnable> missed) {
+    while (alive && !paused && !missed.isEmpty()) {
+      run(missed.remove());
+    }
+  }
+
+  void end(boolean tellPeers) {
+    alive = false;
+    List.copyOf(connections).forEach(connection -> connection.orphan(tellPeers));
+  }
+
+  void listen(Connection.Listener listener) {
+    acceptor = listener;
+  }
+
+  Connection.Listener acceptor() {
+    return acceptor;
+  }
+
+  Set<SimConnection> connections() {
+    return connections;
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.braid.sim.cluster;
+
+import dev.braid.api.Delivery;
+import dev.braid.api.GroupSettings;
+import dev.braid.api.MessageId;
+import dev.braid.sim.check.Calls;
+import dev.braid.sim.check.GroupHistory;
+import dev.braid.sim.check.History;
+import dev.braid.sim.check.Leases;
+import dev.braid.sim.check.Lineage;
+import dev.braid.sim.check.Sent;
+import java.util.List;
+
+/** A consumer group, and the checks on all that its workers handle. */
+public final class SimGroup {
+  private final String topic;
+  private final String name;
+  private final GroupSettings settings;
+  private final History history;
+  private final Calls calls;
+
+  private final Leases leases = new Leases();
+  private GroupHistory handled;
+
+  /** Null, or the history of the group IDs up to {@link #earlierId}, which a seek is ending. */
+  private GroupHistory earlier;
+
+  private int earlierId;
+
+  SimGroup(String topic, String name, GroupSettings settings, History history, Calls calls) {
+    this.topic = topic;
+    this.name = name;
+    this.settings = settings;
+    this.history = history;
+    this.calls = calls;
+    this.handled = new GroupHistory(topic, name, settings.strict());
+  }
+
+  public String topic() {
+    return topic;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Each message once, in the order in which any worker first handled it. */
+  public List<Sent> handled() {
+    return handled.handled();
+  }
+
+  public int redeliveries() {
+    return handled.redeliveries();
+  }
+
+  /** Whether it has handled every message that is known to be stored. */
+  public boolean hasCaughtUp() {
+    return handled.firstOwed(history).isEmpty();
+  }
+
+  /** Excuses it from what was sent before this time, as for a group that starts at the end. */
+  public void owedSince(long nanos) {
+    handled.owedSince(nanos);
+  }
+
+  /** Excuses it from a message that an operator skips or discards. */
+  public void maySkip(MessageId id) {
+    handled.maySkip(id);
+  }
+
+  /** Starts its history afresh, so that after a seek it is owed everything again, in order. */
+  public void forget() {
+    handled = new GroupHistory(topic, name, settings.strict());
+  }
+
+  /** The same, from the moment that the next seek takes effect. Deliveries may go on until then. */
+  public void forgetAtNextSeek() {
+    earlier = handled;
+    earlierId = leases.latestGroupId();
+    forget();
+  }
+
+  /** For a seek under way: forgets its history, and checks nothing until {@link #checkSince}. */
+  public void startAfresh() {
+    forget();
+    handled.ignoreBefore(Long.MAX_VALUE);
+  }
+
+  /** Checks what is sent from this time on. Earlier messages may be skipped, or come again. */
+  public void checkSince(long nanos) {
+    handled.ignoreBefore(nanos);
+  }
+
+  public boolean hasHandled(Sent sent) {
+    return handled.hasHandled(sent);
+  }
+
+  String debt() {
+    return name + " never got " + handled.firstOwed(history).orElseThrow();
+  }
+
+  void requireParentsFirst(Lineage lineage) {
+    handled.requireParentsFirst(lineage);
+  }
+
+  Sent onHandled(Delivery delivery, Leases.Holder holder) {
+    Sent sent = history.onRead(delivery);
+    boolean precedesSeek = earlier != null && holder.groupIdOf(sent, delivery) <= earlierId;
+    (precedesSeek ? earlier : handled).onHandled(sent, delivery);
+    holder.onHandled(sent, delivery);
+    return sent;
+  }
+
+  GroupSettings settings() {
+    return settings;
+  }
+
+  Calls calls() {
+    return calls;
+  }
+
+  Leases leases() {
+    return leases;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.braid.sim.cluster;
+
+import dev.braid.api.MessageId;
+import dev.braid.api.ProducerOptions;
+import dev.braid.client.core.Bootstrap;
+import dev.braid.client.core.producer.ProducerCore;
+import dev.braid.client.core.producer.Send;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.port.Host;
+import dev.braid.sim.check.History;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.check.Sent.Answer;
+import dev.braid.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The real producer logic on a machine of its own, with every send and answer recorded. */
+public final class SimProducer {
+  private static final int VALUE_BYTES = 16;
+
+  private final Machine machine;
+  private final Host host;
+  private final History history;
+  private final String topic;
+  private final long deadlineNanos;
+  private final ProducerCore core;
+  private final long id;
+  private final List<Sent> sends = new ArrayList<>();
+  private int pending;
+  private boolean ready;
+  private boolean stopped;
+
+  SimProducer(
+      Machine machine,
+      Bootstrap bootstrap,
+      History history,
+      String topic,
+      ProducerOptions options) {
+    this.machine = machine;
+    this.host = machine.boot();
+    this.history = history;
+    this.topic = topic;
+    this.deadlineNanos = options.deadline().toNanos();
+    this.core = new ProducerCore(host, bootstrap, topic, options.directConnections());
+    this.id = host.random().nextLong(1, Long.MAX_VALUE);
+    host.loop()
+        .execute(
+            () ->
+                core.start(
+                    deadlineNanos,
+                    problem -> {
+                      ready = problem.isEmpty();
+                      stopped |= problem.isPresent();
+                    }));
+  }
+
+  public Sent send(String key, String subKey) {
+    return send(key, subKey, VALUE_BYTES);
+  }
+
+  /** Hands the message to the producer's loop, and returns before any time passes. */
+  public Sent send(String key, String subKey, int valueBytes) {
+    Sent sent = history.send(topic, new MessageId(id, sends.size()), key, subKey, valueBytes);
+    sends.add(sent);
+    pending++;
+    Send send =
+        new Send(Records.encode(sent.id(), sent.message()), host.loop().nanos() + deadlineNanos) {
+          @Override
+          protected void saved() {
+            answer(sent, Answer.SAVED);
+          }
+
+          @Override
+          protected void failed(String reason) {
+            answer(sent, mayBeWritten() ? Answer.UNKNOWN : Answer.NOT_WRITTEN);
+          }
+        };
+    // As in the threaded producer, a send fails with the one ahead even on its way to the loop.
+    host.loop()
+        .execute(
+            () -> {
+              if (sent.isDoomed()) {
+                answer(sent, Answer.NOT_WRITTEN);
+              } else {
+                core.send(send);
+              }
+            });
+    return sent;
+  }
+
+  private void answer(Sent sent, Answer answer) {
+    if (machine.isUp()) {
+      pending--;
+      history.onAnswer(sent, answer);
+    }
+  }
+
+  /** Stops as an application would stop it, with an honest answer for each unanswered send. */
+  public void abort() {
+    stopped = true;
+    host.loop().execute(() -> core.stop("the producer was aborted"));
+  }
+
+  /** Dies with its machine. Whatever is unanswered stays unknown. */
+  public void crash() {
+    stopped = true;
+    machine.losePower();
+    sends.stream()
+        .filter(sent -> sent.answer() == Answer.PENDING)
+        .forEach(sent -> history.onAnswer(sent, Answer.UNKNOWN));
+    pending = 0;
+  }
+
+  public boolean isReady() {
+    return ready;
+  }
+
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  /** How many of its sends are unanswered. */
+  public int pending() {
+    return pending;
+  }
+
+  public ProducerCore core() {
+    return core;
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+}

@@ -1,0 +1,248 @@
+package dev.braid.sim.cluster;
+
+import dev.braid.api.Delivery;
+import dev.braid.client.core.Bootstrap;
+import dev.braid.client.core.worker.HandlerCall;
+import dev.braid.client.core.worker.HandlerLimits;
+import dev.braid.client.core.worker.WorkerCore;
+import dev.braid.client.core.worker.WorkerRoutes;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.sim.check.Calls;
+import dev.braid.sim.check.Leases;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * The real worker logic on a machine of its own. Each call of its handler takes simulated time. The
+ * messages count as handled when the call begins, which is when a real handler's effects can start.
+ */
+public final class SimWorker {
+  public static final long HANDLER_TIMEOUT_NANOS = 30 * Clock.SECOND;
+  public static final HandlerLimits ONE_AT_A_TIME = limits(1, 1);
+
+  private static final long WATCH_NANOS = 200 * Clock.MILLISECOND;
+  private static final long JOIN_NANOS = 60 * Clock.SECOND;
+
+  private final Machine machine;
+  private final Loop loop;
+  private final SimGroup group;
+  private final WorkerCore core;
+  private final Leases.Holder holder;
+  private final Calls.Caller caller;
+  private final Handler handler = new Handler();
+  private final List<Sent> handled = new ArrayList<>();
+  private final Map<Integer, Long> reportingSince = new HashMap<>();
+  private Predicate<Delivery> accepts = delivery -> true;
+  private Function<Delivery, Exception> errors = delivery -> new Exception("rejected");
+  private Consumer<Delivery> onHandled = delivery -> {};
+  private ToLongFunction<Delivery> delays = delivery -> 0;
+  private long costNanos = 20_000;
+  private long callNanos;
+  private long nextCallNanos;
+  private boolean ready;
+  private boolean stopped;
+
+  SimWorker(
+      Machine machine,
+      Bootstrap bootstrap,
+      SimGroup group,
+      HandlerLimits limits,
+      WorkerRoutes.Sampling sampling) {
+    Host host = machine.boot();
+    this.machine = machine;
+    this.loop = host.loop();
+    this.group = group;
+    this.holder = group.leases().join(machine.toString(), loop);
+    this.caller = group.calls().join(machine.toString(), limits.timeoutNanos());
+    var spec =
+        new WorkerCore.Spec(
+            host.random().nextLong(1, Long.MAX_VALUE),
+            machine.toString(),
+            group.topic(),
+            group.name(),
+            group.settings(),
+            limits);
+    var network = new Overheard(host.network(), holder::onSent, holder::onRead);
+    this.core =
+        new WorkerCore(new Host(loop, network, host.random()), bootstrap, spec, sampling, handler);
+    loop.execute(() -> core.start(JOIN_NANOS, () -> ready = true));
+  }
+
+  /**
+   * Tells the checker whenever a node could take this worker for failed. A node that the worker has
+   * chosen not to report to excuses nothing.
+   */
+  void watchContactWith(List<SimNode> nodes, World world) {
+    reportingSince.keySet().retainAll(core.nodes());
+    core.nodes().forEach(node -> reportingSince.putIfAbsent(node, world.now() - WATCH_NANOS));
+    for (SimNode node : nodes) {
+      Long since = reportingSince.get(node.id());
+      if (since != null
+          && node.machine().isUp()
+          && world.now() - Math.max(since, node.machine().heardAt(machine))
+              > Limits.LEASE_NANOS - 2 * WATCH_NANOS) {
+        caller.onOutOfTouch();
+      }
+    }
+    if (!stopped || caller.hasCallUnderWay()) {
+      world.after(WATCH_NANOS, () -> watchContactWith(nodes, world));
+    }
+  }
+
+  /** With the default timeout and buffer. */
+  public static HandlerLimits limits(int batch, int concurrency) {
+    return new HandlerLimits(batch, concurrency, HANDLER_TIMEOUT_NANOS, 32 << 20);
+  }
+
+  /** How long each call takes, beyond the time for its messages. */
+  public SimWorker costingPerCall(long nanos) {
+    callNanos = nanos;
+    return this;
+  }
+
+  /** How much longer a call takes for having a message in it. */
+  public SimWorker delaying(ToLongFunction<Delivery> nanos) {
+    delays = nanos;
+    return this;
+  }
+
+  /** Its next call takes this much longer. */
+  public void slowNextCall(long nanos) {
+    nextCallNanos = nanos;
+  }
+
+  /** The size of the pages and messages that it holds. */
+  public long heldBytes() {
+    return core.inbox().heldBytes();
+  }
+
+  /** How long the handler takes for each message. */
+  public SimWorker costing(long nanos) {
+    costNanos = nanos;
+    return this;
+  }
+
+  /** The handler throws on any call with a delivery that fails this test. */
+  public SimWorker accepting(Predicate<Delivery> test) {
+    accepts = test;
+    return this;
+  }
+
+  /** What it throws, given the first delivery of the call that it does not accept. */
+  public SimWorker throwing(Function<Delivery, Exception> error) {
+    errors = error;
+    return this;
+  }
+
+  /** Is told of each message of each call that does not throw, as the call begins. */
+  public SimWorker observedBy(Consumer<Delivery> observer) {
+    onHandled = observer;
+    return this;
+  }
+
+  /** Gives its slices back and stays connected, or takes work again. */
+  public void setPaused(boolean paused) {
+    loop.execute(() -> core.setPaused(paused));
+  }
+
+  /** Returns its slices, and stops. */
+  public void leave() {
+    loop.execute(core::leave);
+  }
+
+  /** Dies with its machine, so that only its leases' running out frees its slices. */
+  public void crash() {
+    machine.losePower();
+    caller.onCrashed();
+    handler.onStopped(Optional.empty());
+  }
+
+  /** Every call of its handler that returned, redeliveries too. */
+  public List<Sent> handled() {
+    return handled;
+  }
+
+  public boolean isReady() {
+    return ready;
+  }
+
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  public WorkerCore core() {
+    return core;
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  private final class Handler implements WorkerCore.Owner {
+    private boolean woken;
+
+    @Override
+    public void wake() {
+      if (!woken) {
+        woken = true;
+        loop.execute(this::beginCalls);
+      }
+    }
+
+    private void beginCalls() {
+      woken = false;
+      HandlerCall call;
+      while (!stopped && machine.isUp() && (call = core.inbox().begin()) != null) {
+        run(call);
+      }
+    }
+
+    private void run(HandlerCall call) {
+      List<Delivery> batch = call.deliveries();
+      long nanos = callNanos + nextCallNanos + batch.size() * costNanos;
+      nextCallNanos = 0;
+      for (Delivery delivery : batch) {
+        nanos += delays.applyAsLong(delivery);
+      }
+      Runnable ended = caller.begin(batch);
+      Optional<Exception> error = batch.stream().filter(accepts.negate()).findFirst().map(errors);
+      if (error.isEmpty()) {
+        batch.forEach(this::record);
+      }
+      loop.schedule(
+          nanos,
+          () -> {
+            ended.run();
+            var _ =
+                error.isEmpty() ? core.inbox().succeed(call) : core.inbox().fail(call, error.get());
+            beginCalls();
+          });
+    }
+
+    private void record(Delivery delivery) {
+      Sent sent = group.onHandled(delivery, holder);
+      handled.add(sent);
+      onHandled.accept(delivery);
+    }
+
+    @Override
+    public void onStopped(Optional<Problem> problem) {
+      stopped = true;
+      holder.onEnded();
+    }
+  }
+}

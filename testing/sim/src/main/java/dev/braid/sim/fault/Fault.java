@@ -1,0 +1,61 @@
+package dev.braid.sim.fault;
+
+/** What the {@link Nemesis} can do. */
+public enum Fault {
+  KILL,
+  POWER_LOSS,
+  /** Every node loses power within a few milliseconds. */
+  BLACKOUT,
+  /** A zone or several nodes lose power, and return one at a time. */
+  OUTAGE,
+  PAUSE,
+  /** A restart that is asked for, so that the node can hand its work over. */
+  RESTART,
+  /** A node's wall clock is wrong by up to a month. */
+  WRONG_CLOCK,
+  ISOLATE,
+  /** A node can send and not hear, or hear and not send. */
+  ONE_WAY,
+  /** Some nodes cannot reach some others, while the rest reach both. */
+  PARTITION,
+  /** Two nodes cannot reach each other. Everyone else reaches both. */
+  BRIDGE,
+  /** Two nodes reach each other, and no other node. */
+  ISOLATED_PAIR,
+  /** A node can dial the others, and nobody can dial it. */
+  CLOSED_PORT,
+  /** A node is added that nobody will ever be able to dial. The rest must do without it. */
+  UNREACHABLE_NODE,
+  /** The nodes reach a node, and no client does. */
+  CLIENTS_CUT,
+  RESET,
+  BLACK_HOLE,
+  /** What a node sends is delayed, or now and then lost and sent again. */
+  SLOW_NETWORK,
+  SLOW_DISK,
+  FULL_DISK,
+  FAILED_SYNC,
+  DAMAGE,
+  READ_ERROR,
+  WIPE,
+  ROLLBACK,
+  /** Nodes start before their volumes are mounted, and later again with them. */
+  UNMOUNT,
+  /** A node goes for good, with its disk. */
+  DESTROY,
+  /** A second machine is given a node's ID, while the first may still be running. */
+  REUSED_ID,
+  /** A destroyed node's address goes to a node of a new cluster. */
+  REUSED_ADDRESS,
+  /** A client is cut off, paused or reset. */
+  CLIENT;
+
+  /** Whether it is the failure of one node or link, under which promise 5 still holds. */
+  boolean isSingle() {
+    return switch (this) {
+      case BLACKOUT, OUTAGE, PARTITION, ISOLATED_PAIR, SLOW_NETWORK, UNMOUNT, REUSED_ID, CLIENT ->
+          false;
+      default -> true;
+    };
+  }
+}

@@ -1,0 +1,169 @@
+package dev.braid.sim.raft;
+
+import dev.braid.log.Counters;
+import dev.braid.log.DiskBudget;
+import dev.braid.log.LeaderFitness;
+import dev.braid.log.LogMessage;
+import dev.braid.log.LogSettings;
+import dev.braid.log.Members;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.replica.Replica;
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
+import dev.braid.sim.world.Machine;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The least process that can hold a replica: it follows the directory, and carries messages. */
+final class LogNode implements Connection.Listener {
+  private static final String FOLDER = "log-";
+  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
+
+  /** Connections are simply replaced this often, in case one has died unnoticed. */
+  private static final long REDIAL_NANOS = 2 * Clock.SECOND;
+
+  /** The message is first, so that faults can tell frames apart by its tag. */
+  private record Envelope(LogMessage message, ReplicaId from, ReplicaId to) {}
+
+  private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
+
+  /** What all the nodes have in common. */
+  record Setting(
+      List<Machine> machines,
+      LogSettings log,
+      Directory directory,
+      Referee referee,
+      Counters counters) {}
+
+  private final int id;
+  private final Setting setting;
+  private final Machine machine;
+  private final Host host;
+  private final Map<Integer, Connection> connections = new HashMap<>();
+  private final Map<Integer, Long> dialledAt = new HashMap<>();
+  private int version;
+  private ReplicaId self;
+  private Tally tally;
+
+  LogNode(int id, Setting setting) {
+    this.id = id;
+    this.setting = setting;
+    this.machine = setting.machines.get(id - 1);
+    this.host = machine.boot();
+    this.version = setting.directory.version();
+    machine.listen(this);
+    host.loop().execute(this::reopen);
+    host.loop().execute(this::tick);
+  }
+
+  Optional<Tally> tally() {
+    return Optional.ofNullable(tally).filter(it -> machine.isUp());
+  }
+
+  void execute(Runnable task) {
+    host.loop().execute(task);
+  }
+
+  void stop() {
+    execute(() -> tally().ifPresent(it -> it.replica().setFitness(LeaderFitness.UNFIT)));
+    host.loop()
+        .schedule(3 * TICK_NANOS, () -> tally().ifPresent(it -> it.replica().prepareToStop()));
+    host.loop().schedule(4 * TICK_NANOS, machine::kill);
+  }
+
+  /** The directory may have dropped a replica that must still vote. */
+  private void reopen() {
+    machine.disk().folders().stream()
+        .map(name -> new ReplicaId(id, Long.parseLong(name.substring(FOLDER.length()))))
+        .max(Comparator.naturalOrder())
+        .ifPresent(it -> open(it, setting.directory.at(version)));
+  }
+
+  private void tick() {
+    Directory directory = setting.directory;
+    if (host.random().nextInt(4) == 0) {
+      version = host.random().nextInt(version, directory.version() + 1);
+    }
+    LogInfo info = directory.at(version);
+    if (tally != null && tally.replica().mayBeDeleted()) {
+      setting.referee.onDeleted(self, tally.replica().views());
+      tally.replica().close(true);
+      tally = null;
+    }
+    if (tally == null) {
+      info.replicas().stream().filter(it -> it.node() == id).forEach(it -> open(it, info));
+    } else {
+      Replica replica = tally.replica();
+      replica.direct(info, version);
+      replica.views().stream().limit(1).forEach(setting.referee::onMembers);
+      if (replica.isServing()) {
+        directory.onReport(id, replica.term(), replica.views().getFirst());
+      }
+    }
+    host.loop().schedule(TICK_NANOS, this::tick);
+  }
+
+  private void open(ReplicaId replicaId, LogInfo info) {
+    self = replicaId;
+    tally = new Tally(setting.referee, machine);
+    var context =
+        new ReplicaContext(
+            Directory.LOG,
+            replicaId,
+            host,
+            setting.log,
+            new DiskBudget(machine.disk()),
+            setting.counters,
+            (to, message) -> send(new Envelope(message, replicaId, to)));
+    Replica replica = new Replica(context, machine.disk(), FOLDER + self.generation(), tally);
+    tally.attach(replica);
+    replica.direct(info, version);
+    replica.start();
+  }
+
+  private void send(Envelope envelope) {
+    if (envelope.message instanceof LogMessage.Append append && machine.isUp()) {
+      setting.referee.onLeading(envelope.from, append.term());
+    }
+    int node = envelope.to.node();
+    long now = host.loop().nanos();
+    if (!connections.containsKey(node) || now - dialledAt.get(node) > REDIAL_NANOS) {
+      Connection fresh = host.network().connect(setting.machines.get(node - 1).address(), this);
+      Optional.ofNullable(connections.put(node, fresh)).ifPresent(Connection::close);
+      dialledAt.put(node, now);
+    }
+    connections.get(node).send(CODEC.encode(envelope));
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] frame) {
+    Envelope envelope = CODEC.decode(frame);
+
+    if (tally != null && envelope.to.equals(self)) {
+      tally.replica().receive(envelope.from, envelope.message);
+    } else if (envelope.message instanceof LogMessage.Inquire inquire) {
+      answerForDeleted(envelope, inquire);
+    }
+  }
+
+  private void answerForDeleted(Envelope envelope, LogMessage.Inquire inquire) {
+    LogInfo info = setting.directory.at(version);
+    if (envelope.to.generation() <= version && !info.replicas().contains(envelope.to)) {
+      var members = new Members(info.membersIndex(), info.voters(), List.of());
+      var status = LogMessage.LogStatus.ofDeleted(inquire.nonce(), members);
+      send(new Envelope(status, envelope.to, envelope.from));
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection) {
+    connections.values().remove(connection);
+  }
+}

@@ -1,0 +1,59 @@
+package dev.braid.sim.run;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/** A run of consecutive seeds, each on a thread to itself, and what they found between them. */
+public final class Campaign {
+  private final List<Outcome> failures = new ArrayList<>();
+  private final Map<String, Long> seedsByMark = new TreeMap<>();
+  private long simulatedNanos;
+  private long digest;
+
+  private Campaign() {}
+
+  public static Campaign run(
+      Scenario scenario, long firstSeed, int seeds, int threads, Consumer<Outcome> onFailure) {
+    Campaign campaign = new Campaign();
+    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      for (int i = 0; i < seeds; i++) {
+        long seed = firstSeed + i;
+        pool.execute(() -> campaign.add(Outcome.of(scenario, seed), onFailure));
+      }
+    }
+    return campaign;
+  }
+
+  private synchronized void add(Outcome outcome, Consumer<Outcome> onFailure) {
+    simulatedNanos += outcome.nanos();
+    digest += outcome.trace();
+    outcome.marks().keySet().forEach(mark -> seedsByMark.merge(mark, 1L, Long::sum));
+    if (outcome.failure().isPresent()) {
+      failures.add(outcome);
+      onFailure.accept(outcome);
+    }
+  }
+
+  public synchronized List<Outcome> failures() {
+    return List.copyOf(failures);
+  }
+
+  /** For each coverage mark that was reached, how many seeds reached it. */
+  public synchronized Map<String, Long> seedsByMark() {
+    return new TreeMap<>(seedsByMark);
+  }
+
+  /** The sum of every seed's trace. A refactoring must not change it. */
+  public synchronized long digest() {
+    return digest;
+  }
+
+  public synchronized long simulatedNanos() {
+    return simulatedNanos;
+  }
+}

@@ -1,0 +1,303 @@
+package dev.braid.sim.scale;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+
+import dev.braid.api.ProducerOptions;
+import dev.braid.api.TopicSettings;
+import dev.braid.broker.Tuning;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Promise;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimGroup;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Takes a cluster in three zones through its life, and measures each step. It has Tallyway's lanes
+ * for each broker. Times are simulated, but for CPU.
+ */
+public final class Survey {
+  private static final String TOPIC = "payments";
+  private static final int ZONES = 3;
+  private static final int SENDS_PER_PRODUCER = 75;
+
+  /** What an idle controller sends repeats this often. */
+  private static final long IDLE_CYCLE = 2 * SECOND;
+
+  /** How many lanes each sale of the past split into, before it merged. */
+  private static final int SALE_WAYS = 24;
+
+  /** The default, but for a quiet period of 5 s, so that the sales of a year are soon over. */
+  private static final Tuning QUICK_MERGES =
+      new Tuning(
+          Tuning.DEFAULT.logsPerNode(),
+          Tuning.DEFAULT.commitPaceNanos(),
+          Tuning.DEFAULT.laneMessagesPerSecond(),
+          Tuning.DEFAULT.laneBytesPerSecond(),
+          5_000,
+          Tuning.DEFAULT.producerWindowMillis(),
+          Tuning.DEFAULT.replaceAfterMillis(),
+          Tuning.DEFAULT.diskReserveBytes());
+
+  /**
+   * The cluster's size, its clients, and its age.
+   *
+   * @param sales how many splits and merges its lineage holds
+   */
+  public record Shape(int brokers, int workers, int producers, int sales) {
+    public static Shape light(int brokers) {
+      return new Shape(brokers, brokers, brokers, 0);
+    }
+
+    /** With a sale on each day of a year, whose messages are all retained. */
+    static Shape tallyway(int brokers, int maxProducers) {
+      return new Shape(brokers, brokers * 10 / 3, Math.min(maxProducers, brokers * 200 / 3), 365);
+    }
+  }
+
+  private final World world = new World(1);
+  private final Map<String, Double> figures = new LinkedHashMap<>();
+  private final List<SimProducer> producers = new ArrayList<>();
+  private final Shape shape;
+  private final int size;
+  private final SimCluster cluster;
+  private final Gauge controller;
+  private final Gauge broker;
+  private Gauge worker;
+  private SimGroup group;
+  private long began;
+
+  private Survey(Shape shape) {
+    this.shape = shape;
+    this.size = shape.brokers();
+    this.cluster =
+        SimCluster.launch(world, size, ZONES, shape.sales() > 0 ? QUICK_MERGES : Tuning.DEFAULT);
+    cluster.await("a controller leads", () -> founders().anyMatch(Survey::leadsController));
+    SimNode leader = founders().filter(Survey::leadsController).findAny().orElseThrow();
+    this.controller = new Gauge(world, leader.machine());
+    // It is the last in the controller's zone, which will survive.
+    int last = size - (size - leader.id()) % ZONES;
+    this.broker = new Gauge(world, cluster.nodes().get(last - 1).machine());
+  }
+
+  /** Each figure by its name, in order. */
+  public static Map<String, Double> of(Shape shape) {
+    Survey survey = new Survey(shape);
+    survey.figures.put("brokers", (double) shape.brokers());
+    survey.figures.put("workers", (double) shape.workers());
+    survey.figures.put("producers", (double) shape.producers());
+    survey.form();
+    survey.createLanes();
+    survey.age();
+    survey.fetchMap();
+    survey.sendAtRandom();
+    survey.split();
+    survey.joinWorkers();
+    survey.idle();
+    survey.loseZone();
+    return survey.figures;
+  }
+
+  private Stream<SimNode> founders() {
+    return cluster.nodes().stream().limit(ZONES);
+  }
+
+  private static boolean leadsController(SimNode node) {
+    return node.leads(Ids.CONTROLLER_LOG);
+  }
+
+  private void form() {
+    await("forming", () -> cluster.nodes().stream().allMatch(SimNode::isReady));
+    note("forming: the controller's longest task, ms", controller.longestTaskNanos / 1e6);
+    world.runFor(4 * SECOND);
+    note("a broker's connections to peers, idle", broker.machine.connections());
+  }
+
+  private void createLanes() {
+    begin();
+    cluster.admin().createTopic(TOPIC, size * 20 / 3, TopicSettings.DEFAULT);
+    await(
+        "creating 20 lanes for every 3 brokers",
+        () -> cluster.nodes().stream().noneMatch(node -> node.broker().report().lanes().isEmpty()));
+    note("creating: the controller's longest task, ms", controller.longestTaskNanos / 1e6);
+    note("creating: the controller sends, KB", controller.sentBytes / 1e3);
+  }
+
+  private void age() {
+    int starting = openLanes().size();
+    for (int left = shape.sales(); left > 0; left -= starting) {
+      for (LaneInfo lane : openLanes().subList(0, Math.min(left, starting))) {
+        cluster.admin().start(new Operation.SplitLane(lane.id(), SALE_WAYS), _ -> {});
+        world.runFor(MILLISECOND);
+      }
+      world.runFor(SECOND);
+      cluster.await("the sales have merged", () -> openLanes().size() == starting);
+    }
+    note("lanes in the lineage", cluster.admin().view().lanes().size());
+    Runtime runtime = Runtime.getRuntime();
+    runtime.gc();
+    note("heap for each broker, KB", (runtime.totalMemory() - runtime.freeMemory()) / 1e3 / size);
+  }
+
+  private List<LaneInfo> openLanes() {
+    ClusterView view = cluster.nodeOn(controller.machine).broker().view();
+    return view.openLanes(view.topic(TOPIC).orElseThrow().id());
+  }
+
+  private void fetchMap() {
+    begin();
+    SimProducer first = cluster.startProducer(TOPIC, ProducerOptions.DEFAULT);
+    Gauge gauge = new Gauge(world, first.machine());
+    await("a first map", first::isReady);
+    note("a first map, KB", gauge.receivedBytes / 1e3);
+  }
+
+  private void sendAtRandom() {
+    startProducers(size);
+    sendAtUsualRate(); // Until the connections that are kept warm have been dialled.
+    sendAtUsualRate();
+    startProducers(shape.producers());
+    Set<Machine> peers = new HashSet<>();
+    Set<Machine> clients = Set.copyOf(cluster.clients());
+    world
+        .network()
+        .tap(
+            frame -> {
+              if (frame.from() == broker.machine && !clients.contains(frame.to())) {
+                peers.add(frame.to());
+              }
+              return 0;
+            });
+    sendAtUsualRate();
+    note("a producer's connections", producers.getFirst().core().connections());
+    note("peers that a broker sends to, after 75 sends a producer", peers.size());
+  }
+
+  private void startProducers(int count) {
+    while (producers.size() < count) {
+      producers.add(cluster.startProducer(TOPIC, ProducerOptions.DEFAULT));
+      if (producers.size() % size == 0) {
+        world.runFor(MILLISECOND);
+      }
+    }
+    cluster.await("all have maps", () -> producers.stream().allMatch(SimProducer::isReady));
+  }
+
+  private void sendAtUsualRate() {
+    for (int i = 0; i < SENDS_PER_PRODUCER; i++) {
+      sendOneEach();
+      world.runFor(SECOND / SENDS_PER_PRODUCER);
+    }
+  }
+
+  private List<Sent> sendOneEach() {
+    return producers.stream()
+        .map(producer -> producer.send("merchant-" + world.dice().nextInt(200 * size), "order"))
+        .toList();
+  }
+
+  private void split() {
+    LaneInfo lane = cluster.admin().openLanes(TOPIC).getFirst();
+    world.runFor(2 * IDLE_CYCLE); // The controller is still passing on news of the last sends.
+    begin();
+    world.runFor(IDLE_CYCLE);
+    long usual = controller.sentBytes;
+    begin();
+    cluster.admin().call(new Operation.SplitLane(lane.id(), 8), Result.Done.class);
+    note("a split in 8, ms", (world.now() - began) / 1e6);
+    world.runFor(began + IDLE_CYCLE - world.now());
+    note("a split: the controller sends, KB", (controller.sentBytes - usual) / 1e3);
+  }
+
+  private void joinWorkers() {
+    group = cluster.group(TOPIC, "ledger");
+    begin();
+    worker = new Gauge(world, cluster.worker(group).machine());
+    for (int i = 1; i < shape.workers(); i++) {
+      cluster.worker(group);
+      world.runFor(MILLISECOND / 50); // A million handshakes in one instant would pass for a loop.
+    }
+    await("a new group has read every lane", group::hasCaughtUp);
+    world.runFor(began + 5 * SECOND - world.now());
+    long early = moves();
+    note("slices moved in its first 5 s, for each 100 lanes", early * 15.0 / size);
+    world.runFor(3 * SECOND);
+    note("and in the next 3 s", (moves() - early) * 15.0 / size);
+  }
+
+  private long moves() {
+    return cluster.marks().getOrDefault("group.moved", 0L);
+  }
+
+  private void idle() {
+    note("a worker's connections", worker.machine.connections());
+    note("a broker's connections", broker.machine.connections());
+    begin();
+    world.runFor(2 * SECOND);
+    note("idle: the controller's CPU, ms a second", controller.cpuNanos / 2e6);
+    note("idle: the controller sends, KB a second", controller.sentBytes / 2e3);
+    note("idle: a broker's CPU, ms a second", broker.cpuNanos / 2e6);
+    note("idle: a broker receives, KB a second", broker.receivedBytes / 2e3);
+  }
+
+  /** By a loss of power, of which nobody is told. */
+  private void loseZone() {
+    int lost = (cluster.nodeOn(controller.machine).id() + 1) % ZONES;
+    cluster.nodes().stream()
+        .filter(node -> node.id() % ZONES == lost)
+        .forEach(node -> node.machine().losePower());
+    begin();
+    List<Sent> sends = sendOneEach();
+    await("a zone is lost: every write is saved", () -> sends.stream().allMatch(Sent::isSaved));
+    await("every write is delivered", group::hasCaughtUp);
+    note("meanwhile a worker receives, KB", worker.receivedBytes / 1e3);
+    // Their statuses are most of what there is to simulate.
+    cluster.clients().stream().skip(1).forEach(Machine::losePower);
+    await(
+        "every log has three replicas again",
+        () ->
+            cluster.nodeOn(broker.machine).broker().view().logs().stream()
+                .allMatch(log -> isClearOf(lost, log)));
+    note("meanwhile the controller's longest task, ms", controller.longestTaskNanos / 1e6);
+  }
+
+  private static boolean isClearOf(int zone, LogInfo log) {
+    return log.isSettled() && log.voters().stream().noneMatch(it -> it.node() % ZONES == zone);
+  }
+
+  private void begin() {
+    began = world.now();
+    controller.reset();
+    broker.reset();
+    if (worker != null) {
+      worker.reset();
+    }
+  }
+
+  private void await(String what, BooleanSupplier condition) {
+    cluster.await(Promise.RECOVERS, condition, () -> "waited in vain for: " + what);
+    note(what + ", ms", (double) (world.now() - began) / MILLISECOND);
+  }
+
+  private void note(String name, double value) {
+    figures.put(name, value);
+    System.err.printf("%d brokers: %s: %.1f%n", size, name, value);
+  }
+}

@@ -1,0 +1,286 @@
+package dev.braid.sim.scorecard;
+
+import dev.braid.sim.scorecard.Load.Cluster;
+import dev.braid.sim.scorecard.Load.Handler;
+import dev.braid.sim.scorecard.Load.Sale;
+import dev.braid.sim.scorecard.Load.Slowdown;
+import dev.braid.sim.scorecard.Load.Stall;
+import dev.braid.sim.scorecard.Load.Stall.Victim;
+import dev.braid.sim.world.Dice;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The loads of the scorecard, by name. Some draw their shape from the seed. */
+final class Loads {
+  private static final Cluster SMALL = Cluster.of(3, 3, 12, 1_000);
+  private static final Cluster MEDIUM = Cluster.of(6, 12, 24, 1_000);
+
+  private Loads() {}
+
+  static Map<String, Function<Dice, Load>> all() {
+    Map<String, Function<Dice, Load>> loads = new LinkedHashMap<>();
+    addSales(loads);
+    addLedgers(loads);
+    addRepeatedSales(loads);
+    addLoadsThatNeedNoSeal(loads);
+    addLimitedBrokers(loads);
+    loads.put("random", dice -> random(dice, false));
+    loads.put("random-limited", dice -> random(dice, true));
+    loads.put("random-ledgers", Loads::randomLedger);
+    return loads;
+  }
+
+  private static void addSales(Map<String, Function<Dice, Load>> loads) {
+    loads.put("ramp", _ -> Load.of(SMALL, 400, 8, Sale.of(1, 2, 4_000, 3)));
+    loads.put(
+        "flash-sale-start",
+        _ ->
+            Load.of(
+                Cluster.of(3, 3, 24, 50_000).withProducers(64),
+                2_250,
+                2,
+                new Sale(0, 0, 1, 1, 83_000, 0, 0)));
+    loads.put("cliff", _ -> Load.of(SMALL, 400, 5, Sale.of(1, 0, 5_000, 2)));
+    loads.put(
+        "cliff-fast-workers",
+        _ -> Load.of(Cluster.of(3, 3, 12, 10_000), 1_500, 3, new Sale(0, 0, 1, 0, 50_000, 1, 0)));
+    loads.put(
+        "two-keys-at-once",
+        _ ->
+            Load.of(
+                Cluster.of(3, 3, 12, 25_000),
+                1_500,
+                3,
+                Sale.of(1, 0, 17_000, 1),
+                Sale.of(1, 0, 17_000, 1).on(0, 1)));
+    loads.put(
+        "cliff-after-a-lull",
+        dice ->
+            Load.of(
+                SMALL,
+                200,
+                9,
+                new Sale(0, 1, 0, 0, 400, 5, 0),
+                Sale.of(dice.nextDouble(5.2, 7), 0, 2_500, 1)));
+    loads.put("creep", _ -> Load.of(SMALL, 300, 44, Sale.of(1, 40, 1_500, 2)));
+    loads.put("warm-lane-jumps", _ -> Load.of(SMALL, 1_000, 5, Sale.of(1, 0, 1_200, 2)).skewed(0));
+    loads.put(
+        "slow-workers", _ -> Load.of(Cluster.of(3, 3, 16, 200), 100, 10, Sale.of(1, 3, 900, 4)));
+    loads.put(
+        "keeps-growing",
+        _ ->
+            Load.of(
+                Cluster.of(6, 6, 48, 500),
+                300,
+                28,
+                Sale.of(1, 1, 1_000, 24),
+                Sale.of(8, 2, 3_000, 16),
+                Sale.of(17, 2, 6_000, 7)));
+    loads.put(
+        "several-sales",
+        _ ->
+            Load.of(
+                MEDIUM,
+                1_000,
+                8,
+                Sale.of(1, 2, 3_000, 3),
+                Sale.of(1, 1, 2_000, 4).on(1, 0),
+                Sale.of(2, 2, 2_000, 2).on(0, 1)));
+  }
+
+  /** The workloads of the same names, with a quarter of their lanes, workers and traffic. */
+  private static void addLedgers(Map<String, Function<Dice, Load>> loads) {
+    loads.put(
+        "slow-ledger",
+        _ ->
+            Load.of(
+                Cluster.of(6, 10, 100, 500).withProducers(500),
+                7_500,
+                10,
+                Sale.of(1, 3, 25_000, 5)));
+    loads.put(
+        "remote-calls",
+        _ ->
+            Load.of(
+                Cluster.of(6, 10, 6, new Handler(10, 0, 1, 128)),
+                5_000,
+                7,
+                Sale.of(1, 3, 25_000, 2)));
+    loads.put(
+        "real-ledger",
+        _ ->
+            Load.of(
+                Cluster.of(6, 10, 10, new Handler(3, 0.02, 500, 1)),
+                7_500,
+                6,
+                Sale.of(1, 2, 62_000, 2)));
+  }
+
+  /** The first sale's lanes have been quiet long enough to merge at about 36 s. */
+  private static void addRepeatedSales(Map<String, Function<Dice, Load>> loads) {
+    Sale first = Sale.of(1, 2, 5_000, 2);
+    loads.put("sale-and-merge", _ -> Load.of(MEDIUM, 600, 80, first));
+    loads.put(
+        "sale-during-merge",
+        dice -> Load.of(MEDIUM, 600, 64, first, Sale.of(dice.nextDouble(30, 56), 2, 5_000, 3)));
+    loads.put("first-cliff", _ -> Load.of(MEDIUM, 600, 7, Sale.of(1, 0, 5_000, 2)));
+    loads.put(
+        "cliff-at-merge",
+        dice -> Load.of(MEDIUM, 600, 44, first, Sale.of(dice.nextDouble(36.5, 38.5), 0, 5_000, 2)));
+    loads.put(
+        "ramp-at-merge",
+        dice -> Load.of(MEDIUM, 600, 44, first, Sale.of(dice.nextDouble(36.5, 38.5), 1, 5_000, 2)));
+    loads.put(
+        "neighbour-during-merge",
+        dice ->
+            Load.of(
+                MEDIUM, 600, 64, first, Sale.of(dice.nextDouble(30, 56), 1, 3_000, 3).on(0, 1)));
+  }
+
+  /** Only the seals count here: a stall of 300 ms breaks 50 ms whatever the broker does. */
+  private static void addLoadsThatNeedNoSeal(Map<String, Function<Dice, Load>> loads) {
+    loads.put("skew", _ -> Load.of(MEDIUM, 1_800, 20).skewed(1));
+    loads.put(
+        "short-bursts",
+        _ ->
+            Load.of(
+                SMALL,
+                300,
+                12,
+                Stream.of(1, 4, 7, 10)
+                    .map(at -> new Sale(0, 0, at, 0, 1_200, 0.03, 0))
+                    .toArray(Sale[]::new)));
+    for (Victim victim : Victim.values()) {
+      loads.put(
+          "stall-" + victim.name().toLowerCase(Locale.ROOT).replace('_', '-'),
+          _ -> Load.of(SMALL, 900, 8).with(new Stall(victim, 1, 0.1), new Stall(victim, 4, 0.3)));
+    }
+    // Here a burst takes many milliseconds to read, as on a real broker.
+    Cluster busy = Cluster.of(3, 3, 6, 8_000).withProducers(64).limitedTo(30_000, 0);
+    loads.put(
+        "stalls-when-busy",
+        _ ->
+            Load.of(busy, 6_000, 7)
+                .skewed(1)
+                .with(
+                    new Stall(Victim.BROKER, 1, 0.1),
+                    new Stall(Victim.EVERY_PRODUCER, 2.5, 0.2),
+                    new Stall(Victim.SOME_PRODUCERS, 4, 0.1),
+                    new Stall(Victim.EVERY_DISK, 5.5, 0.2)));
+  }
+
+  /** The workers could take it all: only the brokers' own limits call for a seal. */
+  private static void addLimitedBrokers(Map<String, Function<Dice, Load>> loads) {
+    Cluster fastWorkers = Cluster.of(6, 12, 12, 50_000).withProducers(64);
+    Sale sale = Sale.of(1, 3, 9_000, 5);
+    loads.put(
+        "broker-short-of-cpu", _ -> Load.of(fastWorkers.limitedTo(8_000, 0), 1_200, 11, sale));
+    loads.put(
+        "broker-short-of-packets", _ -> Load.of(fastWorkers.limitedTo(0, 14_000), 1_200, 11, sale));
+    Load even = Load.of(fastWorkers, 4_000, 10).skewed(0);
+    loads.put(
+        "one-broker-loses-cpu", dice -> even.with(new Slowdown(1, dice.between(1_200, 2_600), 0)));
+    loads.put(
+        "one-broker-loses-packets",
+        dice -> even.with(new Slowdown(1, 0, dice.between(1_500, 3_200))));
+    loads.put(
+        "sale-beside-a-slow-broker",
+        dice ->
+            Load.of(
+                    Cluster.of(6, 12, 24, 2_000).withProducers(64),
+                    4_000,
+                    16,
+                    Sale.of(10, 1, 9_000, 3).on(1, 0))
+                .skewed(0)
+                .with(new Slowdown(1, dice.between(1_200, 1_800), 0)));
+    loads.put(
+        "every-broker-is-full", _ -> Load.of(fastWorkers.limitedTo(1_600, 0), 4_000, 10).skewed(0));
+  }
+
+  /**
+   * Handlers that take batches or overlap their calls, hundreds of producers, and sales on several
+   * keys within moments of each other.
+   */
+  private static Load randomLedger(Dice dice) {
+    int batch = dice.nextBoolean() ? 1 : (int) dice.scale(4, 500);
+    int concurrency = dice.nextBoolean() ? 1 : (int) dice.scale(2, 64);
+    Handler handler =
+        new Handler(dice.scale(1, 80) / 10.0, dice.scale(1, 30) / 100.0, batch, concurrency);
+    // A batch counts only as far as it fits in 10 ms, or the handler alone would take 50.
+    double useful = Math.min(batch, 10 / handler.messageMillis());
+    double workerRate =
+        1_000 * concurrency * useful / (handler.callMillis() + useful * handler.messageMillis());
+    int brokers = dice.between(3, 9);
+    int lanes = dice.between(brokers, 3 * brokers);
+    double quietRate = Math.min(3_000, workerRate * lanes * dice.nextDouble(0.05, 0.3));
+    List<Sale> sales = new ArrayList<>();
+    for (int left = dice.between(1, 3); left > 0; left--) {
+      sales.add(
+          new Sale(
+              dice.nextInt(2),
+              dice.nextInt(3),
+              1 + (dice.nextBoolean() ? 0 : dice.nextDouble(2)),
+              dice.chance(0.3) ? 0 : dice.nextDouble(0.2, 3),
+              Math.min(15_000, workerRate * dice.nextDouble(0.5, 6)),
+              dice.nextDouble(1.5, 3),
+              dice.nextDouble(1)));
+    }
+    double seconds = sales.stream().mapToDouble(Sale::end).max().orElseThrow() + 1;
+    double peak = quietRate + sales.stream().mapToDouble(Sale::rate).sum();
+    Cluster cluster =
+        Cluster.of(brokers, lanes, lanes + (int) (2.5 * peak / workerRate), handler)
+            .withProducers((int) dice.scale(8, 400));
+    return new Load(cluster, quietRate, dice.nextDouble(0.8), sales, List.of(), List.of(), seconds);
+  }
+
+  /**
+   * There are always workers enough, and brokers enough, for the highest rate that it can reach.
+   */
+  private static Load random(Dice dice, boolean limited) {
+    int brokers = dice.between(limited ? 5 : 3, 9);
+    int lanes = dice.between(brokers, 3 * brokers);
+    double workerRate = dice.scale(200, 4_000);
+    double quietRate =
+        Math.min(1_500, workerRate * Math.min(lanes, 8) * dice.nextDouble(0.05, 0.2));
+    List<Sale> sales = new ArrayList<>();
+    double at = 1;
+    for (int left = dice.between(1, 3); left > 0; left--) {
+      double rate = Math.min(8_000, workerRate * dice.nextDouble(1.2, 8));
+      sales.add(
+          new Sale(
+              dice.nextInt(2),
+              dice.nextInt(2),
+              at,
+              dice.chance(0.25) ? 0 : dice.nextDouble(0.3, 5),
+              rate,
+              dice.nextDouble(1, 4),
+              dice.nextDouble(2)));
+      at += dice.chance(0.6) ? dice.nextDouble(4) : dice.nextDouble(30, 55);
+    }
+    double seconds = sales.stream().mapToDouble(Sale::end).max().orElseThrow() + 2;
+    double peak = quietRate + sales.stream().mapToDouble(Sale::rate).sum();
+    Cluster cluster =
+        Cluster.of(brokers, lanes, lanes + (int) (2.5 * peak / workerRate), workerRate)
+            .withProducers((int) dice.scale(8, 128));
+    if (limited) {
+      long limit = 6_000 + Math.round(dice.nextDouble(5, 8) * peak / brokers);
+      cluster = dice.nextBoolean() ? cluster.limitedTo(limit, 0) : cluster.limitedTo(0, limit);
+    }
+    // Too short to break 50 ms by themselves.
+    List<Stall> stalls =
+        Stream.generate(
+                () ->
+                    new Stall(
+                        dice.pick(List.of(Victim.values())),
+                        dice.nextDouble(seconds),
+                        dice.nextDouble(0.02)))
+            .limit(dice.nextInt(4))
+            .toList();
+    return new Load(cluster, quietRate, dice.nextDouble(), sales, stalls, List.of(), seconds);
+  }
+}

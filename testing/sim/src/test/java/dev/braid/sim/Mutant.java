@@ -1,0 +1,114 @@
+package dev.braid.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.net.URL;
+import java.util.ArrayList;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A second copy of every class, with bugs planted in it. The product has no switch for them. */
+final class Mutant extends ClassLoader {
+  static final Consumer<CodeBuilder> YES = code -> code.iconst_1().ireturn();
+  static final Consumer<CodeBuilder> NO = code -> code.iconst_0().ireturn();
+  static final Consumer<CodeBuilder> RUN_FIRST_ARGUMENT =
+      code ->
+          code.aload(1)
+              .invokeinterface(ClassDesc.of("java.lang.Runnable"), "run", ConstantDescs.MTD_void)
+              .return_();
+
+  private record Bug(String type, String method, CodeTransform change) {}
+
+  private static final ClassLoader SOUND = Mutant.class.getClassLoader();
+
+  private final List<Bug> bugs = new ArrayList<>();
+
+  Mutant() {
+    super(ClassLoader.getPlatformClassLoader());
+  }
+
+  /** Gives a method another body. The type is named from {@code dev.braid} on. */
+  Mutant replace(String type, String method, Consumer<CodeBuilder> body) {
+    return change(type, method, startingWith(body, (_, _) -> {}));
+  }
+
+  /** Makes a method run this code before its own. */
+  Mutant prepend(String type, String method, Consumer<CodeBuilder> first) {
+    return change(type, method, startingWith(first, CodeTransform.ACCEPT_ALL));
+  }
+
+  /** Applies to every overload. If it changes nothing, it fails at once and not within a seed. */
+  Mutant change(String type, String method, CodeTransform change) {
+    Bug bug = new Bug("dev.braid." + type, method, change);
+    byte[] sound = read(bug.type).orElseThrow(() -> new AssertionError("no class " + type));
+    Bug none = new Bug(bug.type, method, CodeTransform.ACCEPT_ALL);
+    assertThat(plant(bug, sound)).as("%s.%s", type, method).isNotEqualTo(plant(none, sound));
+    bugs.add(bug);
+    return this;
+  }
+
+  private static CodeTransform startingWith(Consumer<CodeBuilder> first, CodeTransform rest) {
+    return new CodeTransform() {
+      @Override
+      public void atStart(CodeBuilder code) {
+        first.accept(code);
+      }
+
+      @Override
+      public void accept(CodeBuilder code, CodeElement element) {
+        rest.accept(code, element);
+      }
+    };
+  }
+
+  /** An instance of this copy's version of a class, as an interface of the JDK's. */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  <T> T create(Class<?> type) throws ReflectiveOperationException {
+    return (T) loadClass(type.getName()).getConstructor().newInstance();
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    byte[] bytes = read(name).orElseThrow(() -> new ClassNotFoundException(name));
+    for (Bug bug : bugs) {
+      bytes = bug.type.equals(name) ? plant(bug, bytes) : bytes;
+    }
+    return defineClass(name, bytes, 0, bytes.length);
+  }
+
+  private static Optional<byte[]> read(String type) {
+    try (InputStream in = SOUND.getResourceAsStream(type.replace('.', '/') + ".class")) {
+      return in == null ? Optional.empty() : Optional.of(in.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] plant(Bug bug, byte[] bytes) {
+    var model = ClassFile.of().parse(bytes);
+    List<MethodModel> named =
+        model.methods().stream().filter(it -> it.methodName().equalsString(bug.method)).toList();
+    assertThat(named).as("methods %s.%s", bug.type, bug.method).isNotEmpty();
+    return ClassFile.of()
+        .transformClass(
+            model, ClassTransform.transformingMethodBodies(named::contains, bug.change));
+  }
+
+  @Override
+  protected Enumeration<URL> findResources(String name) throws IOException {
+    return SOUND.getResources(name);
+  }
+}

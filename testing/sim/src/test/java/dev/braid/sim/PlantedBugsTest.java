@@ -1,0 +1,173 @@
+package dev.braid.sim;
+
+import static dev.braid.sim.Mutant.YES;
+import static java.lang.constant.ConstantDescs.CD_List;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The simulator is only worth what it catches. Each test plants a bug, and runs ordinary seeds. */
+@Tag("campaign")
+class PlantedBugsTest {
+  private static final int MOST_SEEDS = 3_000;
+
+  @Test
+  void anAcknowledgementBeforeTheSync() throws ReflectiveOperationException {
+    assertCaught(
+        new Mutant().replace("log.store.Tail", "whenDurable", Mutant.RUN_FIRST_ARGUMENT), "SYNCED");
+  }
+
+  @Test
+  void aVoteFromAnOldDisk() throws ReflectiveOperationException {
+    Mutant trusting = new Mutant().replace("log.replica.RestartCheck", "isCoveredBy", YES);
+    assertCaught(trusting, true, "NOTHING_LOST");
+  }
+
+  @Test
+  void anEarlyGate() throws ReflectiveOperationException {
+    assertCaught(new Mutant().replace("broker.lane.Cursor", "hasReached", YES), "PARENTS_FIRST");
+  }
+
+  @Test
+  void noGateAtAll() throws ReflectiveOperationException {
+    assertCaught(new Mutant().replace("broker.group.Subscription", "isReleased", YES), "ORDERED");
+  }
+
+  @Test
+  void aSliceThatChangesHandsUnderItsLease() throws ReflectiveOperationException {
+    assertCaught(new Mutant().replace("broker.group.SliceSender", "isVacant", YES), "LEASED");
+  }
+
+  @Test
+  void aSliceThatIsReturnedDuringACall() throws ReflectiveOperationException {
+    Consumer<CodeBuilder> never = code -> code.iconst_0().ireturn();
+    assertCaught(
+        new Mutant().replace("client.core.worker.HeldSlice", "isInUse", never), "ONE_CALL");
+  }
+
+  @Test
+  void sequencesThatARestartForgets() throws ReflectiveOperationException {
+    Mutant forgetful =
+        new Mutant().replace("broker.lane.Sequences", "restore", CodeBuilder::return_);
+    assertCaught(forgetful, "ONCE");
+  }
+
+  @Test
+  void aSealedLaneThatDeniesHavingForgotten() throws ReflectiveOperationException {
+    Consumer<CodeBuilder> never = code -> code.lconst_0().lreturn();
+    assertCaught(new Mutant().replace("broker.lane.Lanes", "forgottenBeforeMillis", never), "ONCE");
+  }
+
+  /** It fails only the first send, and never as "unknown". */
+  @ParameterizedTest
+  @ValueSource(strings = {"NOT_WRITTEN", "NO_GAPS"})
+  void aCarelessFailure(String invariant) throws ReflectiveOperationException {
+    ClassDesc outbox = ClassDesc.of("dev.braid.client.core.producer.Outbox");
+    ClassDesc send = ClassDesc.of("dev.braid.client.core.producer.Send");
+    Consumer<CodeBuilder> careless =
+        code ->
+            code.aload(0)
+                .invokevirtual(outbox, "drain", MethodTypeDesc.of(CD_List))
+                .invokeinterface(CD_List, "getFirst", MethodTypeDesc.of(CD_Object))
+                .checkcast(send)
+                .dup()
+                .iconst_0()
+                .putfield(send, "doubts", CD_int)
+                .aload(1)
+                .invokevirtual(send, "failed", MethodTypeDesc.of(CD_void, CD_String))
+                .return_();
+    assertCaught(new Mutant().replace("client.core.producer.Outbox", "fail", careless), invariant);
+  }
+
+  @Test
+  void childrenThatAreNeverOpened() throws ReflectiveOperationException {
+    assertCaught(
+        new Mutant().replace("broker.seal.Sealer", "resolve", CodeBuilder::return_), "RECOVERS");
+  }
+
+  @Test
+  void aSealThatTheDirectoryIgnores() throws ReflectiveOperationException {
+    assertCaught(
+        new Mutant().replace("broker.cluster.Lineage", "seal", CodeBuilder::return_), "OWNED");
+  }
+
+  @Test
+  void aMessageThatIsAcknowledgedAndNeverIndexed() throws ReflectiveOperationException {
+    assertCaught(new Mutant().replace("broker.lane.Lane", "add", CodeBuilder::return_), "SAVED");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      textBlock =
+          """
+          an outage counts against a message, client.core.worker.CallOutcomes, hasSucceededBetween, true, ONLY_POISON
+          progress passes a lost dead letter, broker.group.DeadLetterWriter, isAcknowledged, true, SAVED
+          children start before the dead letters, broker.lane.Parking, isSettledAt, true, NO_GAPS
+          live messages overtake a replay, broker.group.ReplaySender, isComplete, true, NO_GAPS
+          """)
+  void aBugInDeadLetters(String bug, String type, String method, boolean answer, String invariant)
+      throws ReflectiveOperationException {
+    assertCaught(
+        new Mutant().replace(type, method, code -> code.loadConstant(answer ? 1 : 0).ireturn()),
+        invariant);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      textBlock =
+          """
+          children start with no marks, broker.seal.MarkTransfer, propose, ONCE
+          a merge leaves out other logs' marks, broker.seal.MarkTransfer, stage, ONCE
+          any higher number is accepted, client.core.producer.NamedProducerCore, onEnqueue, NO_GAPS
+          """)
+  void aStepThatNamedProducersSkip(String bug, String type, String method, String invariant)
+      throws ReflectiveOperationException {
+    assertCaught(new Mutant().replace(type, method, CodeBuilder::return_), invariant);
+  }
+
+  @Test
+  void aNamedProducerThatKnowsOnlyPartOfALanesRange() throws ReflectiveOperationException {
+    Consumer<CodeBuilder> none = code -> code.aconst_null().areturn();
+    assertCaught(new Mutant().replace("broker.intake.NamedAppends", "check", none), "NO_GAPS");
+  }
+
+  @Test
+  void marksThatACheckpointLeavesOut() throws ReflectiveOperationException {
+    Consumer<CodeBuilder> none =
+        code -> code.invokestatic(CD_List, "of", MethodTypeDesc.of(CD_List), true).areturn();
+    assertCaught(new Mutant().replace("broker.lane.NamedProducers", "image", none), "ONCE");
+  }
+
+  @Test
+  void childrenThatForgetWhatWasParked() throws ReflectiveOperationException {
+    ClassDesc parking = ClassDesc.of("dev.braid.broker.lane.Parking");
+    Consumer<CodeBuilder> none = code -> code.getstatic(parking, "NONE", parking).areturn();
+    assertCaught(new Mutant().replace("broker.lane.Parking", "inheriting", none), "NO_GAPS");
+  }
+
+  private static void assertCaught(Mutant mutant, String invariant)
+      throws ReflectiveOperationException {
+    assertCaught(mutant, false, invariant);
+  }
+
+  private static void assertCaught(Mutant mutant, boolean logOnly, String invariant)
+      throws ReflectiveOperationException {
+    Optional<String> found =
+        new Hunt(mutant, logOnly, invariant + ":").search(MOST_SEEDS, _ -> true);
+    System.out.println(found);
+    assertThat(found).isPresent();
+  }
+}

@@ -1,0 +1,191 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.api.TopicSettings;
+import dev.braid.broker.Tuning;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimGroup;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.SimDisk;
+import dev.braid.sim.world.World;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk that is nearly full holds deleted messages, and needs room in order to remove them. */
+class TightDiskTest {
+  private static final long KIB = 1 << 10;
+  private static final long RESERVE = Tuning.DEFAULT.diskReserveBytes();
+  private static final TopicSettings FIXED = TopicSettings.DEFAULT.withSplitting(false);
+  private static final LogSettings SMALL =
+      new LogSettings(128 << 10, 32_768, 64 << 10, 4 << 20, 4 << 20, false);
+
+  private SimCluster cluster;
+  private World world;
+  private SimNode last;
+  private SimDisk disk;
+
+  /** Its disk has room for all that its peers hold, but not for that and its garbage too. */
+  @ParameterizedTest
+  @ValueSource(longs = {-500, 500, 20_000})
+  void aReturningNodeFreesItsGarbageToMakeRoomForARefill(long availableKib) {
+    start(SMALL, Tuning.DEFAULT);
+    createTopics("audit", "clicks", "views");
+    write(600, 2_000, "clicks");
+    last.machine().kill();
+    delete("clicks");
+    write(300, 2_000, "views");
+    delete("views");
+    createTopics("orders");
+    write(200, 2_000, "orders");
+    world.runFor(20 * SECOND);
+
+    disk.leaveFree(RESERVE + availableKib * KIB);
+    last.start();
+
+    assertThatItCatchesUp(1_100);
+  }
+
+  /** The peers have merged its segments with later ones, so it cannot replace them one by one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void aFullNodeCatchesUpThoughItsPeersHaveMergedPastItsEnd(int laterMessages) {
+    writeWhileTheLastNodeLeaves();
+    delete("clicks");
+    write(laterMessages, 0, "orders");
+    world.runFor(20 * SECOND);
+
+    disk.leaveFree(RESERVE - 100 * KIB);
+    last.start();
+
+    assertThatItCatchesUp(100 + laterMessages);
+  }
+
+  /** The trims come after the peers' last checkpoints, and then their logs are idle. */
+  @Test
+  void aFullNodeCatchesUpThoughNoCheckpointHasTheTrims() {
+    writeWhileTheLastNodeLeaves();
+    SimGroup ledger = cluster.group("clicks", "ledger");
+    TopicSettings brief = FIXED.withRetention(Duration.ofSeconds(1));
+    cluster.admin().call(new Operation.AlterTopic("clicks", brief), Result.Done.class);
+    world.runFor(10 * SECOND);
+    cluster.worker(ledger);
+    world.runFor(20 * SECOND);
+
+    disk.leaveFree(RESERVE - 100 * KIB);
+    last.start();
+
+    assertThatItCatchesUp(100);
+  }
+
+  private void writeWhileTheLastNodeLeaves() {
+    start(SMALL, Tuning.DEFAULT);
+    createTopics("audit", "clicks", "orders");
+    SimProducer audit = cluster.producer("audit");
+    SimProducer clicks = cluster.producer("clicks");
+    for (int i = 0; i < 600; i++) {
+      if (i == 200) {
+        last.machine().kill();
+      }
+      if (i % 6 == 0) {
+        audit.send("a" + i, "");
+      }
+      clicks.send("c" + i, "", 20_000);
+      world.runFor(10 * MILLISECOND);
+    }
+    awaitSaved();
+  }
+
+  /** Another program has used most of the reserve. A write to a full disk blocks later deletes. */
+  @Test
+  void aFullFollowerFetchesNoMoreThanItsDiskCanHold() {
+    start(SMALL, Tuning.DEFAULT);
+    createTopics("audit", "clicks");
+    write(300, 20_000, "clicks");
+    disk.leaveFree(40 * KIB);
+    world.runFor(2 * SECOND);
+    write(20, 20_000, "clicks");
+    delete("clicks");
+    world.runFor(20 * SECOND);
+    delete("audit");
+    world.runFor(20 * SECOND);
+
+    assertThat(disk.usedBytes()).isLessThan(1_000 * KIB);
+  }
+
+  /** Six replicas share each disk, and its reserve is four segments, as it is by default. */
+  @Test
+  void replicasThatShareAFullDiskDoNotAllRewriteAtOnce() {
+    long segment = 1_024 * KIB;
+    start(
+        new LogSettings((int) segment, 32_768, 64 << 10, 4 << 20, 4 << 20, false),
+        new Tuning(2, 4_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, 4 * segment));
+    createTopics("audit", "clicks");
+    write(900, 0, "clicks");
+    cluster.nodes().forEach(node -> node.machine().disk().leaveFree(4 * segment - 10 * KIB));
+    world.runFor(SECOND);
+    delete("audit");
+    world.runFor(20 * SECOND);
+    cluster.admin().start(new Operation.DeleteTopic("clicks"), _ -> {});
+    world.runFor(20 * SECOND);
+
+    assertThat(cluster.nodes()).allMatch(node -> node.machine().disk().usedBytes() < segment);
+  }
+
+  private void start(LogSettings log, Tuning tuning) {
+    cluster = SimCluster.start(3, log, tuning);
+    world = cluster.world();
+    last = cluster.nodes().getLast();
+    disk = last.machine().disk();
+  }
+
+  private void assertThatItCatchesUp(int auditMessages) {
+    world.runFor(30 * SECOND);
+    cluster.awaitWhole();
+    for (SimNode node : cluster.nodes()) {
+      node.machine().kill();
+      assertThat(
+              cluster.admin().openLanes("audit").stream()
+                  .flatMap(lane -> cluster.admin().read(lane.id()).stream()))
+          .hasSize(auditMessages);
+      node.start();
+      cluster.awaitWhole();
+    }
+  }
+
+  private void createTopics(String... topics) {
+    for (String topic : topics) {
+      cluster.admin().createTopic(topic, 6, FIXED);
+    }
+  }
+
+  /** Messages of 20 KB to a topic, and as many to the audit topic, which shares its segments. */
+  private void write(int count, int auditBytes, String topic) {
+    SimProducer audit = cluster.producer("audit");
+    SimProducer other = cluster.producer(topic);
+    for (int i = 0; i < count; i++) {
+      audit.send("a" + i, "", auditBytes);
+      other.send("c" + i, "", 20_000);
+      world.runFor(10 * MILLISECOND);
+    }
+    awaitSaved();
+  }
+
+  private void awaitSaved() {
+    cluster.await("all are answered", () -> cluster.history().pending() == 0);
+    assertThat(cluster.history().sends()).allMatch(Sent::isSaved);
+  }
+
+  private void delete(String topic) {
+    cluster.admin().call(new Operation.DeleteTopic(topic), Result.Done.class);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.api.Delivery;
+import dev.braid.api.GroupSettings;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimWorker;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Calls that are slow, or outlast the handler's timeout. */
+class HungCallsTest {
+  private static final long FOR_GOOD = 36_000 * SECOND;
+
+  /** Its database rejects one batch, and then stops answering while that batch is bisected. */
+  @Test
+  void aWorkerWhoseCallsAllHangGivesUpEverySlice() {
+    Shop shop = Shop.byHand(3, 8);
+    Crew ledger =
+        shop.crew("ledger", GroupSettings.DEFAULT)
+            .hire(1, SimWorker.limits(8, 1), 50 * MILLISECOND, 0);
+    Traffic traffic = shop.everyone().at(140);
+    shop.run(2);
+    int[] calls = {0};
+    SimWorker broken = ledger.workers.getFirst();
+    broken.accepting(
+        _ -> {
+          broken.slowNextCall(++calls[0] == 1 ? FOR_GOOD : 0);
+          return false;
+        });
+    shop.run(1);
+    ledger.hire(2, SimWorker.limits(500, 1), MILLISECOND, 0);
+    shop.run(90);
+    traffic.stop();
+    shop.run(2);
+
+    assertThat(traffic.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
+    shop.close();
+  }
+
+  @Test
+  void aMessageThatHangsABatchIsReportedAndCanBeSkipped() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+    Traffic before = shop.everyone().burst(20);
+    shop.run(1);
+    Sent poison = shop.producers.getFirst().send("shop", "bad");
+    shop.run(1);
+    shop.everyone().burst(20);
+    shop.run(1);
+    Predicate<Delivery> hangs = delivery -> delivery.id().equals(poison.id());
+    ledger.throwOn(hangs);
+    for (int i = 0; i < 4; i++) {
+      ledger.workers.add(
+          shop.cluster
+              .worker(ledger.group, SimWorker.limits(500, 1))
+              .accepting(hangs.negate())
+              .delaying(it -> hangs.test(it) ? FOR_GOOD : 0));
+    }
+    shop.run(70);
+
+    LaneInfo lane = shop.startingLanes.getFirst();
+    NodeReport.OfCursor cursor = shop.cursorOf(lane);
+    assertThat(cursor.stuck()).singleElement().asString().contains(poison.id().toString());
+    assertThat(before.sends()).allMatch(ledger.group::hasHandled);
+    ledger.group.maySkip(poison.id());
+    shop.admin.start(new Operation.SkipMessage(lane.id(), cursor.group(), poison.id()), _ -> {});
+    shop.close();
+  }
+
+  /** The old worker is alive and within its timeout, though it is about to stop. */
+  @Test
+  void aGroupThatIsCreatedAgainLaterWaitsForACallOfTheOldOne() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew old = shop.ledger(1, MILLISECOND);
+    old.workers.getFirst().slowNextCall(20 * SECOND);
+    Sent sent = shop.producers.getFirst().send("shop", "order");
+    shop.run(1);
+    shop.admin.call(new Operation.DeleteGroup(Shop.TOPIC, "ledger"), Result.Done.class);
+    shop.run(6);
+    Crew again = shop.ledger(1, MILLISECOND);
+    shop.run(20);
+
+    assertThat(again.handledAt(sent) - old.handledAt(sent)).isGreaterThan(19 * SECOND);
+    assertThat(old.workers.getFirst().isStopped()).isTrue();
+  }
+
+  /** The failure has its slice recalled, and the slow call keeps that from being returned. */
+  @Test
+  void aSlowCallBesideAFailingMessageDelaysNoOtherSubKey() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger =
+        shop.crew("ledger", GroupSettings.DEFAULT).hire(2, SimWorker.limits(1, 8), 0, MILLISECOND);
+    Traffic others = shop.everyone().at(200);
+    shop.run(2);
+    ledger.throwOn(it -> it.message().subKey().equals("bad"));
+    ledger.workers.forEach(
+        worker -> worker.delaying(it -> it.message().subKey().equals("slow") ? 20 * SECOND : 0));
+    shop.producers.getFirst().send("shop", "bad");
+    shop.producers.getFirst().send("shop", "slow");
+    shop.run(45);
+    ledger.throwOn(_ -> false);
+    shop.close();
+
+    assertThat(others.deliveriesTo(ledger).longest()).isLessThan(1_000);
+  }
+
+  /** A message takes 100 ms, so only a backlog makes a batch that outlasts the timeout. */
+  @Test
+  void aBacklogIsReadThoughAFullBatchTimesOut() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+    Traffic backlog = shop.merchant("shop").ofOneOrder("order").ofBytes(8).burst(1_000);
+    shop.run(2);
+    ledger.hire(1, SimWorker.limits(500, 1), 0, 100 * MILLISECOND);
+    backlog.burst(1_000);
+    shop.run(900);
+
+    assertThat(shop.cursorOf(shop.startingLanes.getFirst()).lagMessages()).isZero();
+    shop.close();
+  }
+}

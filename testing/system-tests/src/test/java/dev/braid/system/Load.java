@@ -1,0 +1,190 @@
+package dev.braid.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.api.Braid;
+import dev.braid.api.BraidException;
+import dev.braid.api.Delivery;
+import dev.braid.api.ErrorCode;
+import dev.braid.api.Message;
+import dev.braid.api.MessageId;
+import dev.braid.api.Producer;
+import dev.braid.api.ProducerOptions;
+import dev.braid.api.TopicSettings;
+import dev.braid.api.Worker;
+import dev.braid.client.ClusterAdmin;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Seal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+
+/** About 4,000 pipelined messages a second over every lane of a topic, and a group reading them. */
+final class Load implements AutoCloseable {
+  static final String TOPIC = "payments";
+
+  private static final int LANES = 6;
+  private static final int PRODUCERS = 8;
+  private static final int WORKERS = 3;
+  private static final int ORDERS_PER_PRODUCER = 40;
+  private static final int MERCHANTS = 100;
+  private static final Set<String> ROUTINE_REASONS =
+      Set.of("quiet", "quiet, so going home to merge", "to even out the logs");
+
+  private final ClusterAdmin admin;
+  private final List<Producer> producers;
+  private final List<Worker> workers;
+  private final Thread sender = Thread.ofPlatform().daemon().unstarted(this::send);
+  private final Set<MessageId> acknowledged = ConcurrentHashMap.newKeySet();
+  private final Set<MessageId> handled = ConcurrentHashMap.newKeySet();
+  private final Queue<Delivery> delivered = new ConcurrentLinkedQueue<>();
+  private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+  private volatile long rounds;
+  private volatile boolean sending = true;
+
+  Load(Braid braid) {
+    admin = ClusterAdmin.of(braid);
+    admin.createTopic(TOPIC, LANES, TopicSettings.DEFAULT);
+    ProducerOptions patient = ProducerOptions.DEFAULT.withDeadline(Wait.LIMIT);
+    producers = Stream.generate(() -> braid.producer(TOPIC, patient)).limit(PRODUCERS).toList();
+    workers =
+        Stream.generate(() -> braid.worker(TOPIC, "ledger", this::handle)).limit(WORKERS).toList();
+    sender.start();
+    awaitProgress();
+  }
+
+  /** Waits until all that has been sent, and then more for every order, is saved and delivered. */
+  void awaitProgress() {
+    awaitRounds(rounds + 5 * ORDERS_PER_PRODUCER);
+  }
+
+  /** Splits the lane that holds a key, which puts children in other logs. */
+  void split(String key) {
+    ClusterView view = admin.cluster();
+    long lane =
+        view.openLanes(view.topic(TOPIC).orElseThrow().id()).stream()
+            .filter(it -> it.range().overlaps(Range.ofKey(key)))
+            .findFirst()
+            .orElseThrow()
+            .id();
+    try {
+      admin.splitLane(lane, 3);
+    } catch (BraidException refused) {
+      if (refused.code() != ErrorCode.INVALID) {
+        throw refused;
+      }
+      awaitRoutineSeal(lane, refused);
+      split(key);
+    }
+  }
+
+  /** The only excuse for a refusal is a seal that got there first, and that no load caused. */
+  private void awaitRoutineSeal(long lane, BraidException refused) {
+    Wait.until(() -> assertThat(reasonForSealing(lane)).as(refused.getMessage()).isPresent());
+    assertThat(reasonForSealing(lane).orElseThrow()).as(refused.getMessage()).isIn(ROUTINE_REASONS);
+  }
+
+  private Optional<String> reasonForSealing(long lane) {
+    return admin.cluster().seals().stream()
+        .filter(seal -> seal.parents().contains(lane))
+        .map(Seal::reason)
+        .findFirst();
+  }
+
+  /** Stops, reads back what is stored, and checks the whole history. No send may have failed. */
+  void check() throws InterruptedException {
+    awaitProgress();
+    sending = false;
+    sender.join();
+    awaitRounds(rounds);
+    workers.forEach(Worker::close);
+    assertThat(failures).isEmpty();
+
+    List<LaneInfo> lanes =
+        admin.cluster().lanes().stream().sorted(Comparator.comparingInt(LaneInfo::epoch)).toList();
+    List<Delivery> stored = new ArrayList<>();
+    for (LaneInfo lane : lanes) {
+      for (Page page = admin.readLane(lane.id(), lane.range(), 0);
+          page.to() > page.from();
+          page = admin.readLane(lane.id(), lane.range(), page.to())) {
+        stored.addAll(page.deliveries());
+      }
+    }
+    new History(acknowledged, this::message, List.copyOf(delivered), stored, lanes).check();
+  }
+
+  @Override
+  public void close() {
+    sending = false;
+    producers.forEach(Producer::abort);
+    workers.forEach(Worker::abort);
+  }
+
+  private void awaitRounds(long count) {
+    Wait.until(
+        () -> {
+          if (!failures.isEmpty()) {
+            throw new IllegalStateException("a send failed", failures.peek());
+          }
+          assertThat(missingFrom(acknowledged, count)).as("sends not acknowledged").isZero();
+          assertThat(missingFrom(handled, count)).as("messages not delivered").isZero();
+        });
+  }
+
+  private long missingFrom(Set<MessageId> ids, long count) {
+    long missing = 0;
+    for (Producer producer : producers) {
+      for (long counter = 0; counter < count; counter++) {
+        missing += ids.contains(new MessageId(producer.id(), counter)) ? 0 : 1;
+      }
+    }
+    return missing;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void send() {
+    for (long round = 0; sending; rounds = ++round) {
+      for (Producer producer : producers) {
+        try {
+          producer
+              .send(message(new MessageId(producer.id(), round)))
+              .thenAccept(acknowledged::add)
+              .exceptionally(this::record);
+        } catch (RuntimeException e) {
+          record(e);
+        }
+      }
+      Wait.millis(2);
+    }
+  }
+
+  private Void record(Throwable failure) {
+    failures.add(failure);
+    return null;
+  }
+
+  private void handle(Delivery delivery) {
+    delivered.add(delivery);
+    handled.add(delivery.id());
+  }
+
+  /** Its contents follow from its ID, so that a reader can check every byte. */
+  private Message message(MessageId id) {
+    int producer = producers.stream().map(Producer::id).toList().indexOf(id.producer());
+    long order = (long) producer * ORDERS_PER_PRODUCER + id.counter() % ORDERS_PER_PRODUCER;
+    Random random = new Random(id.hashCode());
+    byte[] value = new byte[random.nextInt(400)];
+    random.nextBytes(value);
+    return Message.of("merchant-" + order % MERCHANTS, "order-" + order, value);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.braid.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.api.BraidException;
+import dev.braid.api.TopicSettings;
+import dev.braid.server.local.LocalNode;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Topics within the controller's limits, with no message and no group. */
+@Tag("slow")
+class ManyLanesIT {
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  @ParameterizedTest(name = "{0} topics of {1} lanes")
+  @CsvSource({"4, 20000"})
+  void whatTheControllerAcceptsStopsNoNode(int topics, int lanes) {
+    cluster.start(3, Map.of());
+    int made = 0;
+    try {
+      for (; made < topics && stopped().isEmpty(); made++) {
+        cluster.admin.createTopic("t" + made, lanes, TopicSettings.DEFAULT);
+        Wait.millis(20_000 / topics);
+      }
+    } catch (BraidException refused) {
+      System.out.println(refused);
+    }
+    Wait.millis(15_000);
+    List<Integer> first = stopped();
+    for (int restart = 1; restart <= 3 && !stopped().isEmpty(); restart++) {
+      List<Integer> down = stopped();
+      down.forEach(id -> cluster.processes.node(id).start());
+      Wait.millis(20_000);
+      System.out.println("restarted " + down + ", and 20 s later these are down: " + stopped());
+    }
+    assertThat(first).as("nodes that stopped, after %d topics", made).isEmpty();
+  }
+
+  private List<Integer> stopped() {
+    return cluster.processes.nodes().stream()
+        .filter(node -> node.process().isEmpty())
+        .map(LocalNode::id)
+        .toList();
+  }
+}

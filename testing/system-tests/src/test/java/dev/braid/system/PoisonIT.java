@@ -1,0 +1,174 @@
+package dev.braid.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.api.Delivery;
+import dev.braid.api.Message;
+import dev.braid.api.Producer;
+import dev.braid.api.WorkerOptions;
+import dev.braid.server.local.LocalNode;
+import dev.braid.view.GroupLag;
+import dev.braid.view.ParkedRow;
+import dev.braid.view.Snapshot;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Poison messages as an operator meets them: through the command line and the metrics. */
+class PoisonIT {
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  private final List<Delivery> booked = new CopyOnWriteArrayList<>();
+  private Release release;
+  private Producer producer;
+  private volatile boolean fixed;
+
+  @Test
+  void aStuckMessageIsShownSkippedDeadLetteredAndReleased(@TempDir Path folder) throws Exception {
+    release = new Release(folder);
+    cluster.start(3, Map.of());
+    braid("topic create pay --lanes 1 --splitting off");
+    producer = cluster.braid.producer("pay");
+    for (int i = 0; i < 2; i++) {
+      cluster.braid.batchWorker("pay", "ledger", WorkerOptions.DEFAULT, this::book);
+    }
+
+    send("skipped", "1", "one", "2");
+    String id = awaitStuck();
+    assertThat(braid("group describe pay ledger"))
+        .containsPattern(id + " +shop +skipped .*NumberFormatException.*\"one\"");
+    Wait.until(
+        () ->
+            assertThat(ofEveryNode(this::metrics))
+                .containsPattern(
+                    "braid_group_stuck_seconds.*NumberFormatException.*key=\"shop\",offset=\"1\",sub_key=\"skipped\""));
+    assertThat(refusal("group dead-letter pay ledger " + id)).contains("no dead-letter topic");
+    assertThat(refusal("group skip pay ledger 1-1")).contains("is not stuck on 1-1");
+    braid("group skip pay ledger " + id);
+    awaitBooked("skipped", "1", "2");
+    assertThat(ofEveryNode(this::log)).containsPattern("AUDIT: .*an operator skipped .*" + id);
+
+    braid("group alter pay ledger --dead-letter-topic pay.dead");
+    assertThat(braid("topic list")).containsPattern("pay.dead .* for ever");
+    send("by-hand", "3", "four", "5");
+    braid("group dead-letter pay ledger " + awaitStuck());
+    awaitParked("by-hand", 2);
+    braid("group release pay ledger shop by-hand --discard 1");
+    awaitBooked("by-hand", "3", "5");
+
+    theGroupsPolicyParksAnOrderUntilItIsReleased();
+  }
+
+  private void theGroupsPolicyParksAnOrderUntilItIsReleased() {
+    braid("group alter pay ledger --dead-letter-topic pay.dead --attempts 3");
+    send("parked", "6", "seven", "8");
+    Wait.until(
+        () -> {
+          send("other", "0");
+          assertThat(ledger().parked()).extracting(ParkedRow::subKey).containsExactly("parked");
+        });
+    cluster.admin.splitLane(ledger().parked().getFirst().lane(), 2);
+    send("parked", "9");
+    awaitParked("parked", 3);
+    assertThat(braid("consume pay.dead --group reader --count 5").lines())
+        .containsExactly("four", "5", "seven", "8", "9");
+    cluster.processes.kill();
+    cluster.processes.start();
+    cluster.awaitHealthy();
+    awaitParked("parked", 3);
+
+    fixed = true;
+    braid("group release pay ledger shop parked");
+    send("parked", "10");
+    awaitBooked("parked", "6", "seven", "8", "9", "10");
+    Wait.until(() -> assertThat(ledger().parked()).isEmpty());
+    assertThat(booked)
+        .extracting(it -> it.id().producer())
+        .containsOnly(booked.getFirst().id().producer());
+    assertThat(refusal("group release pay ledger shop parked")).contains("has not parked");
+  }
+
+  private void book(List<Delivery> batch) {
+    if (!fixed) {
+      batch.forEach(delivery -> assertThat(Long.parseLong(textOf(delivery))).isNotNegative());
+    }
+    booked.addAll(batch);
+  }
+
+  private void send(String order, String... amounts) {
+    for (String amount : amounts) {
+      producer.send(Message.of("shop", order, amount.getBytes(UTF_8))).join();
+    }
+  }
+
+  private String awaitStuck() {
+    Wait.until(() -> assertThat(ledger().stuck()).hasSize(1));
+    return ledger().stuck().getFirst().id();
+  }
+
+  private void awaitParked(String order, int letters) {
+    Wait.until(
+        () ->
+            assertThat(braid("group describe pay ledger"))
+                .containsPattern("shop +" + order + " +\\d+ +parked +" + letters + " "));
+  }
+
+  /** First deliveries, in order. */
+  private void awaitBooked(String order, String... amounts) {
+    Wait.until(
+        () ->
+            assertThat(
+                    booked.stream()
+                        .filter(it -> it.message().subKey().equals(order))
+                        .map(PoisonIT::textOf)
+                        .distinct())
+                .containsExactly(amounts));
+  }
+
+  private static String textOf(Delivery delivery) {
+    return new String(delivery.message().value(), UTF_8);
+  }
+
+  private GroupLag ledger() {
+    Snapshot now = cluster.snapshot();
+    assertThat(now.groupsOf(now.topic("pay"))).isNotEmpty();
+    return GroupLag.of(now, now.topic("pay"), now.group("pay", "ledger"));
+  }
+
+  private String braid(String command) {
+    return release.text(command + " --timeout 90s --seeds " + cluster.seeds());
+  }
+
+  private String refusal(String command) {
+    return release.fail(1, command + " --timeout 90s --seeds " + cluster.seeds(), "");
+  }
+
+  private String ofEveryNode(Function<LocalNode, URI> page) {
+    StringBuilder text = new StringBuilder();
+    for (LocalNode node : cluster.processes.nodes()) {
+      try (InputStream in = page.apply(node).toURL().openStream()) {
+        text.append(new String(in.readAllBytes(), UTF_8));
+      } catch (IOException e) {
+        throw new AssertionError(e);
+      }
+    }
+    return text.toString();
+  }
+
+  private URI metrics(LocalNode node) {
+    return URI.create(cluster.processes.consoleUrl(node.id()).orElseThrow()).resolve("/metrics");
+  }
+
+  private URI log(LocalNode node) {
+    return node.log().toUri();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.braid.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.api.Address;
+import dev.braid.api.Braid;
+import dev.braid.client.ClusterAdmin;
+import dev.braid.server.local.Launch;
+import dev.braid.server.local.LocalCluster;
+import dev.braid.server.local.LocalNode;
+import dev.braid.server.security.Authority;
+import dev.braid.view.Health;
+import dev.braid.view.Snapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** A cluster for one test, and a client of it. No node may log an error. */
+final class TestCluster implements BeforeEachCallback, AfterEachCallback {
+  LocalCluster processes;
+  Braid braid;
+  ClusterAdmin admin;
+
+  private Path folder;
+
+  @Override
+  public void beforeEach(ExtensionContext test) throws IOException {
+    Path clusters = Files.createDirectories(Path.of("target", "clusters"));
+    folder = Files.createTempDirectory(clusters, test.getRequiredTestMethod().getName() + "-");
+  }
+
+  void start(int nodes, Map<String, String> settings) {
+    start(nodes, Launch.DEFAULT.withSettings(settings));
+  }
+
+  void start(int nodes, Launch launch) {
+    processes = LocalCluster.found(folder, nodes, launch);
+    braid = Braid.builder().seeds(processes.seeds()).threads(2).timeout(Wait.LIMIT).build();
+    admin = ClusterAdmin.of(braid);
+    awaitHealthy();
+  }
+
+  /** With TLS and rules. The test's own client is the admin. */
+  Authority startSecure(int nodes, Map<String, String> settings) {
+    processes = LocalCluster.found(folder, nodes, Launch.DEFAULT.withSettings(settings), true);
+    Authority authority = processes.authority().orElseThrow();
+    braid = connect(authority.client(Authority.ADMIN));
+    admin = ClusterAdmin.of(braid);
+    awaitHealthy();
+    return authority;
+  }
+
+  Braid connect(Path credentials) {
+    return Braid.builder()
+        .seeds(processes.seeds())
+        .credentials(credentials)
+        .threads(2)
+        .timeout(Wait.LIMIT)
+        .build();
+  }
+
+  String seeds() {
+    return processes.seeds().stream().map(Address::toString).collect(Collectors.joining(","));
+  }
+
+  Snapshot snapshot() {
+    return Snapshot.take(admin);
+  }
+
+  void awaitHealthy() {
+    Wait.until(
+        () -> {
+          Health health = Health.of(snapshot());
+          assertThat(health.status()).as("%s", health.text()).isEqualTo(Health.Status.HEALTHY);
+        });
+  }
+
+  @Override
+  public void afterEach(ExtensionContext test) throws IOException {
+    if (processes == null) {
+      return;
+    }
+    processes.close();
+    braid.close();
+    for (LocalNode node : processes.nodes()) {
+      assertThat(Files.readAllLines(node.log()))
+          .as("%s", node.log())
+          .filteredOn(line -> line.contains(" ERROR ") || line.contains("OutOfMemoryError"))
+          .isEmpty();
+    }
+    if (test.getExecutionException().isEmpty()) {
+      processes.delete();
+      Files.delete(folder);
+    }
+  }
+}

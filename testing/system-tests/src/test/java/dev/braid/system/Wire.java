@@ -1,0 +1,61 @@
+package dev.braid.system;
+
+import dev.braid.api.Address;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+
+/** A bare socket to a node, for saying what no client would. */
+final class Wire implements AutoCloseable {
+  private final Socket socket;
+  private final DataInputStream in;
+
+  Wire(Address node) throws IOException {
+    this(new Socket(node.host(), node.port()));
+  }
+
+  Wire(Socket socket) throws IOException {
+    this.socket = socket;
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout((int) Wait.LIMIT.toMillis());
+    in = new DataInputStream(socket.getInputStream());
+  }
+
+  /** Returns the node's clock. */
+  long greet() throws IOException {
+    send(new Request.Hello(Limits.PROTOCOL_VERSION, 0, 0, ""));
+    return ((Reply.Welcome) next()).wallMillis();
+  }
+
+  void send(Request request) throws IOException {
+    frame(Request.CODEC.encode(request));
+  }
+
+  void frame(byte[] bytes) throws IOException {
+    claim(bytes.length, bytes);
+  }
+
+  /** A frame whose length need not be true. */
+  void claim(int length, byte[] bytes) throws IOException {
+    socket
+        .getOutputStream()
+        .write(ByteBuffer.allocate(4 + bytes.length).putInt(length).put(bytes).array());
+  }
+
+  Reply next() throws IOException {
+    return Reply.CODEC.decode(in.readNBytes(in.readInt()));
+  }
+
+  boolean isClosedByTheNode() throws IOException {
+    return in.read() < 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}
