@@ -7,6 +7,7 @@
   <properties><maven.compiler.release>17</maven.compiler.release></properties>
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-net</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-known-bugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 
   <profiles>

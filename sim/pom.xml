@@ -9,6 +9,7 @@
     <dependency><groupId>dev.braid</groupId><artifactId>braid-broker</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-known-bugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
   <build>
     <plugins>

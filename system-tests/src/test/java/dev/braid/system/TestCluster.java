@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
+import dev.braid.knownbugs.ExpectedFailure;
 import dev.braid.protocol.model.Address;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
@@ -14,6 +15,7 @@ import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -84,10 +86,14 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
     processes.close();
     braid.close();
     for (LocalNode node : processes.nodes()) {
-      assertThat(Files.readAllLines(node.log()))
-          .as("%s", node.log())
-          .filteredOn(line -> line.contains(" ERROR ") || line.contains("OutOfMemoryError"))
-          .isEmpty();
+      List<String> lines = Files.readAllLines(node.log());
+      ExpectedFailure.check(
+          test,
+          () ->
+              assertThat(lines)
+                  .as("%s", node.log())
+                  .filteredOn(line -> line.contains(" ERROR ") || line.contains("OutOfMemoryError"))
+                  .isEmpty());
     }
     if (test.getExecutionException().isEmpty()) {
       processes.delete();
