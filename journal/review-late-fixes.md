@@ -3,7 +3,7 @@ The fixes that followed the other reviews were attacked for lost or reordered me
 It found no loss or reordering. It reproduced two stalls, both in the rule that shares a worker's buffer (`Inbox.hasRoom`), and **both are open**: the code was frozen.
 Only that rule was tested. Everything else was read, by someone who wrote none of it, which is weaker evidence.
 
-The tests are in [`trials/late-fixes/LateFixesTest.java`](trials/late-fixes/LateFixesTest.java); copy it beside `FullBufferTest` to run it. Four cases fail and six controls pass.
+The tests are `LateFixesTest`, in `sim`: see [large-poisons](bugs/large-poisons.md).
 Every poison message has 900 KB, and the group has no dead-letter policy.
 
 ## 1. Poison messages that arrive together stop a group's only worker

@@ -1,0 +1,85 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.world.World;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A node's disk hangs, as a network volume can, while its loop and its heartbeats go on. It stays
+ * up, so the controller gives it a new replica.
+ *
+ * <p>That replica never leaves RECOVERING, and {@code Replica.stalledNanos} is 0 in that state, so
+ * it is never reported as stalled and never placed elsewhere. Its leader has made it a learner, and
+ * it answers no inquiry while it recovers. So each voter that restarts waits for it, and the second
+ * stops the log, though all three voters are running and intact.
+ */
+class HungDiskRepairTest {
+  private static final long HOUR = 3_600 * SECOND;
+
+  /** On nodes 3, 6 and 1. Node 2 has none of it, and is the first choice for node 6's replica. */
+  private static final int LOG = 3;
+
+  private final SimCluster cluster = SimCluster.start(6);
+  private final World world = cluster.world();
+
+  @ParameterizedTest(name = "the disk hangs: {0}")
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "hung-disk-repair", cases = "true")
+  void aLostReplicaGoesElsewhereIfItsNewHomeHasAHungDisk(boolean hangs) {
+    begin(hangs);
+    node(6).destroy();
+    world.runFor(600 * SECOND);
+
+    assertThat(info().voters())
+        .as("%s, where node 2 reports %s", info(), node(2).broker().report().replicas())
+        .noneMatch(voter -> voter.node() == 6);
+  }
+
+  @ParameterizedTest(name = "the disk hangs: {0}")
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "hung-disk-repair", cases = "true")
+  void aLogWhoseVotersAllRunHasALeader(boolean hangs) {
+    begin(hangs);
+    cluster.admin().call(new Operation.DrainNode(6, true), Result.Done.class);
+    world.runFor(120 * SECOND);
+
+    for (SimNode voter : List.of(node(3), node(6))) {
+      voter.stop();
+      world.runFor(5 * SECOND);
+      voter.start();
+      world.runFor(120 * SECOND);
+    }
+
+    assertThat(cluster.nodes())
+        .as("where node 6 reports %s", node(6).broker().report().replicas())
+        .anyMatch(node -> node.leads(LOG));
+  }
+
+  private void begin(boolean hangs) {
+    cluster.admin().createTopic("orders", 6, TopicSettings.DEFAULT.withSplitting(false));
+    assertThat(info().voters()).extracting(voter -> voter.node()).containsExactly(3, 6, 1);
+    if (hangs) {
+      node(2).machine().disk().stall(HOUR);
+    }
+    world.runFor(5 * SECOND);
+  }
+
+  private SimNode node(int id) {
+    return cluster.nodes().get(id - 1);
+  }
+
+  private LogInfo info() {
+    return node(1).broker().view().logs().get(LOG);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.World;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A node is lost for good under steady traffic, and its replacement is 40 ms further away than the
+ * other two, or takes 40 ms to sync. It follows every log, a few entries behind.
+ *
+ * <p>A leader promotes only a learner that, at five ticks in a row, has all that the leader had one
+ * tick (50 ms) before ({@code FollowerProgress.tick}, {@code Membership.hasCaughtUp}). A follower
+ * is sent one batch at a time, so it is up to two round trips behind, and never qualifies. It makes
+ * progress, so it is not placed elsewhere either. The logs keep a dead voter for as long as there
+ * is traffic, and the restart of any other node then stops them.
+ */
+class SlowerLearnerTest {
+  private static final String TOPIC = "orders";
+
+  private final SimCluster cluster = SimCluster.start(3);
+  private final World world = cluster.world();
+
+  @ParameterizedTest(name = "syncs take {0} ms, and round trips {1} ms more")
+  @CsvSource({"20, 0", "1, 20", "40, 0", "1, 40"})
+  @KnownBug(
+      value = "slower-learner",
+      cases = {"40, 0", "1, 40"})
+  void aLostNodeIsReplacedUnderSteadyTraffic(int syncMillis, int delayMillis) {
+    cluster.admin().createTopic(TOPIC, 3, TopicSettings.DEFAULT.withSplitting(false));
+    SimProducer producer = cluster.producer(TOPIC);
+    SimNode lost = cluster.nodes().getLast();
+    lost.destroy();
+    SimNode heir = cluster.addNode();
+    heir.machine().disk().syncTime(syncMillis * MILLISECOND);
+    world.network().impair(heir.machine(), delayMillis * MILLISECOND, 0);
+    world.runFor(25 * SECOND);
+
+    int[] sent = {0};
+    world.repeatUntil(
+        world.now() + 310 * SECOND,
+        2 * MILLISECOND,
+        world.dice().fork(),
+        () -> producer.send("m" + sent[0]++ % 100, ""));
+    for (int i = 0; i < 300 && !logsOn(lost).isEmpty(); i++) {
+      world.runFor(SECOND);
+    }
+
+    assertThat(logsOn(lost)).as("logs that still have the lost voter").isEmpty();
+  }
+
+  private List<LogInfo> logsOn(SimNode node) {
+    return cluster.admin().view().logs().stream()
+        .filter(log -> log.voters().stream().anyMatch(voter -> voter.node() == node.id()))
+        .toList();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.cluster.SimProducer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * In an idle cluster one merchant sends a batch of a few hundred messages at once, and the ledger
+ * takes 3 ms for each. The same producer goes on sending for other merchants in that lane.
+ *
+ * <p>{@code FloodDetector} suspects the key for as long as the batch takes to handle, but never
+ * confirms one burst, so no split ends the suspicion. {@code SealPlanner.isHoldingBack} holds a
+ * suspect's appends all the same, and they are saved at the pace of one worker. {@code Intake}
+ * holds everything else that this producer sends to the lane behind them ({@code heldProducers}).
+ */
+class HeldBurstTest {
+  @ParameterizedTest(name = "a batch of {0}")
+  @ValueSource(ints = {200, 600})
+  @KnownBug("held-burst")
+  void aBatchOfOneKeyDoesNotDelayTheAcknowledgementsOfOtherKeys(int batch) {
+    assertThat(longestWaitOfOtherKeys(batch, true)).isLessThan(Shop.QUIET_MILLIS);
+  }
+
+  @Test
+  void controlSplittingIsOff() {
+    assertThat(longestWaitOfOtherKeys(600, false)).isLessThan(Shop.QUIET_MILLIS);
+  }
+
+  private static double longestWaitOfOtherKeys(int batch, boolean splitting) {
+    Shop shop = new Shop(3, 1, TopicSettings.DEFAULT.withSplitting(splitting));
+    List<SimProducer> producer = shop.producers.subList(0, 1);
+    shop.ledger(16, 3 * MILLISECOND);
+    Traffic mates = shop.everyone().from(producer).at(20);
+    shop.run(10);
+
+    shop.merchant("batch").from(producer).ofOrdersAtOnce(100_000).burst(batch);
+    shop.run(10);
+    shop.close();
+    return mates.acknowledgements().longest();
+  }
+}

@@ -1,0 +1,205 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.Failure;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.HandlerHealth;
+import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.SubKey;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A principal that may only consume one topic makes a log commit an entry of 22 MB. When its
+ * replicas restart together, each takes that entry for damage and cuts its log there. Every
+ * tenant's acknowledged messages after it are gone from all three disks, and the log never reopens.
+ *
+ * <p>Trigger: the group has a dead-letter topic, and is behind on the parents of a wide merge. Its
+ * worker reports false failures, and so parks 100 sub-keys of 7 KB in each parent. The child
+ * inherits them all in one {@code Command.Release}.
+ *
+ * <p>Cause: {@code Recovery.frameAt} reads no entry over {@code Entry.MAX_BYTES} (16 MiB), but
+ * nothing that writes or replicates an entry checks that limit, and {@code Recovery.tidy}
+ * truncates. {@code ParentGate.onFinished} puts no bound on what a child inherits: {@code
+ * MergeRows} counts only what was parked before the merge. {@code Failures.onFailure} limits keys
+ * in characters, not in bytes.
+ */
+class OversizedEntryTest {
+  private static final String SECRET = "secret";
+  private static final int PARKED = 100;
+
+  /** Keeps the worker within its allowance of requests. */
+  private static final long PACE_NANOS = 15 * MILLISECOND;
+
+  private final Shop shop = new Shop(3, 1);
+  private final List<Sent> payments = new ArrayList<>();
+  private SimProducer checkout;
+  private LaneInfo merged;
+
+  /** The control: the same, but the entry is of 11 MB. */
+  @Test
+  void whatSixteenParentsPassOnSurvivesARestart() {
+    assertPaymentsSurviveARestart(16);
+  }
+
+  @Test
+  @KnownBug("oversized-entry")
+  void whatThirtyTwoParentsPassOnSurvivesARestart() {
+    assertPaymentsSurviveARestart(32);
+  }
+
+  /** An entry of 35 MB is over {@code Limits.FRAME_BYTES} too, so it takes no restart. */
+  @Test
+  @KnownBug("oversized-entry")
+  void whatFiftyParentsPassOnStopsNoLog() {
+    parkInParentsOfAMerge(50);
+    pay();
+    shop.run(20);
+
+    assertThat(payments.stream().filter(Sent::isSaved).count())
+        .as("another topic's payments that are saved after 20 s; the replicas are %s", replicas())
+        .isEqualTo(payments.size());
+  }
+
+  private void assertPaymentsSurviveARestart(int parents) {
+    parkInParentsOfAMerge(parents);
+    pay();
+    assertThat(payments).allMatch(Sent::isSaved);
+
+    shop.cluster.nodes().forEach(node -> node.machine().kill());
+    shop.cluster.nodes().forEach(SimNode::start);
+    shop.run(15);
+
+    int stored =
+        shop.admin.openLanes("payments").stream()
+            .mapToInt(lane -> shop.admin.read(lane.id()).size())
+            .sum();
+    assertThat(stored)
+        .as("another topic's acknowledged payments; the replicas are %s", replicas())
+        .isEqualTo(payments.size());
+  }
+
+  private List<String> replicas() {
+    return shop.cluster.nodes().stream()
+        .flatMap(node -> node.broker().report().replicas().stream())
+        .filter(it -> it.log() == merged.log())
+        .map(it -> it.role() + " with " + it.storedBytes() + " bytes: " + it.detail())
+        .toList();
+  }
+
+  private void pay() {
+    for (int i = 0; i < 300; i++) {
+      payments.add(checkout.send("merchant" + i, "order"));
+      shop.run(0.002);
+    }
+    shop.run(1);
+  }
+
+  private void parkInParentsOfAMerge(int parents) {
+    shop.admin.createTopic("payments", 3, TopicSettings.DEFAULT);
+    checkout = shop.cluster.producer("payments");
+    shop.admin.call(
+        new Operation.EnsureGroup(Shop.TOPIC, "g", GroupSettings.DEFAULT), Result.Done.class);
+    shop.admin.call(new Operation.SetDeadLetters(Shop.TOPIC, "g", "dead", 5), Result.Done.class);
+
+    // A sale splits the lane while the group is stopped. Its lanes merge back by themselves.
+    List<LaneInfo> lanes =
+        parents <= 32
+            ? shop.admin.split(shop.startingLanes.getFirst().id(), parents)
+            : shop.admin.split(shop.startingLanes.getFirst().id(), 2).stream()
+                .flatMap(half -> shop.admin.split(half.id(), parents / 2).stream())
+                .toList();
+    for (LaneInfo lane : lanes) {
+      shop.merchants(Shop.keysIn(lane.range(), 1)).burst(1);
+    }
+    shop.run(60);
+    assertThat(shop.openLanes()).hasSize(1);
+    merged = shop.openLanes().getFirst();
+
+    RawClient.enforce(
+        shop.cluster,
+        "allow admin administer *",
+        "allow admin consume * group *",
+        "allow mallory consume orders group g");
+    Set<Long> ids = lanes.stream().map(LaneInfo::id).collect(Collectors.toSet());
+    shop.cluster.nodes().forEach(node -> new Liar(node, ids).report(1));
+    shop.run(5);
+  }
+
+  /** A worker that says that 100 sub-keys have failed in each of these lanes, and then goes on. */
+  private final class Liar {
+    private final RawClient client;
+    private final Set<Long> lanes;
+    private final Map<Long, Reply.Assign> slices = new HashMap<>();
+    private final Map<Range, String> keys = new HashMap<>();
+
+    Liar(SimNode node, Set<Long> lanes) {
+      this.lanes = lanes;
+      client = new RawClient(shop.cluster, "mallory", node).greet();
+      client.send(new Request.Prove(SECRET));
+      client.onReply = this::onReply;
+    }
+
+    void report(long stamp) {
+      long id = Identities.idOf(SECRET);
+      int topic = merged.topic();
+      client.send(
+          new Request.Status(
+              topic, "g", id, "w", stamp, true, HandlerHealth.SUCCEEDING, 0, 0, 0, 0, 0, 1 << 20));
+      if (stamp < 20) {
+        shop.world.after(200 * MILLISECOND, () -> report(stamp + 1));
+      }
+    }
+
+    private void onReply(Reply reply) {
+      if (reply instanceof Reply.Assign assign) {
+        slices.put(assign.grant(), assign);
+        if (lanes.contains(assign.lane()) && assign.parked().size() < PARKED) {
+          Request failed = new Request.Failed(assign.grant(), falseFailureIn(assign));
+          shop.world.after(PACE_NANOS, () -> client.send(failed));
+        } else if (lanes.contains(assign.lane())) {
+          client.send(new Request.Progress(assign.grant(), 1, 1, 1));
+        }
+      } else if (reply instanceof Reply.Revoke(long grant) && slices.containsKey(grant)) {
+        client.send(new Request.Return(grant, slices.remove(grant).offset()));
+      }
+    }
+
+    /** Each string is within its limit in characters, and takes three bytes for each. */
+    private Failure falseFailureIn(Reply.Assign slice) {
+      String padding = "\u20ac".repeat(1_018);
+      String key =
+          keys.computeIfAbsent(
+              slice.range(),
+              range ->
+                  Stream.iterate(0, i -> i + 1)
+                      .map(i -> padding + i)
+                      .filter(it -> range.contains(Position.of(it, "")))
+                      .findFirst()
+                      .orElseThrow());
+      SubKey subKey = new SubKey(key, padding + slice.parked().size());
+      return new Failure(slice.offset(), new MessageId(1, 1), subKey, 9, 9, padding);
+    }
+  }
+}

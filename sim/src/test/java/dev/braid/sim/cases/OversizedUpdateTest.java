@@ -1,0 +1,61 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A node that is down while a large topic is created and deleted 45 times cannot catch up. It is
+ * sent all the changes in one frame, which is over {@link Limits#FRAME_BYTES}, closes the
+ * connection, and asks again.
+ *
+ * <p>Cause: {@code Directory.changesSince} and {@code PeerMessage.Update.from} choose between
+ * changes and an image by the number of changes, and not by their size. This is the cause of {@code
+ * RecreatedLanesIT} too.
+ */
+class OversizedUpdateTest {
+  /** The control. */
+  @Test
+  void aNodeThatMissedFiveTopicsCatchesUp() {
+    assertCatchesUpAfter(5);
+  }
+
+  @Test
+  @KnownBug("topic-churn")
+  void aNodeThatMissedFortyFiveTopicsCatchesUp() {
+    assertCatchesUpAfter(45);
+  }
+
+  private static void assertCatchesUpAfter(int topics) {
+    SimCluster cluster = SimCluster.launch(new World(1), 4, 1, Tuning.DEFAULT);
+    cluster.awaitWhole();
+    cluster.world().runFor(5 * SECOND);
+    SimNode away = cluster.nodes().getLast();
+    away.machine().kill();
+    cluster.world().runFor(2 * SECOND);
+    for (int i = 0; i < topics; i++) {
+      cluster.admin().createTopic("scratch", 20_000, TopicSettings.DEFAULT);
+      cluster.admin().call(new Operation.DeleteTopic("scratch"), Result.Done.class);
+    }
+    long version = cluster.admin().view().version();
+
+    away.start();
+    cluster.world().runFor(2 * SECOND);
+
+    assertThat(away.broker().view().version())
+        .as(
+            "its directory's version, after it has closed %d connections",
+            cluster.marks().getOrDefault("node.connection_refused", 0L))
+        .isGreaterThanOrEqualTo(version);
+  }
+}

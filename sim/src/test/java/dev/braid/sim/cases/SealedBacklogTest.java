@@ -1,0 +1,84 @@
+package dev.braid.sim.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Request;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.cluster.Trap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A lane is sealed while its producers hold a backlog behind narrowed windows. That is the usual
+ * state of a lane that is shed, or split again, on a cluster that is short of CPU.
+ *
+ * <p>{@code ProducerCore.reroute} puts the backlog in new outboxes, and a new {@code Window} starts
+ * at 1,024 sends. So every producer sends its whole backlog at once, and the queue that the windows
+ * had kept in the producers lands in front of the child's leader and all its other keys.
+ */
+class SealedBacklogTest {
+  private static final int EVENTS_PER_SECOND = 4_000;
+
+  private final Shop shop = Shop.byHand(6, 6);
+  private final LaneInfo lane = shop.startingLaneOf("hot");
+  private final LaneInfo elsewhere =
+      shop.startingLanes.stream().filter(it -> it.log() != lane.log()).findFirst().orElseThrow();
+  private int elections;
+
+  @Test
+  @KnownBug("sealed-backlog")
+  void aBacklogStaysInItsProducersWhenItsLaneIsSealed() {
+    assertNoFlood(2 * EVENTS_PER_SECOND, true);
+  }
+
+  /** The same backlog causes no election on the node that has had it from the start. */
+  @Test
+  void controlTheLaneIsNotSealed() {
+    assertNoFlood(2 * EVENTS_PER_SECOND, false);
+  }
+
+  @Test
+  void controlThereIsNoBacklog() {
+    assertNoFlood(EVENTS_PER_SECOND / 4, true);
+  }
+
+  private void assertNoFlood(int peak, boolean move) {
+    List<SimProducer> producers =
+        Stream.generate(() -> shop.cluster.startProducer(Shop.TOPIC, ProducerOptions.DEFAULT))
+            .limit(100)
+            .toList();
+    shop.run(1);
+    shop.cluster.nodes().forEach(it -> it.machine().limitCpu(EVENTS_PER_SECOND));
+    shop.world.watch((_, line) -> elections += line.contains("leading in term") ? 1 : 0);
+    Traffic hot = shop.merchant("hot").from(producers).ofOrdersAtOnce(100_000).at(peak);
+    Traffic others = shop.merchants(Shop.keysIn(elsewhere.range(), 20)).at(50);
+    shop.run(5);
+    hot.at(EVENTS_PER_SECOND / 4);
+
+    Trap appends =
+        shop.cluster
+            .aim()
+            .atRequest(Request.Append.class, it -> Ids.logOf(it.lane()) == elsewhere.log())
+            .always();
+    if (move) {
+      shop.admin.start(new Operation.MoveLane(lane.id(), elsewhere.log()), _ -> {});
+    }
+    shop.run(1);
+    int appendsInASecond = appends.count();
+    shop.run(15);
+    shop.close();
+
+    assertThat(appendsInASecond)
+        .as(
+            "appends in a second; %d elections followed, and other keys waited %.0f ms",
+            elections, others.acknowledgements().longest())
+        .isLessThan(2 * EVENTS_PER_SECOND);
+    assertThat(elections).isZero();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A group with a limit on attempts must dead-letter a poison message while traffic is waiting
+ * behind it.
+ *
+ * <p>Trigger: a lane is sealed shortly after it has stored a poison message, and the group's
+ * workers have no other lane with traffic. A topic of one lane is the plain case.
+ *
+ * <p>Cause: an attempt counts only after another message has succeeded ({@code
+ * CallOutcomes.onFailedAlone}). Every other message is in the children, and {@code ParentGate}
+ * holds those until the poison message is dead-lettered. Each waits for the other.
+ */
+class SealedPoisonTest {
+  @ParameterizedTest(name = "a sale follows: {0}")
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "sealed-poison", cases = "true")
+  void aPoisonMessageJustBeforeASaleIsDeadLettered(boolean sale) {
+    Shop shop = new Shop(3, 1);
+    Crew ledger = shop.ledger(8, MILLISECOND);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "orders.dead", 5), Result.Done.class);
+    Traffic others = shop.everyone().at(100);
+    shop.run(5);
+
+    Sent poison = shop.producers.getFirst().send("shop", "bad");
+    ledger.throwOn(delivery -> delivery.id().equals(poison.id()));
+    Traffic hot = shop.merchant("hot").at(sale ? 4_000 : 10);
+    shop.run(2);
+    hot.stop();
+    shop.run(300);
+    others.stop();
+    shop.run(5);
+
+    assertThat(shop.seals(Seal.Kind.SPLIT).isEmpty()).isNotEqualTo(sale);
+    assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count())
+        .as(
+            "undelivered, of %d messages of other keys; stuck: %s",
+            others.count(), shop.cursorOf(shop.startingLanes.getFirst()).stuck())
+        .isZero();
+  }
+}

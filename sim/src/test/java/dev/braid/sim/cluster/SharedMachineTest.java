@@ -1,0 +1,114 @@
+package dev.braid.sim.cluster;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.World;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Nodes 3 and 4 share a machine. A replica is moving from 3 to 4 when another machine fails.
+ *
+ * <p>After 30 s, {@code Placement.repair} wants the outgoing replica back in place of the lost one,
+ * and does not ask whether it {@code fits} beside the newcomer. The leader promotes the newcomer
+ * and removes the lost voter. Two of the log's three voters are now on one machine, and acknowledge
+ * messages between them. The loss of that one machine loses them.
+ */
+class SharedMachineTest {
+  private static final String TOPIC = "orders";
+
+  private final SimCluster cluster = SimCluster.start(3);
+  private final World world = cluster.world();
+  private final SimNode failing = cluster.nodes().get(0);
+  private final SimNode other = cluster.nodes().get(1);
+  private final SimNode third = cluster.nodes().get(2);
+
+  @ParameterizedTest(name = "a replica is moving: {0}")
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "voters-share-a-machine", cases = "true")
+  void aLogsVotersAreOnDistinctMachines(boolean moving) {
+    loseAMachine(moving);
+
+    ClusterView view = cluster.admin().view();
+    for (LogInfo log : view.logs()) {
+      assertThat(log.voters().stream().map(voter -> machineOf(view, voter.node())))
+          .as("the machines of %s", log)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  /** The history takes nodes 3 and 4 for one disk, and fails if only that has a saved message. */
+  @ParameterizedTest(name = "a replica is moving: {0}")
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "voters-share-a-machine", cases = "true")
+  void anAcknowledgedMessageIsOnTwoMachines(boolean moving) {
+    SimProducer producer = loseAMachine(moving);
+
+    other.machine().disk().stall(500 * MILLISECOND);
+    List<Sent> sends = IntStream.range(0, 60).mapToObj(i -> producer.send("m" + i, "")).toList();
+    world.runFor(10 * SECOND);
+
+    assertThat(sends).allMatch(Sent::isSaved);
+  }
+
+  private SimProducer loseAMachine(boolean moving) {
+    cluster.admin().createTopic(TOPIC, 3, TopicSettings.DEFAULT.withSplitting(false));
+    SimProducer producer = cluster.producer(TOPIC);
+    SimNode fourth = newNodeBeside(third);
+    if (moving) {
+      // The controller evens out replicas by itself, and the fault strikes during the first move.
+      cluster
+          .aim()
+          .atLogLine(
+              "repair step ADD_LEARNER",
+              _ -> {
+                failing.machine().losePower();
+                fourth.machine().disk().stall(40 * SECOND); // As long as a copy of 4 GB takes.
+              });
+      fourth.start();
+    } else {
+      failing.machine().losePower();
+      world.runFor(40 * SECOND);
+      fourth.start();
+    }
+    world.runFor(300 * SECOND);
+    assertThat(failing.isRunning()).isFalse();
+    return producer;
+  }
+
+  private SimNode newNodeBeside(SimNode neighbour) {
+    Machine process = world.machine("n4");
+    process.disk().onDurable(bytes -> cluster.history().onSynced(neighbour.id(), bytes));
+    return new SimNode(
+        process,
+        new BrokerSettings(
+            new NodeInfo(4, process.address(), neighbour.zone(), neighbour.machine().toString()),
+            cluster.nodes().stream().map(node -> node.machine().address()).toList(),
+            0,
+            LogSettings.DEFAULT,
+            Tuning.DEFAULT));
+  }
+
+  private static String machineOf(ClusterView view, int node) {
+    return view.nodes().stream()
+        .filter(it -> it.id() == node)
+        .findFirst()
+        .orElseThrow()
+        .info()
+        .machine();
+  }
+}

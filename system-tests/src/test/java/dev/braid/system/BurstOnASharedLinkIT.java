@@ -1,0 +1,22 @@
+package dev.braid.system;
+
+import dev.braid.knownbugs.KnownBug;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Forty producers each send 1 MB at once, over one link of 100 Mbit/s. */
+@Tag("slow")
+@Timeout(value = 15, unit = TimeUnit.MINUTES)
+class BurstOnASharedLinkIT {
+  @ParameterizedTest
+  @ValueSource(strings = {"control", "burst"})
+  @KnownBug(value = "burst-on-a-shared-link", cases = "burst")
+  void aBurstIsSaved(String which, @TempDir Path folder) throws Exception {
+    Script.passes("burst-on-a-shared-link", which, folder);
+  }
+}
