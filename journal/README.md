@@ -54,7 +54,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Tenants](tenants.md): limits at the decoder, and a fair share of the loop
 
 **Evidence**
-- [Bugs](bugs.md), and how each was found
+- [Bugs](bugs), a page for each; and [those of earlier rounds](bugs.md)
+- [The work that was refused](refused-work.md) in round two, and what was taken from it
 - [The guards](guards.md): does each test fail without its guard?
 - [The simulation](simulation.md), its [scripted loads](scripted-loads.md), and [swarm testing](swarm.md): why 100,000 seeds missed 13 bugs
 - [The benchmark's runner and checker](benchmark-runner.md)

@@ -27,6 +27,16 @@ final class Project {
         .toList();
   }
 
+  static List<Path> bugPages() {
+    return under(file("journal/bugs"), 1).stream()
+        .filter(page -> Files.isRegularFile(page) && !page.endsWith("README.md"))
+        .toList();
+  }
+
+  static Path file(String name) {
+    return ROOT.resolve(name);
+  }
+
   private static List<Path> inEachModule(String folder) {
     return under(ROOT, 1).stream()
         .filter(module -> Files.exists(module.resolve("pom.xml")))

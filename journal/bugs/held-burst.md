@@ -1,0 +1,27 @@
+# held-burst
+
+- Status: open
+- Class: Delays
+- Found by: an independent review of c79de7e
+
+## How it showed
+
+One key's small batch delays its producer's other keys.
+
+## Cause
+
+In an idle cluster one merchant sends a batch of a few hundred messages at once, and the ledger takes 3 ms for each. The same producer goes on sending for other merchants in that lane.
+
+`FloodDetector` suspects the key for as long as the batch takes to handle, but never confirms one burst, so no split ends the suspicion. `SealPlanner.isHoldingBack` holds a suspect's appends all the same, and they are saved at the pace of one worker. `Intake` holds everything else that this producer sends to the lane behind them (`heldProducers`).
+
+## Fix
+
+None yet.
+
+## Cost
+
+None yet.
+
+## Test
+
+`HeldBurstTest`.

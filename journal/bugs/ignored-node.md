@@ -1,0 +1,27 @@
+# ignored-node
+
+- Status: open
+- Class: Delays
+- Found by: an independent review of c79de7e
+
+## How it showed
+
+A node with a live one's ID makes the seeds send the whole directory at every tick.
+
+## Cause
+
+A second node is started with a live one's ID, in a cluster with 20,000 lanes. The guarantees say that it is ignored.
+
+With no directory, it sends a heartbeat to each seed at every tick (`DirectoryCopy.tick`). Each seed encodes the whole directory for each heartbeat, and sends it to the live node of that ID (`DirectoryCopy.onHeartbeat`, `ControllerLeader.onHeartbeat`), on the connection that carries its logs. That never ends.
+
+## Fix
+
+None yet.
+
+## Cost
+
+None yet.
+
+## Test
+
+`UnansweredNodeTest`.

@@ -1,0 +1,27 @@
+# large-segments-on-full-disks
+
+- Status: open
+- Class: Stops
+- Found by: an independent review of c79de7e
+
+## How it showed
+
+With segments of 128 MiB or more, a delete frees nothing.
+
+## Cause
+
+Every disk is full, and a topic with three tenths of the bytes is deleted. It shares its segments with another.
+
+`RewriteBudget.availableBytes` lends a quarter of the free space, which on a full disk is a quarter of the reserve. `Compactor.planRewrite` passes over any segment that retains more. `segment-bytes` may be up to 1GiB whatever the reserve is, and from 128MiB on the delete frees nothing. The control has the default ratio, a reserve of four segments.
+
+## Fix
+
+None yet.
+
+## Cost
+
+None yet.
+
+## Test
+
+`LargeSegmentsOnFullDisksTest`.

@@ -1,0 +1,25 @@
+# others-over-50-ms
+
+- Status: open
+- Class: Delays
+- Found by: an independent review of c79de7e
+
+## How it showed
+
+Other keys miss 50 ms in sales, in catch-ups, and when a node that does not lead them fails. One producer stalled 622 ms after a cut was mended, untraced.
+
+## Cause
+
+See [the earlier record](../audit.md).
+
+## Fix
+
+None yet.
+
+## Cost
+
+None yet.
+
+## Test
+
+None yet.

@@ -1,0 +1,25 @@
+# relayed-refusals
+
+- Status: open
+- Class: Delays
+- Found by: an independent review of c79de7e
+
+## How it showed
+
+80 KB a second of relayed appends to a lane that is gone stalls every other topic.
+
+## Cause
+
+`Intake.refuseEnded` answers with the topic's whole map unless the client is not writable, and the `Client` that `Inlet.onRelayed` makes is always writable. A relay's connection is also in no principal's queue, so the leader's time is charged to nobody.
+
+## Fix
+
+None yet.
+
+## Cost
+
+None yet.
+
+## Test
+
+`RelayedRefusalsIT`.

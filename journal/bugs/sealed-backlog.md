@@ -1,0 +1,27 @@
+# sealed-backlog
+
+- Status: open
+- Class: Delays
+- Found by: an independent review of c79de7e
+
+## How it showed
+
+Short of CPU, a sale's writes wait 3 to 19 s, and other keys up to 17 s. On 18 cores that is a regression from 6f46935 (3.4 to 6.2 s, against 0.6 to 2.9). In simulation, a seal releases every producer's backlog at once.
+
+## Cause
+
+A lane is sealed while its producers hold a backlog behind narrowed windows. That is the usual state of a lane that is shed, or split again, on a cluster that is short of CPU.
+
+`ProducerCore.reroute` puts the backlog in new outboxes, and a new `Window` starts at 1,024 sends. So every producer sends its whole backlog at once, and the queue that the windows had kept in the producers lands in front of the child's leader and all its other keys.
+
+## Fix
+
+None yet.
+
+## Cost
+
+None yet.
+
+## Test
+
+`SealedBacklogTest`.

@@ -1,0 +1,25 @@
+# sudden-overload
+
+- Status: open
+- Class: Delays
+- Found by: an independent review of c79de7e
+
+## How it showed
+
+A new leader sheds nothing for 5 s.
+
+## Cause
+
+See [the earlier record](../relief.md).
+
+## Fix
+
+None yet.
+
+## Cost
+
+None yet.
+
+## Test
+
+None yet.
