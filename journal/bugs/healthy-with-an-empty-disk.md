@@ -1,6 +1,6 @@
 # healthy-with-an-empty-disk
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -10,16 +10,16 @@ Health ends with 0 while a replaced disk is empty, so a script wipes the next on
 
 ## Cause
 
-Until it has the directory, an empty node reports no replica at all, and Health.checkReplicas looks only at those that are reported. Leaders go on listing it as in sync for about 1.4 s after the old process has ended (FollowerProgress). Admin.inspect retries until the new process answers, so a health command that begins in that time meets both.
+Health took a leader's word for who is in sync, and that word is up to 1.4 s old ([false-in-sync](false-in-sync.md)). It also checked each replica that a node reported, but until it has the directory, an empty node reports none.
 
 ## Fix
 
-None yet.
+A node counts as in sync only if its own report has that log's replica, as a follower or leader in the leader's term (`Snapshot.inSync`). A replica on a new disk says so only once it has caught up. "Healthy" needs every voter to be in sync.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 
-`ReplaceDisksInTurnIT`.
+`ViewsTest.aReplicaIsInSyncOnlyOnItsOwnWord`; on real processes, `ReplaceDisksInTurnIT`.

@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
@@ -15,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplaceDisksInTurnIT {
   @ParameterizedTest
   @ValueSource(strings = {"control", "prompt"})
-  @KnownBug(value = "healthy-with-an-empty-disk", cases = "prompt", sometimes = true)
   void healthWaitsForTheNewDisk(String which, @TempDir Path folder) throws Exception {
     Script.passes("replace-disks-in-turn", which, folder);
   }

@@ -82,13 +82,7 @@ public record Health(
 
   private static LogRow row(Snapshot now, LogInfo log) {
     return new LogRow(
-        log.id(),
-        now.leaderOf(log.id()),
-        nodesOf(log.voters()),
-        now.leader(log.id()).stream()
-            .flatMap(it -> it.replica().inSync().stream())
-            .sorted()
-            .toList());
+        log.id(), now.leaderOf(log.id()), nodesOf(log.voters()), now.inSync(log.id()));
   }
 
   private static List<Integer> nodesOf(List<ReplicaId> replicas) {

@@ -158,6 +158,24 @@ public final class Snapshot {
     return leader(log).map(Leader::node).orElse(null);
   }
 
+  /**
+   * The nodes that the log's leader lists as in sync, and that say so themselves. The leader's word
+   * is of a moment ago, when a node may have had another disk.
+   */
+  List<Integer> inSync(int log) {
+    return leader(log).stream()
+        .flatMap(it -> it.replica.inSync().stream().filter(node -> takesPart(node, it.replica)))
+        .sorted()
+        .toList();
+  }
+
+  private boolean takesPart(int node, OfReplica leader) {
+    return report(node).stream()
+        .flatMap(report -> report.replicas().stream())
+        .filter(own -> own.log() == leader.log() && own.term() == leader.term())
+        .anyMatch(own -> own.role() == Role.FOLLOWER || own.role() == Role.LEADER);
+  }
+
   /** Empty if its leader did not answer. */
   Optional<OfLane> activity(long lane) {
     return Optional.ofNullable(lanes.get(lane));

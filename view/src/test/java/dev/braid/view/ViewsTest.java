@@ -81,6 +81,23 @@ class ViewsTest {
     assertThat(waiting.text()).contains("node 1's replica of log 1 is waiting", "node vouch");
   }
 
+  /** Until it has the directory, a node on an empty disk reports no replica at all. */
+  @Test
+  void aReplicaIsInSyncOnlyOnItsOwnWord() {
+    NodeReport leader = report(1, Role.LEADER, 1, 1, 2, 3);
+    NodeReport second = report(2, Role.FOLLOWER, 1);
+    NodeReport empty =
+        new NodeReport(3, 0, 1L << 40, 0, List.of(), List.of(), List.of(), List.of(), List.of());
+
+    for (NodeReport third : List.of(empty, report(3, Role.FOLLOWER, 0))) {
+      Health health = Health.of(new Snapshot(view(3), List.of(leader, second, third)));
+      assertThat(health.status()).isEqualTo(Health.Status.DEGRADED);
+      assertThat(health.logs().getFirst().inSync()).containsExactly(1, 2);
+    }
+    List<NodeReport> whole = List.of(leader, second, report(3, Role.FOLLOWER, 1));
+    assertThat(Health.of(new Snapshot(view(3), whole)).logs().getFirst().inSync()).hasSize(3);
+  }
+
   @Test
   void aKeyCannotSteerTheTerminal() {
     assertThat(HotKey.table(List.of(new HotKey("pay", "a\u001b[2J\n", 1, 1)))).contains("a?[2J?");
