@@ -1,6 +1,6 @@
 # down-deletes-another-cluster
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -14,12 +14,12 @@
 
 ## Fix
 
-None yet.
+`cluster down` forgets only the seeds and credentials, and only if it stopped the latest cluster. The folder stays the default until the next `cluster up`, which records it before it starts anything. So a second `down --delete`, or one after a start that failed, says that there is no cluster.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 
-`CommandLineMistakesIT.downDeletesTheClusterThatWasLastStarted`.
+`CommandLineMistakesIT`: `downDeletesTheClusterThatWasLastStarted` and `downDeletesNoOtherClusterAfterAStartThatFailed`.

@@ -126,14 +126,23 @@ class CommandLineMistakesIT {
   }
 
   /**
-   * Its help says that {@code --dir} defaults to "the cluster last started from this folder".
-   * Cause: {@code ClusterCommand.down} calls {@code Latest.forget}, so the next one falls back on
-   * the usual folder, which holds another cluster.
+   * Its help says that {@code --dir} defaults to "the cluster last started from this folder". A
+   * {@code down} once forgot that folder, so the next fell back on the usual one.
    */
   @Test
-  @KnownBug("down-deletes-another-cluster")
   void downDeletesTheClusterThatWasLastStarted() {
     deleteTheScratchCluster(true);
+  }
+
+  @Test
+  void downDeletesNoOtherClusterAfterAStartThatFailed() {
+    release.text("cluster up --nodes 1 --port " + Ports.reserve());
+    release.text("cluster down");
+    release.fail(1, "cluster up --dir scratch --set no-such-setting=1", "");
+
+    release.fail(1, "cluster down --delete", "");
+
+    assertThat(release.folder.resolve(".braid/cluster/node-1/data")).exists();
   }
 
   private void deleteTheScratchCluster(boolean stopItFirst) {

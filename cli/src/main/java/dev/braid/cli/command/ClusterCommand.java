@@ -54,6 +54,7 @@ final class ClusterCommand {
     Address first = port == null ? usual : new Address(usual.host(), port);
     Launch launch =
         LAUNCH.withFirstPort(first.port()).withSettings(settings == null ? Map.of() : settings);
+    Latest.FOLDER.write(folder.toString()); // First, since a start that fails is cleaned up too.
     LocalCluster cluster =
         LocalCluster.exists(folder)
             ? grow(LocalCluster.find(folder, launch), nodes, secure)
@@ -62,7 +63,6 @@ final class ClusterCommand {
     Optional<Path> admin = cluster.authority().map(it -> it.client(Authority.ADMIN));
     Latest.SEEDS.write(seeds);
     Latest.CREDENTIALS.write(admin.map(Path::toString).orElse(""));
-    Latest.FOLDER.write(folder.toString());
     int count = cluster.nodes().size();
     String text =
         count == 1
@@ -95,8 +95,8 @@ final class ClusterCommand {
     if (delete) {
       cluster.delete();
     }
-    if (Latest.SEEDS.read().equals(Optional.of(seedsOf(cluster)))) {
-      Latest.forget();
+    if (Latest.isIn(folder)) {
+      Latest.forgetNodes();
     }
     output.done((delete ? "Deleted" : "Stopped") + " the cluster in " + folder + ".");
   }

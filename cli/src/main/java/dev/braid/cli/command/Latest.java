@@ -24,10 +24,14 @@ enum Latest {
     return Path.of(FOLDER.read().orElse(USUAL_FOLDER));
   }
 
-  static void forget() throws IOException {
-    for (Latest each : values()) {
-      Files.deleteIfExists(each.file());
-    }
+  static boolean isIn(Path folder) {
+    return folder().toAbsolutePath().normalize().equals(folder.toAbsolutePath().normalize());
+  }
+
+  /** Its folder is kept, or else the next command would mean the cluster in the usual one. */
+  static void forgetNodes() throws IOException {
+    Files.deleteIfExists(SEEDS.file());
+    Files.deleteIfExists(CREDENTIALS.file());
   }
 
   Optional<String> read() {
