@@ -1,6 +1,6 @@
 # concurrent-alter
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ Trigger: two alters of different settings overlap, as when both wait out a stall
 
 ## Fix
 
-None yet.
+`AlterTopic` carries only the settings that were given (`TopicChanges`), and the controller applies them to what it has by then. The command reads nothing first.
 
 ## Cost
 
-None yet.
+The wire changes, so the protocol is now version 2, and a client or node of version 1 is refused by name. `Admin.alterTopic` also takes `TopicChanges`. With whole `TopicSettings` it still replaces all, and says so.
 
 ## Test
 

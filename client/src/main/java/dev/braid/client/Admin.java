@@ -9,6 +9,7 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicSettings;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +37,13 @@ public interface Admin extends AutoCloseable {
 
   void createTopic(String topic, int lanes, TopicSettings settings);
 
-  void alterTopic(String topic, TopicSettings settings);
+  /** Changes the given settings, and leaves the others as they are. */
+  void alterTopic(String topic, TopicChanges changes);
+
+  /** Replaces every setting, and so undoes whatever others have changed since they were read. */
+  default void alterTopic(String topic, TopicSettings settings) {
+    alterTopic(topic, TopicChanges.to(settings));
+  }
 
   void deleteTopic(String topic);
 

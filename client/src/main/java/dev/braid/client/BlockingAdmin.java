@@ -13,6 +13,7 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.RetentionHold;
+import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Operation;
@@ -69,8 +70,8 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
-  public void alterTopic(String topic, TopicSettings settings) {
-    call(new Operation.AlterTopic(topic, settings), Result.Done.class);
+  public void alterTopic(String topic, TopicChanges changes) {
+    call(new Operation.AlterTopic(topic, changes), Result.Done.class);
   }
 
   @Override

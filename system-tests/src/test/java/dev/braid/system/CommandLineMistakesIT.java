@@ -43,11 +43,9 @@ class CommandLineMistakesIT {
 
   /**
    * Trigger: two alters of different settings overlap, as when both wait out a stall of the
-   * controller. Cause: {@code TopicCommand.alter} reads all the settings and writes all of them
-   * back, and {@code Decisions.alter} has no check of what was read.
+   * controller. Each once read all the settings, and wrote all of them back.
    */
   @Test
-  @KnownBug(value = "concurrent-alter", sometimes = true)
   void twoAltersAtOnceBothHold() throws IOException {
     alterTwice(true);
   }

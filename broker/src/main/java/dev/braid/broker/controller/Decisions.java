@@ -169,7 +169,7 @@ final class Decisions {
             topic.id(),
             topic.name(),
             topic.startingLanes(),
-            alter.settings(),
+            alter.changes().applyTo(topic.settings()),
             topic.createdMillis());
     return Decision.of(new Change.TopicChanged(altered, List.of()));
   }

@@ -1,5 +1,6 @@
 package dev.braid.cli.command;
 
+import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.Quantity;
@@ -9,6 +10,7 @@ import dev.braid.view.TopicRow;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,20 +68,13 @@ final class TopicCommand {
           : Quantity.parse(size, 1, TopicSettings.UNLIMITED);
     }
 
-    TopicSettings applyTo(TopicSettings settings) {
-      if (retention != null) {
-        settings = settings.withRetention(retention);
-      }
-      if (retentionBytes != null) {
-        settings = settings.withRetentionBytes(bytes(retentionBytes));
-      }
-      if (quota != null) {
-        settings = settings.withQuotaBytes(bytes(quota));
-      }
-      if (deduplicationMemory != null) {
-        settings = settings.withDeduplicationBytes(bytes(deduplicationMemory));
-      }
-      return splitting == null ? settings : settings.withSplitting(splitting == Switch.ON);
+    TopicChanges given() {
+      return new TopicChanges(
+          Optional.ofNullable(retention).map(Duration::toMillis),
+          Optional.ofNullable(retentionBytes).map(Changes::bytes),
+          Optional.ofNullable(splitting).map(Switch.ON::equals),
+          Optional.ofNullable(quota).map(Changes::bytes),
+          Optional.ofNullable(deduplicationMemory).map(Changes::bytes));
     }
   }
 
@@ -94,7 +89,7 @@ final class TopicCommand {
           int lanes,
       @Mixin Changes changes,
       @Mixin ClusterOptions cluster) {
-    TopicSettings settings = changes.applyTo(TopicSettings.DEFAULT);
+    TopicSettings settings = changes.given().applyTo(TopicSettings.DEFAULT);
     cluster.change(admin -> admin.createTopic(topic, lanes, settings), "Created " + topic + ".");
   }
 
@@ -123,12 +118,7 @@ final class TopicCommand {
       throw new IllegalArgumentException(
           "give --retention, --retention-bytes, --quota, --deduplication-memory or --splitting");
     }
-    cluster.change(
-        admin -> {
-          TopicInfo topic = new Snapshot(admin.cluster(), List.of()).topic(name);
-          admin.alterTopic(name, changes.applyTo(topic.settings()));
-        },
-        "Changed " + name + ".");
+    cluster.change(admin -> admin.alterTopic(name, changes.given()), "Changed " + name + ".");
   }
 
   @Command(description = "Deletes a topic, with its messages and groups.")

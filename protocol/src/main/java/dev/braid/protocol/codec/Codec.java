@@ -82,7 +82,7 @@ public final class Codec<T> {
       return new Form((out, value) -> out.varint((Long) value), ByteReader::varint);
     } else if (raw == int.class || raw == Integer.class) {
       return new Form((out, value) -> out.varint((Integer) value), ByteReader::varint32);
-    } else if (raw == boolean.class) {
+    } else if (raw == boolean.class || raw == Boolean.class) {
       return new Form((out, value) -> out.int8((Boolean) value ? 1 : 0), in -> in.int8() != 0);
     } else if (raw == double.class) {
       return new Form(

@@ -23,6 +23,11 @@ public record TopicSettings(
       new TopicSettings(24 * 3_600_000L, UNLIMITED, true, UNLIMITED, 64 << 20);
 
   public TopicSettings {
+    check(retentionMillis, retentionBytes, quotaBytes, deduplicationBytes);
+  }
+
+  static void check(
+      long retentionMillis, long retentionBytes, long quotaBytes, long deduplicationBytes) {
     if (retentionMillis <= 0 || retentionBytes <= 0) {
       throw new IllegalArgumentException("retention must be more than 0");
     } else if (quotaBytes <= 0 || deduplicationBytes <= 0) {

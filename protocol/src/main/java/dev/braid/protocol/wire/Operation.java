@@ -5,6 +5,7 @@ import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.List;
 
@@ -55,7 +56,12 @@ public sealed interface Operation {
   record CreateTopic(String topic, int lanes, TopicSettings settings) implements OnController {}
 
   @Tag(11)
-  record AlterTopic(String topic, TopicSettings settings) implements OnController {}
+  record AlterTopic(String topic, TopicChanges changes) implements OnController {
+    /** Replaces every setting. */
+    public AlterTopic(String topic, TopicSettings settings) {
+      this(topic, TopicChanges.to(settings));
+    }
+  }
 
   @Tag(12)
   record DeleteTopic(String topic) implements OnController {}

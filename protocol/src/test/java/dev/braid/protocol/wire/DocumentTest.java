@@ -69,7 +69,7 @@ class DocumentTest {
     return switch (name) {
       case "byte[]" -> "bytes";
       case "Integer" -> "int";
-      case "Long", "String" -> name.toLowerCase(Locale.ROOT);
+      case "Boolean", "Long", "String" -> name.toLowerCase(Locale.ROOT);
       default -> name;
     };
   }
