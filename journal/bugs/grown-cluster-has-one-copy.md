@@ -1,6 +1,6 @@
 # grown-cluster-has-one-copy
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ Trigger: a cluster of one is grown to three. It keeps one copy of each message, 
 
 ## Fix
 
-None yet.
+`cluster up` refuses to grow a cluster that was founded with fewer than three nodes, and says why. One that was grown before is called unreplicated, by its founders and not by its nodes. `cluster health` already said so. Raising the number of replicas of a live cluster would be a new feature, and was not built.
 
 ## Cost
 
-None yet.
+A local cluster of one or two nodes can no longer be grown by `cluster up`.
 
 ## Test
 

@@ -160,13 +160,8 @@ class CommandLineMistakesIT {
         .isTrue();
   }
 
-  /**
-   * Trigger: a cluster of one is grown to three. It keeps one copy of each message, and the warning
-   * that said so is gone. Cause: {@code ClusterCommand.up} warns by the number of nodes, but the
-   * number of replicas is fixed at the founding ({@code Change.Founded}).
-   */
+  /** The number of replicas is fixed at the founding, so new nodes add no copies. */
   @Test
-  @KnownBug("grown-cluster-has-one-copy")
   void aClusterThatIsGrownToThreeNodesIsReplicatedOrSaysThatItIsNot() {
     release.text("cluster up --nodes 1 --port " + Ports.reserve(3));
     Release.Ended grown = release.run("cluster up --nodes 3", "");

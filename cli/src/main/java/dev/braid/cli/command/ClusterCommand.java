@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
 @Command(name = "cluster", description = "Starts and stops a local cluster; checks any cluster.")
 final class ClusterCommand {
   private static final int DEFAULT_NODES = 3;
+  private static final int REPLICAS = 3;
   private static final int MOST_NODES = 100;
   private static final Launch LAUNCH =
       Launch.DEFAULT.withDetached(true).withJvmFlags(_ -> extraJvmFlags());
@@ -64,10 +65,10 @@ final class ClusterCommand {
     Latest.SEEDS.write(seeds);
     Latest.CREDENTIALS.write(admin.map(Path::toString).orElse(""));
     int count = cluster.nodes().size();
-    String text =
-        count == 1
-            ? "1 node serves at %s. It is unreplicated: for development only.".formatted(seeds)
-            : "%d nodes serve at %s.".formatted(count, seeds);
+    String text = (count == 1 ? "1 node serves" : count + " nodes serve") + " at " + seeds + ".";
+    if (cluster.founders() == 1) {
+      text += " It is unreplicated: for development only.";
+    }
     text +=
         admin.map(it -> "\nCommands run from here use the credentials in " + it + ".").orElse("");
     Optional<String> console = cluster.consoleUrl(1);
@@ -116,6 +117,11 @@ final class ClusterCommand {
       throw new IllegalArgumentException(
           "that folder holds a cluster of %d nodes; 'cluster down --delete' removes it"
               .formatted(cluster.nodes().size()));
+    } else if (nodes != null && nodes > cluster.nodes().size() && cluster.founders() < REPLICAS) {
+      throw new IllegalArgumentException(
+          ("that cluster was founded with %d of %d replicas, and new nodes would add no copies;"
+                  + " 'cluster down --delete' removes it")
+              .formatted(cluster.founders(), REPLICAS));
     }
     cluster.start();
     while (nodes != null && cluster.nodes().size() < nodes) {

@@ -110,6 +110,11 @@ public final class LocalCluster implements AutoCloseable {
     return nodes.stream().map(LocalNode::address).toList();
   }
 
+  /** How many nodes it was founded with. They are every node's seeds. */
+  public int founders() {
+    return settingsOf(1).broker().seeds().size();
+  }
+
   /** Issues credentials and keeps the rules, if the cluster is secure. */
   public Optional<Authority> authority() {
     return secure ? Optional.of(Authority.in(folder.resolve(CREDENTIALS))) : Optional.empty();
