@@ -1,6 +1,6 @@
 # mangled-key
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ The JVM decodes arguments by the locale, and `ProduceCommand` sends the U+FFFD t
 
 ## Fix
 
-None yet.
+Every command refuses an argument that the locale could not decode, and ends with 2. That covers keys, sub-keys, names and paths. In the other direction, `--json` is now written in UTF-8 whatever the locale, where a key had come out as `Z?rich`.
 
 ## Cost
 
-None yet.
+A key that really holds U+FFFD must be sent with `produce --json`.
 
 ## Test
 

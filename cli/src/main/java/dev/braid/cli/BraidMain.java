@@ -7,11 +7,17 @@ import java.util.List;
 
 /** The {@code braid} command. It ends with 0 if all went well, 1 if not, and 2 if misused. */
 public final class BraidMain {
+  /** What the JVM puts in place of bytes that the locale cannot decode. */
+  private static final String UNDECODED = "\ufffd";
+
   private BraidMain() {}
 
   public static void main(String[] arguments) {
     List<String> words = List.of(arguments);
-    if (words.indexOf("server") == 0 && !words.contains("--help") && !words.contains("-h")) {
+    if (words.stream().anyMatch(word -> word.contains(UNDECODED))) {
+      System.err.println("braid: an argument is not text in this locale; try LC_ALL=C.UTF-8");
+      System.exit(2);
+    } else if (words.indexOf("server") == 0 && !words.contains("--help") && !words.contains("-h")) {
       // A node reads its own flags, and has no use for the other commands in its memory.
       ServerMain.run(words.subList(1, words.size()), Decorators.NONE);
     } else {

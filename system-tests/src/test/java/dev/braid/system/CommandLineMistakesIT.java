@@ -3,7 +3,6 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.Ports;
 import java.io.IOException;
@@ -88,11 +87,9 @@ class CommandLineMistakesIT {
 
   /**
    * Trigger: a key that is not ASCII, where no locale is set, as under cron or in most containers.
-   * Cause: the JVM decodes arguments by the locale, and {@code ProduceCommand} sends the U+FFFD
-   * that it gets. The script could set a UTF-8 locale, or the command refuse such a key.
+   * The JVM decodes arguments by the locale, and puts U+FFFD in place of what it cannot.
    */
   @Test
-  @KnownBug("mangled-key")
   void aKeyIsStoredAsGivenOrRefusedInTheDefaultLocale() throws IOException {
     produceZuerich(null);
   }

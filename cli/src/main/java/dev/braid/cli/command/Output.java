@@ -1,5 +1,7 @@
 package dev.braid.cli.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Map;
 import picocli.CommandLine.Option;
 
@@ -9,7 +11,11 @@ class Output {
   boolean json;
 
   void print(Object value, String text) {
-    System.out.println(json ? Json.line(value) : text.stripTrailing());
+    if (json) {
+      System.out.writeBytes((Json.line(value) + "\n").getBytes(UTF_8)); // Whatever the locale is.
+    } else {
+      System.out.println(text.stripTrailing());
+    }
   }
 
   void done(String what) {
