@@ -1,6 +1,6 @@
 # stale-topic-list
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -14,12 +14,12 @@ A node on an old copy of its disk lists its old topics as current.
 
 ## Fix
 
-None yet.
+A `Snapshot` knows whether the controller's leader has confirmed its directory. If not, the commands that show it still print what the node has, since that is when it is most needed, but then say that it may be out of date, and end with 1. Health, `top` and the console list that as a problem, and a name that the copy lacks is "not known", and not said to be absent.
 
 ## Cost
 
-None yet.
+While the controller has no leader, `topic list`, `topic describe`, `group list`, `group describe`, `lane tree` and `key hot` end with 1.
 
 ## Test
 
-`OldCopyIT`.
+`OldCopyIT`, cases `only` and `beside`.

@@ -46,6 +46,9 @@ public record Health(
       problems.add(
           "no node that answers knows its cluster: check the seeds, and --format if it is new");
     }
+    if (now.isStale()) {
+      problems.add(Snapshot.STALE);
+    }
     nodes.forEach(node -> checkNode(node, problems));
     now.view.logs().forEach(log -> checkLog(log, row(now, log), problems));
     now.reports.forEach(report -> checkReplicas(report, problems));

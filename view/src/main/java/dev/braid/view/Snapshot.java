@@ -24,17 +24,27 @@ import java.util.stream.Stream;
 
 /** The directory, and what each node that answered is doing, at about one moment. */
 public final class Snapshot {
+  public static final String STALE =
+      "the controller does not answer, so this is one node's copy, and may be out of date";
+
   /** The replica that leads a log, and its node. */
   record Leader(int node, OfReplica replica) {}
 
   final ClusterView view;
   final List<NodeReport> reports;
 
+  private final boolean stale;
   private final Map<Integer, Leader> leaders = new HashMap<>();
   private final Map<Long, OfLane> lanes = new HashMap<>();
 
+  /** Of a directory that came from the controller. */
   public Snapshot(ClusterView view, List<NodeReport> reports) {
+    this(view, reports, false);
+  }
+
+  private Snapshot(ClusterView view, List<NodeReport> reports, boolean stale) {
     this.view = view;
+    this.stale = stale;
     this.reports = reports;
     for (NodeReport report : reports) {
       for (OfReplica replica : report.replicas()) {
@@ -55,17 +65,23 @@ public final class Snapshot {
   /** Works without the controller, since that is when it is most needed. */
   public static Snapshot take(Admin admin) {
     ClusterView view = admin.cachedCluster();
-    Snapshot now = new Snapshot(view, admin.inspect(view));
-    boolean isBehind = now.reports.stream().anyMatch(r -> r.directoryVersion() > view.version());
-    if (isBehind && now.leader(Ids.CONTROLLER_LOG).isPresent()) {
-      try {
-        ClusterView fresh = admin.cluster();
-        return new Snapshot(fresh, admin.inspect(fresh));
-      } catch (BraidException controllerHasGone) {
-        return now;
-      }
+    Snapshot copy = new Snapshot(view, admin.inspect(view), true);
+    if (copy.leader(Ids.CONTROLLER_LOG).isEmpty()) {
+      return copy;
+    } else if (copy.reports.stream().allMatch(it -> it.directoryVersion() <= view.version())) {
+      return new Snapshot(view, copy.reports);
     }
-    return now;
+    try {
+      ClusterView fresh = admin.cluster();
+      return new Snapshot(fresh, admin.inspect(fresh));
+    } catch (BraidException controllerHasGone) {
+      return copy;
+    }
+  }
+
+  /** Whether the directory is one node's copy, which the controller has not confirmed. */
+  public boolean isStale() {
+    return stale;
   }
 
   /** For health. A node that does not know the directory can still say what it is waiting for. */
@@ -181,7 +197,8 @@ public final class Snapshot {
     return Optional.ofNullable(lanes.get(lane));
   }
 
-  private static IllegalArgumentException missing(String what) {
-    return new IllegalArgumentException("there is no " + what);
+  private IllegalArgumentException missing(String what) {
+    return new IllegalArgumentException(
+        stale ? "no " + what + " is known; " + STALE : "there is no " + what);
   }
 }

@@ -73,6 +73,14 @@ final class ClusterOptions extends Output {
             }));
   }
 
+  /** Prints what was made of a snapshot, and then fails if that may be out of date. */
+  void show(Snapshot from, Object value, String text) {
+    print(value, text);
+    if (from.isStale()) {
+      throw new IllegalStateException(Snapshot.STALE);
+    }
+  }
+
   Snapshot snapshot() {
     return ask(Snapshot::take);
   }

@@ -35,7 +35,7 @@ final class GroupCommand {
       @Mixin ClusterOptions cluster) {
     Snapshot now = cluster.snapshot();
     List<GroupLag.Total> groups = GroupLag.totals(now, now.topics(topic));
-    cluster.print(groups, GroupLag.Total.table(groups));
+    cluster.show(now, groups, GroupLag.Total.table(groups));
   }
 
   @Command(description = "Shows a group's lag, workers, stuck messages and parked sub-keys.")
@@ -45,7 +45,7 @@ final class GroupCommand {
       @Mixin ClusterOptions cluster) {
     Snapshot now = cluster.snapshot();
     GroupLag lag = GroupLag.of(now, now.topic(topic), now.group(topic, group));
-    cluster.print(lag, lag.text());
+    cluster.show(now, lag, lag.text());
   }
 
   @Command(description = "Makes a group read again, or skip, across all of its lanes.")

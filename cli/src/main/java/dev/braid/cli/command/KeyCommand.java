@@ -22,6 +22,6 @@ final class KeyCommand {
     }
     Snapshot now = cluster.snapshot();
     List<HotKey> keys = HotKey.hottest(now, now.topics(topic), limit);
-    cluster.print(keys, HotKey.table(keys));
+    cluster.show(now, keys, HotKey.table(keys));
   }
 }

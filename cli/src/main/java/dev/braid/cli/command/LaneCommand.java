@@ -15,7 +15,7 @@ final class LaneCommand {
   void tree(@Parameters(paramLabel = "TOPIC") String topic, @Mixin ClusterOptions cluster) {
     Snapshot now = cluster.snapshot();
     LaneTree tree = LaneTree.of(now, now.topic(topic));
-    cluster.print(tree, tree.text());
+    cluster.show(now, tree, tree.text());
   }
 
   @Command(description = "Seals an open lane, and shares its range among new ones.")

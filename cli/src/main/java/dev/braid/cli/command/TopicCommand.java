@@ -95,8 +95,9 @@ final class TopicCommand {
 
   @Command(description = "Lists the topics.")
   void list(@Mixin ClusterOptions cluster) {
-    List<TopicRow> topics = TopicRow.all(cluster.snapshot());
-    cluster.print(topics, TopicRow.table(topics));
+    Snapshot now = cluster.snapshot();
+    List<TopicRow> topics = TopicRow.all(now);
+    cluster.show(now, topics, TopicRow.table(topics));
   }
 
   @Command(description = "Shows a topic's settings and open lanes.")
@@ -105,8 +106,8 @@ final class TopicCommand {
     TopicInfo topic = now.topic(name);
     TopicRow row = TopicRow.of(now, topic);
     List<LaneRow> lanes = LaneRow.open(now, topic);
-    cluster.print(
-        new Described(row, lanes), TopicRow.table(List.of(row)) + "\n" + LaneRow.table(lanes));
+    cluster.show(
+        now, new Described(row, lanes), TopicRow.table(List.of(row)) + "\n" + LaneRow.table(lanes));
   }
 
   @Command(description = "Changes a topic's retention, quotas or splitting.")
