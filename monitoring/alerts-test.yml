@@ -13,6 +13,7 @@ tests:
       - {series: 'braid_replicas{job="braid", role="waiting"}', values: 0x60 1x30}
       - {series: 'braid_elections_total{job="braid"}', values: 2x60 2+2x30}
       - {series: 'braid_disk_free_bytes{job="braid"}', values: 9e10x60 9e10-2e9x30}
+      - {series: 'braid_disk_reserved_bytes{job="braid"}', values: 3e8x91}
       - {series: 'braid_disk_damage_total{job="braid"}', values: 0x60 1x30}
       - {series: 'braid_clock_skew_seconds{job="braid"}', values: 0.01x60 -90x30}
       - {series: 'braid_save_duration_seconds_bucket{job="braid", le="0.05"}', values: 0+100x60 6000+50x30}

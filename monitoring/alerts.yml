@@ -40,7 +40,7 @@ groups:
         annotations: {summary: "Logs keep changing leaders."}
 
       - alert: BraidDiskFilling
-        expr: braid_disk_free_bytes < 2^30 or predict_linear(braid_disk_free_bytes[30m], 2 * 3600) < 0
+        expr: braid_disk_free_bytes < braid_disk_reserved_bytes + 768 * 2^20 or predict_linear(braid_disk_free_bytes[30m], 2 * 3600) < braid_disk_reserved_bytes
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} is nearly full, or will be within two hours."}

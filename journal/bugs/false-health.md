@@ -1,6 +1,6 @@
 # false-health
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -12,15 +12,15 @@ Trigger 1: a founding stops short, because some of the `--format` nodes never ca
 
 ## Cause
 
-`Health.of` checks only the logs that exist, and the controller's is the only one. Trigger 2: `disk-reserve-bytes` is over 1 GiB, and the disks have filled up to it. Cause: `Health.checkNode` compares free space with a fixed 1 GiB, and a node does not report its reserve. `BraidDiskFilling` has the same constant. Trigger 3: a closed segment is damaged, and no peer can mend it. Cause: `OpenLog.report` says "1 damaged files to fetch", but `Health.checkReplicas` drops the detail of any leader or follower. At `BraidDiskDamaged` the operator is told to wait for "healthy", and then to replace the disk.
+`Health` checked only the logs that existed, and until a founding ends that is only the controller's. It compared free space with a fixed 1 GiB, whatever the reserve was. And it dropped the detail of a leader or a follower, which is where damage is reported.
 
 ## Fix
 
-None yet.
+A cluster with no log for messages is unavailable. A node reports its reserve, and health and `BraidDiskFilling` measure free space from that. Whatever a leader or follower says that it lacks, such as damaged files, is a problem. Damage that no read and no pass of the scrubber has met yet is still unknown to health.
 
 ## Cost
 
-None yet.
+`NodeReport` has a new field, and there is a new metric, `braid_disk_reserved_bytes`. With the default reserve the threshold is the same 1 GiB.
 
 ## Test
 

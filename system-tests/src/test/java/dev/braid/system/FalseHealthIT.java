@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicSettings;
@@ -28,20 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * {@code cluster health} "ends with 0 only if" the cluster is well. These clusters can store no
- * message at all, or cannot deliver what they stored, and it says that they are healthy.
- *
- * <p>Trigger 1: a founding stops short, because some of the {@code --format} nodes never came, or
- * because three nodes have one host name. Cause: {@code Health.of} checks only the logs that exist,
- * and the controller's is the only one.
- *
- * <p>Trigger 2: {@code disk-reserve-bytes} is over 1 GiB, and the disks have filled up to it.
- * Cause: {@code Health.checkNode} compares free space with a fixed 1 GiB, and a node does not
- * report its reserve. {@code BraidDiskFilling} has the same constant.
- *
- * <p>Trigger 3: a closed segment is damaged, and no peer can mend it. Cause: {@code OpenLog.report}
- * says "1 damaged files to fetch", but {@code Health.checkReplicas} drops the detail of any leader
- * or follower. At {@code BraidDiskDamaged} the operator is told to wait for "healthy", and then to
- * replace the disk.
+ * message at all, or cannot deliver what they stored: a founding has stopped short, the disks have
+ * filled up to a large reserve, or a segment is damaged on every node.
  */
 @Tag("slow")
 class FalseHealthIT {
@@ -62,13 +49,11 @@ class FalseHealthIT {
   }
 
   @Test
-  @KnownBug("false-health")
   void aClusterThatStillWaitsForItsFirstNodesIsNotHealthy(@TempDir Path folder) throws IOException {
     foundThreeNodes(folder, 5, true);
   }
 
   @Test
-  @KnownBug("false-health")
   void aClusterWhoseNodesHaveOneHostNameIsNotHealthy(@TempDir Path folder) throws IOException {
     foundThreeNodes(folder, 3, false);
   }
@@ -107,7 +92,6 @@ class FalseHealthIT {
 
   /** A reserve that is over the free space is a disk that has filled up to its reserve. */
   @Test
-  @KnownBug("false-health")
   void aClusterWhoseDisksRefuseEveryMessageIsNotHealthy() throws IOException {
     long reserve = Files.getFileStore(Path.of(".")).getUsableSpace() + (20L << 30);
     cluster.start(3, Map.of());
@@ -131,7 +115,6 @@ class FalseHealthIT {
   }
 
   @Test
-  @KnownBug("false-health")
   void aClusterWithDamageThatCannotBeMendedIsNotHealthy() throws IOException {
     AtomicInteger handled = damageASegmentOn(List.of(1, 2, 3));
     Wait.millis(20_000);

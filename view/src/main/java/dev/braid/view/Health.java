@@ -24,14 +24,16 @@ public record Health(
     List<NodeRow> nodes,
     List<LogRow> logs) {
   private static final int FULL_REPLICAS = 3;
-  private static final long LOW_DISK_BYTES = 1L << 30;
+
+  /** Beyond the reserve. */
+  private static final long LOW_DISK_BYTES = 768L << 20;
 
   /** How well. */
   public enum Status {
     HEALTHY,
     /** Every log serves, but something needs time or attention. */
     DEGRADED,
-    /** Some log has no leader. */
+    /** Some log has no leader, or there is none for messages. */
     UNAVAILABLE
   }
 
@@ -42,20 +44,26 @@ public record Health(
     List<NodeRow> nodes = now.view.nodes().stream().map(node -> NodeRow.of(now, node)).toList();
     List<LogRow> logs = now.view.logs().stream().map(log -> row(now, log)).toList();
     List<String> problems = new ArrayList<>();
+    boolean isFounded = logs.stream().anyMatch(log -> log.id != Ids.CONTROLLER_LOG);
     if (logs.isEmpty()) {
       problems.add(
           "no node that answers knows its cluster: check the seeds, and --format if it is new");
+    } else if (!isFounded) {
+      problems.add(
+          "there is no log for messages yet: the founding waits for as many nodes as --format said,"
+              + " each with a 'machine' of its own");
     }
     if (now.isStale()) {
       problems.add(Snapshot.STALE);
     }
     nodes.forEach(node -> checkNode(node, problems));
+    now.reports.forEach(report -> checkDisk(report, problems));
     now.view.logs().forEach(log -> checkLog(log, row(now, log), problems));
     now.reports.forEach(report -> checkReplicas(report, problems));
     now.reports.forEach(report -> checkClock(report, problems));
 
     Status status = problems.isEmpty() ? Status.HEALTHY : Status.DEGRADED;
-    if (logs.isEmpty() || logs.stream().anyMatch(log -> log.leader == null)) {
+    if (!isFounded || logs.stream().anyMatch(log -> log.leader == null)) {
       status = Status.UNAVAILABLE;
     }
     return new Health(status, problems, notes(now), nodes, logs);
@@ -95,8 +103,17 @@ public record Health(
   private static void checkNode(NodeRow node, List<String> problems) {
     if (node.state() == NodeRow.State.DOWN) {
       problems.add("node " + node.id() + " does not answer at " + node.address());
-    } else if (node.freeBytes() != null && node.freeBytes() < LOW_DISK_BYTES) {
-      problems.add("node " + node.id() + " has only " + Units.bytes(node.freeBytes()) + " free");
+    }
+  }
+
+  private static void checkDisk(NodeReport report, List<String> problems) {
+    if (report.freeDiskBytes() - report.reservedDiskBytes() < LOW_DISK_BYTES) {
+      problems.add(
+          "node %d has only %s free, and stores no messages below %s"
+              .formatted(
+                  report.node(),
+                  Units.bytes(report.freeDiskBytes()),
+                  Units.bytes(report.reservedDiskBytes())));
     }
   }
 
@@ -128,7 +145,8 @@ public record Health(
 
   private static void checkReplicas(NodeReport report, List<String> problems) {
     for (OfReplica replica : report.replicas()) {
-      if (replica.role() != Role.LEADER && replica.role() != Role.FOLLOWER) {
+      boolean serves = replica.role() == Role.LEADER || replica.role() == Role.FOLLOWER;
+      if (!serves || !replica.detail().isEmpty()) {
         String detail = replica.detail().isEmpty() ? "" : ": " + replica.detail();
         problems.add(
             "node %d's replica of log %d is %s%s"

@@ -140,6 +140,7 @@ class ViewsTest {
         node,
         1,
         1L << 40,
+        1L << 28,
         0,
         List.of(replica),
         role == Role.LEADER ? lanes : List.of(),

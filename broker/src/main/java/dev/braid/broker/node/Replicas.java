@@ -266,6 +266,7 @@ public final class Replicas {
         node.id(),
         node.directory().version(),
         node.disk().freeBytes(),
+        node.tuning().diskReserveBytes(),
         node.clock().skewMillis(),
         all().map(Replica::report).toList(),
         leaders().flatMap(Leader::report).toList(),

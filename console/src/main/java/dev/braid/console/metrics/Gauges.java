@@ -74,6 +74,11 @@ final class Gauges {
     gauge("ready", node, ready ? 1 : 0, "1 if the node has joined and caught up.");
     gauge("disk.free.bytes", Tags.empty(), report.freeDiskBytes(), "Free space under the data.");
     gauge(
+        "disk.reserved.bytes",
+        Tags.empty(),
+        report.reservedDiskBytes(),
+        "The free space below which no more messages are stored.");
+    gauge(
         "clock.skew.seconds",
         Tags.empty(),
         report.clockSkewMillis() / 1e3,

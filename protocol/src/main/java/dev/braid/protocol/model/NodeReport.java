@@ -7,6 +7,7 @@ public record NodeReport(
     int node,
     long directoryVersion,
     long freeDiskBytes,
+    long reservedDiskBytes,
     long clockSkewMillis,
     List<OfReplica> replicas,
     List<OfLane> lanes,
@@ -31,7 +32,7 @@ public record NodeReport(
    * One replica.
    *
    * @param inSync on a leader, the nodes whose replicas are keeping up, itself included
-   * @param detail for people: what it is waiting for, if anything
+   * @param detail for people: what it is waiting for or lacks. Empty if all is well
    */
   public record OfReplica(
       int log,
