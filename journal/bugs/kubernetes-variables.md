@@ -1,6 +1,6 @@
 # kubernetes-variables
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -10,16 +10,16 @@ An injected `BRAID_SERVICE_PORT` stops the node.
 
 ## Cause
 
-Not traced yet.
+`GivenSettings` refused every unknown variable that began with `BRAID_`. Kubernetes sets several of those in each pod beside a Service named `braid`.
 
 ## Fix
 
-None yet.
+The variables that Kubernetes derives from a Service are passed over. No setting has such a name, and a test keeps it so.
 
 ## Cost
 
-None yet.
+A mistaken `BRAID_PORT` is no longer reported.
 
 ## Test
 
-None yet.
+`ServerSettingsTest.theVariablesOfAKubernetesServiceAreNoSettings`.

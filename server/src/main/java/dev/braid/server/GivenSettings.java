@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** The settings that were given, as text, each with its source for the sake of error messages. */
 final class GivenSettings {
@@ -22,6 +23,10 @@ final class GivenSettings {
 
   /** The other commands read this, so an operator's shell may well have it. */
   private static final String CLIENT_TOKEN = "BRAID_TOKEN";
+
+  /** Kubernetes sets these for each Service whose name is, or begins with, "braid". */
+  private static final Pattern OF_A_SERVICE =
+      Pattern.compile(".*_(SERVICE_HOST|SERVICE_PORT(_.+)?|PORT(_\\d+_(TCP|UDP|SCTP).*)?)");
 
   private record Value(String text, String source) {}
 
@@ -32,12 +37,18 @@ final class GivenSettings {
     addFlags(flags);
     environment.forEach(
         (variable, text) -> {
-          if (variable.startsWith(PREFIX) && !variable.equals(CLIENT_TOKEN)) {
+          if (isMeantAsASetting(variable)) {
             String name = variable.substring(PREFIX.length()).replace('_', '-');
             addLasting(name.toLowerCase(Locale.ROOT), text, variable);
           }
         });
     get("config", Path::of).ifPresent(this::addFile);
+  }
+
+  private static boolean isMeantAsASetting(String variable) {
+    return variable.startsWith(PREFIX)
+        && !variable.equals(CLIENT_TOKEN)
+        && !OF_A_SERVICE.matcher(variable).matches();
   }
 
   <T> Optional<T> get(String name, Function<String, T> parse) {

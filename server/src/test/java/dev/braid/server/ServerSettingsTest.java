@@ -1,6 +1,7 @@
 package dev.braid.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.broker.BrokerSettings;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerSettingsTest {
   @TempDir Path folder;
@@ -91,5 +93,26 @@ class ServerSettingsTest {
 
   private Path file(String text) throws IOException {
     return Files.writeString(folder.resolve("node.conf"), text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BRAID_SERVICE_HOST",
+        "BRAID_SERVICE_PORT",
+        "BRAID_SERVICE_PORT_HTTP",
+        "BRAID_PORT",
+        "BRAID_PORT_7400_TCP",
+        "BRAID_PORT_7400_TCP_ADDR",
+        "BRAID_HTTP_SERVICE_HOST"
+      })
+  void theVariablesOfAKubernetesServiceAreNoSettings(String variable) {
+    assertThatNoException()
+        .isThrownBy(() -> ServerSettings.read(List.of(), Map.of(variable, "7400")));
+  }
+
+  @Test
+  void noSettingIsNamedLikeThoseVariables() {
+    assertThat(Setting.ALL).noneMatch(it -> it.name().matches("(.*-)?(port|service)(-.*)?"));
   }
 }
