@@ -1,6 +1,6 @@
 # credentials-are-not-renewed
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -10,16 +10,16 @@ Repeating `credentials --token` or `--node` ends with 0 and keeps the old one. O
 
 ## Cause
 
-Not traced yet.
+`Authority.issue` returns a folder that exists as it is, and the command listed it as made. It added its rules one at a time, checking each as it went.
 
 ## Fix
 
-None yet.
+The command checks every name and rule before it writes anything. It refuses a credential that exists, and says how to renew it: remove its folder and its token line, and run the command again.
 
 ## Cost
 
-None yet.
+A script that repeats the same `credentials` command now fails the second time.
 
 ## Test
 
-None yet.
+`CredentialsIT`: `aCredentialThatIsAskedForAgainIsRenewedOrRefused` and `oneBadRuleAppliesNone`.

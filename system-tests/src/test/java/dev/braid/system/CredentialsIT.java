@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,30 @@ class CredentialsIT {
     assertThat(braid.fail(1, "topic list" + seeds, "")).contains("needs TLS");
     braid.text("credentials --dir other");
     assertThat(braid.fail(1, "topic list --credentials other/admin", "")).contains("TLS with");
+  }
+
+  @Test
+  void aCredentialThatIsAskedForAgainIsRenewedOrRefused() throws IOException {
+    braid.text("credentials --token shop --client till --node 1=127.0.0.1");
+    for (String again : List.of("--token shop", "--client till", "--node 1=127.0.0.2")) {
+      assertThat(braid.fail(1, "credentials --token other " + again, "")).contains("To renew");
+    }
+    assertThat(braid.folder.resolve(MADE + "other")).doesNotExist();
+
+    Path token = braid.folder.resolve(MADE + "shop/token");
+    String old = Files.readString(token);
+    Files.move(token.getParent(), braid.folder.resolve("removed"));
+    braid.text("credentials --token shop");
+    assertThat(Files.readString(token)).isNotEqualTo(old);
+  }
+
+  @Test
+  void oneBadRuleAppliesNone() throws IOException {
+    braid.text("credentials");
+    ProcessBuilder allow = braid.command("credentials --token shop");
+    allow.command().addAll(List.of("--allow", "shop produce pay", "--allow", "shop eat pay"));
+    assertThat(allow.start().onExit().join().exitValue()).isOne();
+    assertThat(braid.folder.resolve(MADE + "access.rules")).content().doesNotContain("shop");
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "credentials",
     description = {
       "Makes a development authority, a file of rules, and credentials for nodes and clients.",
-      "Run it again to add more. Secrets are written to files, and never shown."
+      "Run it again to add more; it renews nothing. Secrets are written to files, and never shown."
     },
     footer = {
       "",
@@ -53,12 +54,15 @@ final class CredentialsCommand implements Runnable {
 
   @Override
   public void run() {
+    List<String> lines = rules.stream().map(rule -> "allow " + rule).toList();
+    Authority.checkRules(lines);
     Authority authority = Authority.in(folder);
+    authority.checkNew(nodes.keySet(), Stream.concat(clients.stream(), tokens.stream()).toList());
     List<Path> made = new ArrayList<>(List.of(authority.client(Authority.ADMIN)));
     nodes.forEach((id, hosts) -> made.add(authority.node(id, List.of(hosts.split(",", -1)))));
     clients.forEach(name -> made.add(authority.client(name)));
     tokens.forEach(name -> made.add(authority.token(name)));
-    rules.forEach(rule -> authority.addRule("allow " + rule));
+    lines.forEach(authority::addRule);
     List<String> folders = made.stream().distinct().map(Path::toString).toList();
     output.print(
         new Made(authority.rules().toString(), folders),

@@ -12,9 +12,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A certificate authority for development, and all that it has issued, in one folder. Asking for
@@ -72,7 +76,7 @@ public final class Authority {
 
   /** The folder of a node that is dialled at these host names or addresses. */
   public Path node(int id, List<String> hosts) {
-    return certify("node-" + id, Identities.ofNode(id), hosts);
+    return certify(homeOf(id), Identities.ofNode(id), hosts);
   }
 
   /** The folder of a client that is known by its certificate. */
@@ -94,8 +98,35 @@ public final class Authority {
         });
   }
 
+  /**
+   * Throws unless every one of these can be issued, and none has been. Asking again would keep the
+   * old secret, which must not pass for a renewal.
+   */
+  public void checkNew(Collection<Integer> nodes, List<String> clients) {
+    Set<String> homes = new HashSet<>();
+    Stream.concat(nodes.stream().map(Authority::homeOf), clients.stream().map(Authority::checked))
+        .forEach(
+            home -> {
+              if (!homes.add(home)) {
+                throw new IllegalArgumentException(home + " is named twice");
+              } else if (exists(folder.resolve(home))) {
+                throw new IllegalArgumentException(
+                    folder.resolve(home)
+                        + " holds credentials already. To renew them, first remove that folder, and"
+                        + " any 'token "
+                        + home
+                        + "' line of the rules");
+              }
+            });
+  }
+
+  /** Throws unless every line is a rule. */
+  public static void checkRules(List<String> lines) {
+    Rules.parse(lines);
+  }
+
   public void addRule(String line) {
-    Rules.parse(List.of(line));
+    checkRules(List.of(line));
     String text = read(rules());
     try {
       if (text.lines().noneMatch(line::equals)) {
@@ -127,6 +158,10 @@ public final class Authority {
       throw new IllegalArgumentException(home + " holds credentials of another kind");
     }
     return home;
+  }
+
+  private static String homeOf(int node) {
+    return "node-" + node;
   }
 
   private static String checked(String name) {
