@@ -1,6 +1,6 @@
 # ledger-after-a-database-reboot
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -14,11 +14,11 @@ PostgresLedger.pool sets no socketTimeout and no tcpKeepAlive. A call that has t
 
 ## Fix
 
-None yet.
+The pool sets a `socketTimeout` of 20 s, which is within `handlerTimeout`. The call then throws, and its batch is offered again.
 
 ## Cost
 
-None yet.
+A statement that takes over 20 s fails and is retried. That is safe, since the ledger drops duplicates.
 
 ## Test
 

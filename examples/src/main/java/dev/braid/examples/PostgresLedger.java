@@ -98,6 +98,8 @@ public final class PostgresLedger implements BatchHandler {
     pool.setMaximumPoolSize(connections);
     pool.setConnectionTimeout(250);
     pool.addDataSourceProperty("loginTimeout", "30"); // Or a cold JVM would get only 1 s.
+    // A database whose machine died says nothing more. A call must end within handlerTimeout.
+    pool.addDataSourceProperty("socketTimeout", "20");
     return pool;
   }
 

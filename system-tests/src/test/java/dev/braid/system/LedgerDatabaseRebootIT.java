@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
@@ -15,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LedgerDatabaseRebootIT {
   @ParameterizedTest
   @ValueSource(strings = {"control", "fault"})
-  @KnownBug(value = "ledger-after-a-database-reboot", cases = "fault")
   void everyEventIsBooked(String which, @TempDir Path folder) throws Exception {
     // The examples come with the sources, and not with a release.
     Script.passesOn(Path.of("..").toAbsolutePath(), "ledger-database-reboot", which, folder);
