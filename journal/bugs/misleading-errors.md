@@ -1,6 +1,6 @@
 # misleading-errors
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -10,16 +10,16 @@ A TLS mismatch says "timed out", and a full disk is logged as a slow sync.
 
 ## Cause
 
-Not traced yet.
+`Call.retry` began every last failure with "timed out", whatever it had been told. `FolderQueue.commit` timed the wait for space as part of the sync.
 
 ## Fix
 
-None yet.
+A call that was refused until its deadline says "gave up", with the refusal, and the command no longer advises `cluster up`. Only a call that nobody answered has "timed out". A node writes its buffers, and waits for space, before it starts to time a sync.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 
-None yet.
+`CredentialsIT.oneCommandMakesCredentialsThatAClusterHonours`, and `FullDiskLogIT`.

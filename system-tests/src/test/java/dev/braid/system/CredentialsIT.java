@@ -65,7 +65,9 @@ class CredentialsIT {
     assertThat(braid.fail(1, "consume pay --group g" + shop, "")).contains("shop may not consume");
     assertThat(braid.fail(1, "topic list" + seeds, "")).contains("needs TLS");
     braid.text("credentials --dir other");
-    assertThat(braid.fail(1, "topic list --credentials other/admin", "")).contains("TLS with");
+    assertThat(braid.fail(1, "topic list --credentials other/admin", ""))
+        .contains("TLS with")
+        .doesNotContain("timed out", "cluster up");
   }
 
   @Test

@@ -145,7 +145,8 @@ public final class Call implements Link.Listener {
     if (host.loop().nanos() + PAUSE_NANOS < deadline) {
       host.loop().schedule(PAUSE_NANOS, this::askNextSeed);
     } else {
-      done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "timed out: " + why));
+      String end = refusal.isEmpty() ? "timed out: " : "gave up: ";
+      done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, end + why));
     }
   }
 }

@@ -179,6 +179,7 @@ final class FolderQueue implements Folder {
   }
 
   private void commit(FolderWriter writer, List<Runnable> waiting) throws IOException {
+    writer.flush(); // Untimed, since it may wait for space, which has a warning of its own.
     long began = System.nanoTime();
     writer.sync();
     waiting.forEach(disk::onLoop);
