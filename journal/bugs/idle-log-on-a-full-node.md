@@ -1,6 +1,6 @@
 # idle-log-on-a-full-node
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -10,16 +10,16 @@ It cannot catch up until a segment closes (suspected).
 
 ## Cause
 
-See [the earlier record](../review-storage.md).
+A replica whose refill does not fit compacted by the peer's checkpoint, which knows of no trim since the last segment closed.
 
 ## Fix
 
-None yet.
+The peer says what its applied state retains, and not only what its last checkpoint did. See [repair-during-merge](repair-during-merge.md).
 
 ## Cost
 
-None yet.
+None of its own.
 
 ## Test
 
-None yet.
+`TightDiskTest.aFullNodeCatchesUpWithALogThatIsIdleSinceItsTrims`, which showed the suspicion to be right.

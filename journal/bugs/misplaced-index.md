@@ -1,6 +1,6 @@
 # misplaced-index
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ The first sector of one log's index file lands in another log's file of the same
 
 ## Fix
 
-None yet.
+A segment's own table is no longer enough to drop it: `Inventory` also follows the links from the lanes' later runs, which say that it has a run there. `Audit` notices that the tables list too few bytes, and has the index fetched again. See [repair-during-merge](repair-during-merge.md).
 
 ## Cost
 
-None yet.
+None of its own.
 
 ## Test
 

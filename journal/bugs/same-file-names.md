@@ -1,6 +1,6 @@
 # same-file-names
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ A replica repairs a segment from a peer that has compacted it, and compacts it t
 
 ## Fix
 
-None yet.
+A compaction, a repair and a refill each claim the names that they are after (`Swap`, `Archive.claim`), and files are deleted only when nobody claims or uses them.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

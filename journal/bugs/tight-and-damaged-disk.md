@@ -1,6 +1,6 @@
 # tight-and-damaged-disk
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ A node returns to a full disk that holds a deleted topic, and its peers have mer
 
 ## Fix
 
-None yet.
+`Compactor.anticipate` no longer waits for its queue to empty, and marks only the segments that the peer's state frees. Merges pass over a segment whose index cannot be read.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

@@ -17,7 +17,7 @@ class EvictionTest {
   private record Evicted(String file, long from, long to) {}
 
   private final List<Evicted> evicted = new ArrayList<>();
-  private final Archive archive = new Archive(folder(), null, Checkpoint.genesis(List.of()));
+  private final Archive archive = new Archive(folder(), null, Checkpoint.genesis(List.of()), null);
 
   @Test
   void onlyTheLastFewMegabytesOfAFloodAreDropped() {

@@ -92,16 +92,22 @@ public sealed interface LogMessage {
   @Tag(20)
   record FetchCheckpoint(int at) implements Fetch {}
 
+  /**
+   * The last one says what the sender's state retains, which may be less than at the checkpoint.
+   */
   @Tag(21)
-  record CheckpointChunk(int at, boolean last, byte[] bytes) implements Fetched {}
+  record CheckpointChunk(int at, boolean last, byte[] bytes, byte[] retained) implements Fetched {}
 
   /** Asks which segments the receiver has for the numbers from {@code from} up to {@code end}. */
   @Tag(24)
   record ListSegments(int from, int end) implements Fetch {}
 
-  /** Only from a replica that has closed all of them: what it does not list has been dropped. */
+  /**
+   * Only from a replica that has closed all of them. What it does not list it may have lost: only
+   * {@code retained}, which is from its committed state, says what has been trimmed.
+   */
   @Tag(25)
-  record Segments(int from, int end, List<Segment> segments) implements Fetched {}
+  record Segments(int from, int end, List<Segment> segments, byte[] retained) implements Fetched {}
 
   @Tag(22)
   record FetchChunk(int segment, String file, long at) implements Fetch {}

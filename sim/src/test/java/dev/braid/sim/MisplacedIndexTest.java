@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
@@ -25,14 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The first sector of one log's index file lands in another log's file of the same name, as by a
- * misdirected write, and the node restarts before its scrubber has got that far.
+ * misdirected write, and the node restarts before its scrubber has got that far. The table has
+ * sound checksums, and names no lane of this log, so the segment seems to be empty.
  *
- * <p>{@code IndexFile.checksum} covers the segment's number and the place in the file, but not the
- * log. So the table is believed. It names no lane of this log, and {@code Compactor.deleteEmpty}
- * drops the segment from the checkpoint without looking at the checksum of the whole file. Nothing
- * reports that, and peers take the absence for a trim.
- *
- * <p>The control takes the sector from a file with another number, which is noticed and repaired.
+ * <p>The control takes the sector from a file with another number, whose checksums give it away.
  */
 class MisplacedIndexTest {
   private static final int MESSAGES = 600;
@@ -47,7 +42,6 @@ class MisplacedIndexTest {
 
   @ParameterizedTest(name = "from the index of segment {0} in another log")
   @ValueSource(ints = {VICTIM - 1, VICTIM})
-  @KnownBug(value = "misplaced-index", cases = "20")
   void aMisplacedSectorIsRepaired(int source) {
     cluster.admin().createTopic("orders", 3, TopicSettings.DEFAULT.withSplitting(false));
     SimProducer producer = cluster.producer("orders");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Segment;
@@ -31,13 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A replica asks a peer what it has for one damaged segment, and merges that segment with its
- * neighbours before the answer arrives. The merge succeeds, since the damage is in no record.
- *
- * <p>{@code SegmentRepair.plan} then takes {@code ours} from the archive as it is now, which is the
- * whole merged segment, and swaps that for the one narrow segment that it asked about. The
- * neighbours are deleted, and the checkpoint no longer names them. Nothing notices: a segment that
- * is not listed is not damaged. Peers take it for trimmed, and give up their own copies at their
- * next refill from this replica.
+ * neighbours before the answer arrives. The merge succeeds, since the damage is in no record. The
+ * answer must not then take the place of the whole merged segment.
  *
  * <p>The control is the same story with a prompt answer.
  */
@@ -61,7 +55,6 @@ class RepairDuringMergeTest {
   /** The scrubber makes a pass every ten seconds or so, and this tries each phase of that. */
   @ParameterizedTest(name = "shifted by {0} ms")
   @MethodSource("shifts")
-  @KnownBug(value = "repair-during-merge", sometimes = true)
   void aRepairKeepsTheNeighboursOfItsSegment(int shiftMillis) {
     repairSegmentTwo(shiftMillis, 600);
 
@@ -71,7 +64,6 @@ class RepairDuringMergeTest {
   /** The group waits until some later merge happens to span the hole, if one ever does. */
   @ParameterizedTest(name = "the answer is late by {0} ms")
   @ValueSource(ints = {0, 600})
-  @KnownBug(value = "repair-during-merge", cases = "600")
   void aGroupGetsEveryMessage(int answerMillis) {
     repairSegmentTwo(UNLUCKY_MILLIS, answerMillis);
     closeSegments(5);
@@ -87,7 +79,6 @@ class RepairDuringMergeTest {
   /** The two followers' disks are never touched. Each in turn is away for five minutes. */
   @ParameterizedTest(name = "the answer is late by {0} ms")
   @ValueSource(ints = {0, 600})
-  @KnownBug(value = "repair-during-merge", cases = "600")
   void aRollingRestartLeavesACopyOfEveryMessage(int answerMillis) {
     repairSegmentTwo(UNLUCKY_MILLIS, answerMillis);
 

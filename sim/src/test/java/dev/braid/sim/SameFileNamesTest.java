@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Segment;
@@ -30,12 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * A replica repairs a segment from a peer that has compacted it, and compacts it to the same bytes,
  * and so to the same names. Its disk stalls as the compaction is being installed, and the download
- * times out meanwhile.
- *
- * <p>{@code SegmentRepair} then calls {@code Archive.discard}, whose deletes follow the renames of
- * {@code Compaction.install}. The checkpoint names files that are gone, and the sources are deleted
- * too. The replica soon notices, and fetches them again: one copy is lost until a peer answers. The
- * control has no stall.
+ * times out meanwhile. The repair must not then delete those files. The control has no stall.
  */
 class SameFileNamesTest {
   private static final TopicSettings FIXED = TopicSettings.DEFAULT.withSplitting(false);
@@ -49,7 +43,6 @@ class SameFileNamesTest {
 
   @ParameterizedTest(name = "the disk stalls for {0} ms")
   @ValueSource(ints = {0, 1_500})
-  @KnownBug(value = "same-file-names", cases = "1500")
   void aCheckpointNamesOnlyFilesThatExist(int stallMillis) {
     cluster.admin().createTopic("audit", 3, FIXED);
     cluster.admin().createTopic("clicks", 3, FIXED.withRetention(Duration.ofSeconds(3)));

@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
@@ -24,12 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A node returns to a full disk that holds a deleted topic, and its peers have merged its segments
- * with later ones, as in {@link TightDiskTest}. One index file of each of its logs is damaged.
- *
- * <p>{@code SegmentRepair} cannot replace that segment, since the peers' runs past this replica's
- * end. {@code Compactor.onUnreadable} queues it again and again, and {@code Compactor.anticipate}
- * does nothing while that queue is not empty. So none of the sound segments is compacted, and the
- * refill never fits.
+ * with later ones, as in {@link TightDiskTest}. One index file of each of its logs is damaged, and
+ * cannot be repaired yet. It must compact the sound segments all the same.
  */
 class TightAndDamagedDiskTest {
   private static final long KIB = 1 << 10;
@@ -44,7 +39,6 @@ class TightAndDamagedDiskTest {
 
   @ParameterizedTest(name = "an index file is damaged: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "tight-and-damaged-disk", cases = "true")
   void aFullNodeFreesItsGarbageAndCatchesUp(boolean damaged) {
     cluster.admin().createTopic("audit", 6, FIXED);
     cluster.admin().createTopic("clicks", 6, FIXED);

@@ -82,6 +82,26 @@ class TightDiskTest {
     assertThatItCatchesUp(100 + laterMessages);
   }
 
+  /** The same, but the trims come after the peers' last checkpoint, and no segment closes again. */
+  @Test
+  void aFullNodeCatchesUpWithALogThatIsIdleSinceItsTrims() {
+    start(SMALL, Tuning.DEFAULT);
+    createTopics("audit", "clicks");
+    write(200, 0, "clicks");
+    last.machine().kill();
+    write(400, 0, "clicks");
+    createTopics("orders");
+    write(100, 0, "orders");
+    world.runFor(310 * SECOND); // The open segments close.
+    delete("clicks");
+    world.runFor(20 * SECOND);
+
+    disk.leaveFree(RESERVE - 100 * KIB);
+    last.start();
+
+    assertThatItCatchesUp(700);
+  }
+
   /** Another program has used most of the reserve. A write to a full disk blocks later deletes. */
   @Test
   void aFullFollowerFetchesNoMoreThanItsDiskCanHold() {

@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
@@ -15,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RepairDuringMergeIT {
   @ParameterizedTest
   @ValueSource(strings = {"control", "trigger"})
-  @KnownBug(value = "repair-during-merge", cases = "trigger", sometimes = true)
   void nothingIsLost(String which, @TempDir Path folder) throws Exception {
     Script.passes("repair-during-merge", which, folder);
   }

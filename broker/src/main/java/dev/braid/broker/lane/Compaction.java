@@ -5,6 +5,7 @@ import dev.braid.log.disk.Files;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.Swap;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
 import java.util.LinkedHashMap;
@@ -60,7 +61,7 @@ final class Compaction {
             kept.put(plan.sources.get(i), tables.get(i).stream().filter(isRetained).toList());
           }
           if (kept.values().stream().allMatch(List::isEmpty)) {
-            done.accept(archive.replace(plan.sources, List.of()));
+            archive.drop(plan.sources, done);
           } else {
             rewrite = new SegmentRewrite(plan.number, plan.span, kept);
             copyNext();
@@ -100,12 +101,13 @@ final class Compaction {
       folder.write(INDEX_DRAFT, at, chunk);
       at += chunk.length;
     }
+    Swap swap = new Swap(archive, plan.sources, List.of(result.segment()));
     folder.rename(LOG_DRAFT, result.segment().logFile());
     folder.rename(INDEX_DRAFT, result.segment().indexFile());
     folder.sync(
         () -> {
           if (!archive.isStopped()) {
-            done.accept(archive.replace(plan.sources, List.of(result.segment())));
+            swap.commit(done);
           }
         });
   }

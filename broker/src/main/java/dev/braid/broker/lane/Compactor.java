@@ -6,7 +6,6 @@ import dev.braid.log.Marks;
 import dev.braid.log.Segment;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Archive;
-import dev.braid.log.store.Checkpoint;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
 import java.util.ArrayDeque;
@@ -19,7 +18,7 @@ import java.util.Optional;
 
 /**
  * Takes trimmed and deleted messages off one replica's disk. Each replica does so by itself, from
- * what it has applied, and so from committed facts.
+ * what it or a peer has applied, and so from committed facts.
  *
  * <ul>
  *   <li>A segment with no retained run is deleted.
@@ -67,14 +66,17 @@ public final class Compactor {
   private final Loop loop;
   private final LogSettings settings;
   private final Marks marks;
+  private final Audit audit;
   private final long graceNanos;
   private final Map<Segment, Usage> usages = new LinkedHashMap<>();
   private final ArrayDeque<Segment> toExamine = new ArrayDeque<>();
   private List<Segment> segments = List.of();
   private RetainedRuns ofPeer = RetainedRuns.UNKNOWN;
   private long reviewAt;
+  private long auditAt;
   private long compactAt;
   private boolean examining;
+  private boolean deleting;
   private boolean compacting;
   private DiskSpace space;
 
@@ -92,6 +94,7 @@ public final class Compactor {
     this.loop = loop;
     this.settings = settings;
     this.marks = marks;
+    this.audit = new Audit(replica, lanes, loop, marks);
     this.graceNanos =
         Math.min(
             MOST_GRACE_NANOS, settings.segmentBytes() * Clock.SECOND / SLOW_LOG_BYTES_PER_SECOND);
@@ -112,11 +115,31 @@ public final class Compactor {
     compactNext();
   }
 
-  /** Also drops what a peer's later checkpoint has dropped. It takes one at a time. */
-  public void anticipate(int log, Checkpoint later) {
-    if (later.nextSegment() > ofPeer.nextSegment() && toExamine.isEmpty()) {
-      ofPeer = RetainedRuns.of(new Lanes(log, later.state()), later.nextSegment());
-      segments.forEach(this::markStale);
+  /** Also drops what a peer's later state has dropped. */
+  public void anticipate(RetainedRuns later) {
+    for (Lane lane : lanes.all()) {
+      int end = later.oldestSegment(lane.id());
+      lane.index()
+          .oldestClosed()
+          .map(run -> Math.max(run.segment(), ofPeer.oldestSegment(lane.id())))
+          .filter(from -> from < end)
+          .ifPresent(from -> lanes.freed().add(from, end));
+    }
+    ofPeer = later;
+  }
+
+  /** Looks for holes, at a moment when every segment has been measured since it last changed. */
+  public void audit() {
+    if (loop.nanos() >= auditAt
+        && !examining
+        && toExamine.isEmpty()
+        && lanes.freed().isEmpty()
+        && archive.durable().nextSegment() == archive.latest().nextSegment()
+        && segments.equals(archive.latest().segments())) {
+      auditAt = loop.nanos() + REVIEW_NANOS;
+      audit.compare(usages.values().stream().mapToLong(it -> it.retainedBytes).sum(), ofPeer);
+      // A repair may mend a file and leave its name as it was.
+      archive.holes().forEach(it -> Segment.find(segments, it).ifPresent(this::markStale));
     }
   }
 
@@ -168,7 +191,7 @@ public final class Compactor {
 
   /** It may never be repaired, but is known to be empty once every lane has moved past it. */
   private void onUnreadable(Segment segment, Usage usage) {
-    if (lanes.all().stream().anyMatch(lane -> lane.index().retains(segment.end() - 1))) {
+    if (lanes.all().stream().anyMatch(lane -> retains(lane, segment.end() - 1))) {
       toExamine.add(segment);
     } else {
       measure(usage, List.of());
@@ -186,9 +209,11 @@ public final class Compactor {
 
   private boolean isRetained(IndexFile.Row row) {
     Lane lane = lanes.get(row.lane());
-    return lane != null
-        && lane.index().retains(row.segment())
-        && !ofPeer.hasDropped(row.lane(), row.segment());
+    return lane != null && retains(lane, row.segment());
+  }
+
+  private boolean retains(Lane lane, int segment) {
+    return lane.index().retains(segment) && segment >= ofPeer.oldestSegment(lane.id());
   }
 
   private boolean hasPassed(long nanos, long since) {
@@ -202,10 +227,17 @@ public final class Compactor {
             .filter(it -> !it.getValue().stale && it.getValue().retainedBytes == 0)
             .filter(it -> hasPassed(grace, it.getValue().seenAt))
             .map(Map.Entry::getKey)
+            .sorted(Comparator.comparingInt(Segment::number))
             .toList();
-    if (!empty.isEmpty() && archive.replace(empty, List.of())) {
-      marks.hit("log.segments_deleted");
-      refresh();
+    if (!empty.isEmpty() && !deleting) {
+      deleting = true;
+      archive.drop(
+          empty,
+          all -> {
+            deleting = false;
+            marks.hit(all ? "log.segments_deleted" : "log.drop_refused");
+            refresh();
+          });
     }
   }
 
@@ -235,6 +267,9 @@ public final class Compactor {
     budget.release(archive);
     if (replaced) {
       marks.hit(plan.sources().size() > 1 ? "log.segments_merged" : "log.segment_rewritten");
+      if (ofPeer.index() > replica.appliedIndex()) {
+        marks.hit("log.compacted_by_peer");
+      }
     } else {
       // It goes to the back of the queue, and does not hold up the rest.
       compactAt = loop.nanos() + REVIEW_NANOS;
@@ -282,7 +317,7 @@ public final class Compactor {
           && Segment.bytesOf(block) <= most
           && block.stream()
               .map(usages::get)
-              .allMatch(it -> loop.nanos() - it.seenAt > graceNanos)) {
+              .allMatch(it -> !it.stale && loop.nanos() - it.seenAt > graceNanos)) {
         return Optional.of(new Compaction.Plan(number, span, block));
       }
     }

@@ -30,6 +30,10 @@ public final class FreedSegments {
     inOpenSegment = false;
   }
 
+  boolean isEmpty() {
+    return ranges.isEmpty();
+  }
+
   /** Hands over ranges that do not overlap, and forgets them. */
   void drain(BiConsumer<Integer, Integer> onRange) {
     int covered = 0;

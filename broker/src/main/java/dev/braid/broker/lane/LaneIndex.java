@@ -75,6 +75,13 @@ public final class LaneIndex {
     return bytesFrom(0);
   }
 
+  /** The part of that which is in closed runs. */
+  long closedBytes() {
+    return oldest == null
+        ? 0
+        : roots.getLast().bytesBefore() + roots.getLast().bytes() - oldest.bytesBefore();
+  }
+
   /** At least this much of that is in a segment or later ones. It is exact up to the oldest. */
   public long bytesFrom(int segment) {
     Predicate<Run.Summary> isLater = run -> run.segment() >= segment;
@@ -94,6 +101,18 @@ public final class LaneIndex {
 
   public Optional<Run.Summary> newestClosed() {
     return roots.isEmpty() ? Optional.empty() : Optional.of(roots.getLast());
+  }
+
+  /** The roots, as they were before it had runs in this segment or later ones, which are recent. */
+  List<Run.Summary> rootsBelow(int segment) {
+    List<Run.Summary> earlier = new ArrayList<>(roots);
+    while (!earlier.isEmpty() && earlier.getLast().segment() >= segment) {
+      Run.Summary last = earlier.removeLast();
+      if (last.firstOffset() >= start) {
+        earlier.addAll(recentRun(last.firstOffset()).children());
+      }
+    }
+    return earlier;
   }
 
   /** The offset that follows its closed runs. */

@@ -380,6 +380,10 @@ public final class Lanes {
     }
   }
 
+  int log() {
+    return log;
+  }
+
   public FreedSegments freed() {
     return freed;
   }

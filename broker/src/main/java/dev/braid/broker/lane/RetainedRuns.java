@@ -1,33 +1,57 @@
 package dev.braid.broker.lane;
 
-import java.util.HashMap;
+import dev.braid.protocol.codec.Codec;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
-/** Which runs a peer's checkpoint retains. Any other in its segments was dropped by a commit. */
-final class RetainedRuns {
-  static final RetainedRuns UNKNOWN = new RetainedRuns(0);
+/**
+ * Which closed runs a committed state retains. Any other in its segments was dropped by a commit.
+ */
+public final class RetainedRuns {
+  public static final RetainedRuns UNKNOWN = new RetainedRuns(new Image(0, 0, List.of()));
 
-  private final int nextSegment;
-  private final Map<Long, Integer> oldestSegments = new HashMap<>();
+  private static final Codec<Image> IMAGE = Codec.of(Image.class);
 
-  private RetainedRuns(int nextSegment) {
-    this.nextSegment = nextSegment;
+  private record Oldest(long lane, int segment) {}
+
+  private record Image(long index, int nextSegment, List<Oldest> lanes) {}
+
+  private final Image image;
+  private final Map<Long, Integer> oldestSegments = new TreeMap<>();
+
+  private RetainedRuns(Image image) {
+    this.image = image;
+    image.lanes.forEach(it -> oldestSegments.put(it.lane, it.segment));
   }
 
-  static RetainedRuns of(Lanes lanes, int nextSegment) {
-    RetainedRuns runs = new RetainedRuns(nextSegment);
-    for (Lane lane : lanes.all()) {
-      lane.index().oldestClosed().ifPresent(it -> runs.oldestSegments.put(lane.id(), it.segment()));
-    }
-    return runs;
+  /** Of lanes that have applied the entry at an index, and closed the segments below a number. */
+  public static RetainedRuns of(Lanes lanes, long index, int nextSegment) {
+    List<Oldest> oldest =
+        lanes.all().stream()
+            .flatMap(
+                lane ->
+                    lane.index().oldestClosed().stream()
+                        .map(run -> new Oldest(lane.id(), run.segment())))
+            .toList();
+    return new RetainedRuns(new Image(index, nextSegment, oldest));
   }
 
-  int nextSegment() {
-    return nextSegment;
+  public static RetainedRuns decode(byte[] bytes) {
+    return new RetainedRuns(IMAGE.decode(bytes));
   }
 
-  /** The checkpoint knows nothing of later segments, so it has dropped no run of theirs. */
-  boolean hasDropped(long lane, int segment) {
-    return segment < oldestSegments.getOrDefault(lane, nextSegment);
+  public byte[] encode() {
+    return IMAGE.encode(image);
+  }
+
+  /** Of the last entry that the state had applied. */
+  public long index() {
+    return image.index;
+  }
+
+  /** The state knows nothing of later segments, so it has dropped no run of theirs. */
+  int oldestSegment(long lane) {
+    return oldestSegments.getOrDefault(lane, image.nextSegment);
   }
 }

@@ -6,19 +6,25 @@ import dev.braid.broker.group.Roster;
 import dev.braid.broker.group.StretchReader;
 import dev.braid.broker.lane.Compactor;
 import dev.braid.broker.lane.Evictions;
+import dev.braid.broker.lane.Inventory;
 import dev.braid.broker.lane.Lanes;
+import dev.braid.broker.lane.RetainedRuns;
 import dev.braid.broker.lane.RewriteBudget;
 import dev.braid.broker.lead.LeaderClock;
 import dev.braid.broker.lead.Proposals;
 import dev.braid.broker.lead.Term;
 import dev.braid.log.DiskSpace;
+import dev.braid.log.Segment;
+import dev.braid.log.disk.Files;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** One replica of a log of lanes: its state, and while it leads, its {@link Leader}. */
 final class LaneLog implements StateMachine {
@@ -30,6 +36,7 @@ final class LaneLog implements StateMachine {
   private final RewriteBudget rewrites;
   private final Evictions evictions = new Evictions();
   private Lanes lanes;
+  private RetainedRuns ofPeer = RetainedRuns.UNKNOWN;
   private Compactor compactor;
   private Leader leader;
   private long appliedAt;
@@ -108,14 +115,43 @@ final class LaneLog implements StateMachine {
   }
 
   @Override
-  public void anticipate(Checkpoint later) {
-    compactor().anticipate(id, later);
+  public void audit() {
+    compactor().audit();
+  }
+
+  @Override
+  public byte[] retained() {
+    return RetainedRuns.of(lanes, replica.appliedIndex(), replica.archive().latest().nextSegment())
+        .encode();
+  }
+
+  @Override
+  public void anticipate(byte[] retained) {
+    RetainedRuns later = RetainedRuns.decode(retained);
+    if (later.index() > Math.max(ofPeer.index(), replica.appliedIndex())) {
+      ofPeer = later;
+      compactor().anticipate(later);
+    }
+  }
+
+  @Override
+  public Function<Files, List<Segment>> stillNeeded(List<Segment> old, List<Segment> after) {
+    Inventory inventory = new Inventory(lanes, ofPeer, replica.archive().durable().nextSegment());
+    return files -> inventory.stillNeeded(files, old, after);
+  }
+
+  @Override
+  public Predicate<Files> isWhole(Checkpoint later, int from, int end) {
+    Inventory inventory = new Inventory(new Lanes(id, later.state()), ofPeer, later.nextSegment());
+    return files ->
+        inventory.holes(files, later.segments(), (low, high) -> low < end && from < high).isEmpty();
   }
 
   private Compactor compactor() {
     if (compactor == null) {
       compactor =
           new Compactor(replica, lanes, rewrites, node.loop(), node.settings().log(), node.marks());
+      compactor.anticipate(ofPeer);
     }
     return compactor;
   }

@@ -17,9 +17,11 @@ final class FileServer {
 
   private final ReplicaContext context;
   private final Archive archive;
+  private final StateMachine machine;
   private final Map<ReplicaId, Transfer> transfers = new TreeMap<>();
 
-  FileServer(ReplicaContext context, Archive archive) {
+  FileServer(ReplicaContext context, Archive archive, StateMachine machine) {
+    this.machine = machine;
     this.context = context;
     this.archive = archive;
   }
@@ -31,7 +33,7 @@ final class FileServer {
       case LogMessage.ListSegments(int from, int end) -> {
         if (end <= archive.durable().nextSegment()) {
           List<Segment> segments = Segment.overlapping(archive.durable().segments(), from, end);
-          context.send(to, new LogMessage.Segments(from, end, segments));
+          context.send(to, new LogMessage.Segments(from, end, segments, machine.retained()));
         }
       }
     }
@@ -44,13 +46,14 @@ final class FileServer {
     }
     byte[] whole = at == 0 ? archive.durable().encode() : earlier.checkpoint;
     int end = at + Math.min(whole.length - at, Download.CHUNK_BYTES);
-    if (end < whole.length) {
+    boolean last = end == whole.length;
+    if (!last) {
       transfers.put(to, new Transfer(whole, context.nanos()));
     }
+    byte[] bytes = Arrays.copyOfRange(whole, at, end);
     context.send(
         to,
-        new LogMessage.CheckpointChunk(
-            at, end == whole.length, Arrays.copyOfRange(whole, at, end)));
+        new LogMessage.CheckpointChunk(at, last, bytes, last ? machine.retained() : new byte[0]));
   }
 
   private void sendChunk(ReplicaId to, LogMessage.FetchChunk fetch) {

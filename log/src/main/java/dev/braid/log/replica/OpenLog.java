@@ -63,9 +63,9 @@ final class OpenLog implements Raft.Owner {
   final Applier applier;
   final Scrubber scrubber;
   final FileServer server;
+  final StateMachine machine;
   private final ReplicaContext context;
   private final Inquiry inquiry;
-  private final StateMachine machine;
   private final Owner owner;
   private Raft raft;
   private long joinedAt;
@@ -89,9 +89,9 @@ final class OpenLog implements Raft.Owner {
       Owner owner) {
     this.context = context;
     this.tail = tail;
-    this.archive = new Archive(bulk, tail, checkpoint);
-    this.scrubber = new Scrubber(context, archive);
-    this.server = new FileServer(context, archive);
+    this.archive = new Archive(bulk, tail, checkpoint, machine);
+    this.scrubber = new Scrubber(context, archive, machine);
+    this.server = new FileServer(context, archive, machine);
     this.applier = new Applier(tail, archive, machine, this::onChange, this::onUnreadable);
     this.inquiry = inquiry;
     this.machine = machine;
@@ -157,6 +157,9 @@ final class OpenLog implements Raft.Owner {
     scrubber.tick(applier.members().all(), space());
     server.tick();
     machine.compact(space());
+    if (leader().isPresent() && applier.isDone() && inquiry.isCoveredBy(tail.last())) {
+      machine.audit();
+    }
     if (leadership != null) {
       leadership.tick(applier.members(), owner.wanted(), owner.standing(), isDiskSlow());
       leadership.reviewSpace(applier.members(), space());
@@ -164,20 +167,10 @@ final class OpenLog implements Raft.Owner {
     }
   }
 
-  /** Starts to free the space of whatever a peer's later checkpoint no longer needs. */
-  void makeRoomFor(Checkpoint later) {
-    int end = Math.min(later.nextSegment(), archive.durable().nextSegment());
-    scrubber.shrinkTo(new LogMessage.Segments(0, end, later.segments()));
-    machine.anticipate(later);
-  }
-
   /** Once it has joined. */
   NodeReport.OfReplica report(boolean caughtUp) {
     NodeReport.Role following = caughtUp ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
-    int broken = scrubber.brokenCount();
-    return report(
-        isServing() ? NodeReport.Role.LEADER : following,
-        broken == 0 ? "" : broken + " damaged files to fetch");
+    return report(isServing() ? NodeReport.Role.LEADER : following, scrubber.describe());
   }
 
   NodeReport.OfReplica report(NodeReport.Role role, String detail) {

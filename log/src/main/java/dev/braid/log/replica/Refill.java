@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Fetch the checkpoint, and delete what it no longer needs.
  *   <li>Fetch the segments that follow this replica's own, while all of them fit outside the disk's
  *       reserve. They get other names, so the old log is whole until the checkpoint replaces it.
+ *   <li>Check that those hold all that is retained of what they replace here.
  * </ol>
  *
  * If the peer drops or compacts a segment meanwhile, the next attempt keeps what this one fetched.
@@ -93,14 +94,14 @@ final class Refill {
         && chunk.at() == received.size()) {
       received.raw(chunk.bytes(), 0, chunk.bytes().length);
       if (chunk.last()) {
-        onCheckpoint();
+        onCheckpoint(chunk.retained());
       } else {
         askForCheckpoint();
       }
     }
   }
 
-  private void onCheckpoint() {
+  private void onCheckpoint(byte[] retained) {
     checkpoint = Checkpoint.decode(received.finish()).filter(isWanted).orElse(null);
     received = null;
     if (checkpoint == null) {
@@ -108,11 +109,17 @@ final class Refill {
       return;
     }
     giveUpAt = Long.MAX_VALUE;
-    open.ifPresent(it -> it.archive.retainOnly(checkpoint.segments(), checkpoint.nextSegment()));
     int closedBelow = open.map(it -> it.archive.latest().nextSegment()).orElse(0);
     ownBelow =
         Segment.find(checkpoint.segments(), closedBelow).map(Segment::number).orElse(closedBelow);
-    folder.bulk.read(Refill::sizes, this::plan);
+    Runnable survey = () -> folder.bulk.read(Refill::sizes, this::plan);
+    open.ifPresentOrElse(
+        it -> {
+          it.archive.claim(theirs());
+          it.machine.anticipate(retained);
+          it.archive.dropAbsentFrom(checkpoint.segments(), checkpoint.nextSegment(), survey);
+        },
+        survey);
   }
 
   private List<Segment> theirs() {
@@ -152,7 +159,8 @@ final class Refill {
     if (over) {
       return;
     } else if (lacking.isEmpty()) {
-      finish(combined().filter(isWanted));
+      download = null;
+      verify();
     } else if (fits()) {
       Lack next = lacking.remove();
       lackingBytes -= next.bytes;
@@ -160,11 +168,20 @@ final class Refill {
       folder.bulk.read(files -> isHere(files, next.part), here -> fetchUnless(here, next.part));
     } else {
       context.marks().hit("log.refill_out_of_space");
-      open.ifPresent(it -> it.makeRoomFor(checkpoint));
       outOfSpace = true;
       download = null;
       giveUpAt = context.nanos() + Download.PATIENCE_NANOS;
     }
+  }
+
+  /** A peer with a hole must not cost this replica its own copy. */
+  private void verify() {
+    Predicate<Files> isWhole =
+        open.map(it -> it.machine.isWhole(checkpoint, ownBelow, it.tail.openSegment() + 1))
+            .orElse(_ -> true);
+    folder.bulk.read(
+        files -> isWhole.test(new FetchedFiles(files)),
+        whole -> finish(combined().filter(isWanted).filter(_ -> whole)));
   }
 
   /** It may borrow from the reserve if the open segment, which it replaces, repays that. */
@@ -237,6 +254,9 @@ final class Refill {
     if (!over) {
       cancel();
       result.ifPresent(it -> logSuccess(it.point().index()));
+      if (result.isEmpty() && checkpoint != null) {
+        open.ifPresent(it -> it.archive.release(theirs()));
+      }
       done.accept(result);
     }
   }

@@ -8,16 +8,18 @@ import dev.braid.log.store.Archive;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rereads closed segments slowly, and replaces damaged ones from peers. */
+/** Rereads closed segments slowly, and fetches from peers what is damaged or missing. */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final long REST_NANOS = 10 * Clock.SECOND;
@@ -26,7 +28,9 @@ final class Scrubber {
   private final ReplicaContext context;
   private final Archive archive;
 
-  /** The segments to replace, each with its damaged files, if that is the reason. */
+  private final StateMachine machine;
+
+  /** The segments to replace, each with its damaged files. */
   private final Map<Segment, Set<Segment.Part>> toReplace = new LinkedHashMap<>();
 
   private SegmentRepair repair;
@@ -43,7 +47,8 @@ final class Scrubber {
   private CRC32C scrubSum = new CRC32C();
   private long scrubbedBytes;
 
-  Scrubber(ReplicaContext context, Archive archive) {
+  Scrubber(ReplicaContext context, Archive archive, StateMachine machine) {
+    this.machine = machine;
     this.context = context;
     this.archive = archive;
     this.scrubAt = context.nanos() + Clock.SECOND;
@@ -69,7 +74,7 @@ final class Scrubber {
 
   /**
    * A replica with a full disk may be sent no entries, and so not know what has been trimmed. So it
-   * asks a peer, drops what that has dropped, and replaces what that has compacted to much less.
+   * asks a peer what is retained, and compacts by that.
    */
   private void askWhatIsLeft(List<ReplicaId> peers) {
     askAt = context.nanos() + Clock.SECOND;
@@ -77,20 +82,13 @@ final class Scrubber {
     context.send(peer, new LogMessage.ListSegments(0, archive.durable().nextSegment()));
   }
 
-  void shrinkTo(LogMessage.Segments peers) {
-    archive.retainOnly(peers.segments(), peers.end());
-    for (Segment ours : archive.latest().segments()) {
-      List<Segment> theirs = Segment.overlapping(peers.segments(), ours.number(), ours.end());
-      if (ours.end() <= peers.end()
-          && Segment.bytesOf(theirs) < ours.bytes() * 3 / 4
-          && theirs.stream().allMatch(it -> it.end() <= peers.end())) {
-        toReplace.putIfAbsent(ours, new HashSet<>());
-      }
+  /** For an operator. Empty if nothing is amiss. */
+  String describe() {
+    int broken = toReplace.values().stream().mapToInt(Set::size).sum();
+    if (!archive.holes().isEmpty()) {
+      return "lacks retained messages of " + archive.holes().size() + " segments, to fetch";
     }
-  }
-
-  int brokenCount() {
-    return toReplace.values().stream().mapToInt(Set::size).sum();
+    return broken == 0 ? "" : broken + " damaged files to fetch";
   }
 
   void tick(List<ReplicaId> members, DiskSpace space) {
@@ -98,7 +96,7 @@ final class Scrubber {
     boolean hasPeers = !members.equals(List.of(context.self()));
     if (repair != null) {
       repair.tick();
-    } else if (hasPeers && !toReplace.isEmpty() && context.nanos() >= repairAt) {
+    } else if (hasPeers && needsRepair() && context.nanos() >= repairAt) {
       repair(peersAmong(members), space);
     }
     if (hasPeers && space.isFull() && context.nanos() >= askAt) {
@@ -113,35 +111,42 @@ final class Scrubber {
     return members.stream().filter(member -> !member.equals(context.self())).toList();
   }
 
+  private boolean needsRepair() {
+    return !toReplace.isEmpty() || !archive.holes().isEmpty();
+  }
+
   private void repair(List<ReplicaId> peers, DiskSpace space) {
+    List<Integer> numbers = new ArrayList<>(archive.holes());
+    toReplace.keySet().forEach(segment -> numbers.add(segment.number()));
     // At random, so that a file that nobody has does not hold up the rest.
-    Segment segment =
-        List.copyOf(toReplace.keySet()).get(context.host().random().nextInt(toReplace.size()));
-    Set<Segment.Part> damaged = Set.copyOf(toReplace.get(segment));
+    int number = numbers.get(context.host().random().nextInt(numbers.size()));
+    Optional<Segment> segment = Segment.find(archive.latest().segments(), number);
+    Set<Segment.Part> damaged = Set.copyOf(segment.map(toReplace::get).orElse(Set.of()));
     ReplicaId source = peers.get(attempts % peers.size());
     repair =
         new SegmentRepair(
             context,
             archive,
             source,
-            segment,
+            number,
             damaged,
             space,
-            ok -> onRepairEnded(segment, damaged, ok));
+            ok -> onRepairEnded(segment.filter(_ -> ok && !damaged.isEmpty()), damaged));
   }
 
-  private void onRepairEnded(Segment segment, Set<Segment.Part> damaged, boolean replaced) {
+  /**
+   * Only the next audit can tell whether a hole was filled, so until then that counts as failed.
+   */
+  private void onRepairEnded(Optional<Segment> repaired, Set<Segment.Part> damaged) {
     repair = null;
-    if (!replaced) {
+    if (repaired.isEmpty()) {
       attempts++;
       repairAt = context.nanos() + RETRY_NANOS;
       return;
     }
-    toReplace.remove(segment, damaged); // Unless more damage has been found meanwhile.
-    context.marks().hit(damaged.isEmpty() ? "log.compacted_by_peer" : "log.file_repaired");
-    if (!damaged.isEmpty()) {
-      LOG.info("log {}: repaired segment {}", context.log(), segment.number());
-    }
+    toReplace.remove(repaired.get(), damaged); // Unless more damage has been found meanwhile.
+    context.marks().hit("log.file_repaired");
+    LOG.info("log {}: repaired segment {}", context.log(), repaired.get().number());
   }
 
   private void scrub() {
@@ -190,11 +195,14 @@ final class Scrubber {
   }
 
   void receive(ReplicaId from, LogMessage.Fetched answer) {
+    if (answer instanceof LogMessage.Segments list) {
+      machine.anticipate(list.retained());
+      if (list.from() == 0 && context.nanos() < askAt) {
+        archive.dropAbsentFrom(list.segments(), list.end(), () -> {});
+      }
+    }
     if (repair != null) {
       repair.receive(from, answer);
-    }
-    if (answer instanceof LogMessage.Segments list && list.from() == 0 && context.nanos() < askAt) {
-      shrinkTo(list);
     }
   }
 

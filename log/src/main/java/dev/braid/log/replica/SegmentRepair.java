@@ -5,6 +5,7 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.Swap;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -12,77 +13,88 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * One attempt to replace a segment with what a peer has in its place. That may be the same files,
- * or others if either replica has compacted them, or nothing if the peer has dropped them.
+ * One attempt to replace a segment, or fill a hole, with what a peer has in its place. That may be
+ * the same files, or others if either replica has compacted them, or nothing if all was trimmed.
  */
 final class SegmentRepair {
   private final ReplicaContext context;
   private final Archive archive;
   private final ReplicaId source;
-  private final Segment segment;
+  private final LogMessage.ListSegments question;
   private final Set<Segment.Part> damaged;
   private final DiskSpace space;
   private final Consumer<Boolean> done;
   private final long startedAt;
   private final ArrayDeque<Segment.Part> lacking = new ArrayDeque<>();
 
-  /** Null until the peer has answered. */
-  private List<Segment> theirs;
-
-  private List<Segment> ours;
+  private boolean answered;
+  private Swap swap;
   private Download download;
 
   SegmentRepair(
       ReplicaContext context,
       Archive archive,
       ReplicaId source,
-      Segment segment,
+      int number,
       Set<Segment.Part> damaged,
       DiskSpace space,
       Consumer<Boolean> done) {
     this.context = context;
     this.archive = archive;
     this.source = source;
-    this.segment = segment;
+    this.question =
+        Segment.find(archive.latest().segments(), number)
+            .map(it -> new LogMessage.ListSegments(it.number(), it.end()))
+            .orElse(new LogMessage.ListSegments(number, number + 1));
     this.damaged = Set.copyOf(damaged);
     this.space = space;
     this.done = done;
     this.startedAt = context.nanos();
-    context.send(source, new LogMessage.ListSegments(segment.number(), segment.end()));
+    context.send(source, question);
   }
 
   void receive(ReplicaId from, LogMessage.Fetched answer) {
     if (answer instanceof LogMessage.Chunk chunk && download != null) {
       download.onChunk(from, chunk);
     } else if (answer instanceof LogMessage.Segments list
-        && theirs == null
+        && !answered
         && from.equals(source)
-        && list.from() == segment.number()
-        && list.end() == segment.end()) {
-      theirs = list.segments();
-      plan();
+        && list.from() == question.from()
+        && list.end() == question.end()) {
+      answered = true;
+      plan(list.segments());
     }
   }
 
-  /** The peer's segment may span more numbers than ours, and then replaces our others too. */
-  private void plan() {
-    int from = theirs.stream().map(Segment::number).reduce(segment.number(), Math::min);
-    int end = theirs.stream().map(Segment::end).reduce(segment.end(), Math::max);
-    if (end > archive.durable().nextSegment()) {
+  /**
+   * The peer's segment may span more numbers than ours, and then replaces our others too. Ours may
+   * since have been merged into one that reaches beyond the answer, which then says too little.
+   */
+  private void plan(List<Segment> theirs) {
+    int from = theirs.stream().map(Segment::number).reduce(question.from(), Math::min);
+    int end = theirs.stream().map(Segment::end).reduce(question.end(), Math::max);
+    List<Segment> ours = Segment.overlapping(archive.latest().segments(), from, end);
+    if (end > archive.durable().nextSegment()
+        || !liesWithin(ours, from, end)
+        || (ours.equals(theirs) && damaged.isEmpty())) {
       done.accept(false);
       return;
     }
-    ours = Segment.overlapping(archive.latest().segments(), from, end);
     for (Segment it : theirs) {
       it.parts().stream()
           .filter(part -> damaged.contains(part) || !archive.holds(it))
           .forEach(lacking::add);
     }
     if (fits(lacking.stream().mapToLong(Segment.Part::bytes).sum())) {
+      swap = new Swap(archive, ours, theirs);
       fetchNext();
     } else {
       done.accept(false);
     }
+  }
+
+  private static boolean liesWithin(List<Segment> segments, int from, int end) {
+    return segments.stream().allMatch(it -> from <= it.number() && it.end() <= end);
   }
 
   /** A write to a full disk would block the queue, and with it every delete that could help. */
@@ -94,7 +106,7 @@ final class SegmentRepair {
   private void fetchNext() {
     Segment.Part part = lacking.poll();
     if (part == null) {
-      done.accept(archive.replace(ours, theirs));
+      swap.commit(done);
       return;
     }
     download =
@@ -108,7 +120,7 @@ final class SegmentRepair {
               if (copied) {
                 fetchNext();
               } else {
-                archive.discard(theirs);
+                swap.abandon();
                 done.accept(false);
               }
             });
@@ -117,7 +129,7 @@ final class SegmentRepair {
   void tick() {
     if (download != null) {
       download.tick();
-    } else if (context.nanos() - startedAt > Download.PATIENCE_NANOS) {
+    } else if (!answered && context.nanos() - startedAt > Download.PATIENCE_NANOS) {
       done.accept(false);
     }
   }

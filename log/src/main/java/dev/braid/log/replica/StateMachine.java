@@ -1,12 +1,17 @@
 package dev.braid.log.replica;
 
 import dev.braid.log.DiskSpace;
+import dev.braid.log.Segment;
+import dev.braid.log.disk.Files;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** What a log carries. It changes only in {@link #apply}, in the same way on every replica. */
-public interface StateMachine {
+public interface StateMachine extends Archive.Guard {
   /** Starts again from a checkpoint's state, which is empty for a new log. */
   void restore(byte[] state);
 
@@ -22,8 +27,30 @@ public interface StateMachine {
   /** At each tick: a chance to drop or rewrite the closed segments that it needs less of. */
   default void compact(DiskSpace space) {}
 
-  /** A peer's checkpoint does not fit on this disk. What it has dropped may be compacted away. */
-  default void anticipate(Checkpoint later) {}
+  /** At each tick while it is up to date: a chance to look for {@linkplain Archive#holes holes}. */
+  default void audit() {}
+
+  /** What it still needs of its closed segments, in a form for a peer's {@link #anticipate}. */
+  default byte[] retained() {
+    return new byte[0];
+  }
+
+  /** Whatever a peer's state has dropped was dropped by a commit, and need not be kept here. */
+  default void anticipate(byte[] retained) {}
+
+  /** By default it reads no closed segment, and needs none that a peer can do without. */
+  @Override
+  default Function<Files, List<Segment>> stillNeeded(List<Segment> old, List<Segment> after) {
+    return _ -> List.of();
+  }
+
+  /**
+   * Prepares a check, to be run off the loop, that a peer's checkpoint has the files for all that
+   * it retains under the segment numbers from {@code from} up to {@code end}.
+   */
+  default Predicate<Files> isWhole(Checkpoint later, int from, int end) {
+    return _ -> true;
+  }
 
   /** This replica leads, and has applied all that earlier leaders committed. */
   void onLeading();

@@ -4,6 +4,7 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.Members;
 import dev.braid.log.Segment;
+import dev.braid.log.disk.Files;
 import dev.braid.log.disk.Folder;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,8 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -32,17 +36,33 @@ public final class Archive {
    */
   public record Snapshot(byte[] state, List<byte[]> index, IntPredicate needed) {}
 
+  /** Says what the committed state still needs. Every {@link Swap} is checked with it. */
+  public interface Guard {
+    /**
+     * Prepares a search, to be run off the loop, for those of the {@code old} segments that hold
+     * something which is retained, and which the segments {@code after} a swap lack.
+     */
+    Function<Files, List<Segment>> stillNeeded(List<Segment> old, List<Segment> after);
+  }
+
   private final Folder folder;
   private final Tail tail;
+  private final Guard guard;
+
+  /** Segments whose files someone is writing or means to adopt; each once for every claim. */
+  private final List<Segment> claimed = new ArrayList<>();
+
   private final CRC32C openChecksum = new CRC32C();
   private Checkpoint latest;
   private Checkpoint durable;
+  private Set<Integer> holes = Set.of();
   private boolean stopped;
   private int evictedBelow;
   private long evictedFrom = -1;
 
   /** The folder is a queue of its own, so that a checkpoint holds up no entry's sync. */
-  public Archive(Folder folder, Tail tail, Checkpoint checkpoint) {
+  public Archive(Folder folder, Tail tail, Checkpoint checkpoint, Guard guard) {
+    this.guard = guard;
     this.folder = folder;
     this.tail = tail;
     this.latest = checkpoint;
@@ -58,7 +78,7 @@ public final class Archive {
     return durable;
   }
 
-  /** The queue in which to write the files of a segment for {@link #replace}. */
+  /** The queue in which to write the files of a segment for a {@link Swap}. */
   public Folder folder() {
     return folder;
   }
@@ -152,53 +172,122 @@ public final class Archive {
     save(checkpoint, byNeed.get(false), onDurable);
   }
 
-  /** Deletes the segments below a number that a peer, which has closed them too, no longer has. */
-  public void retainOnly(List<Segment> peers, int below) {
-    List<Segment> unneeded =
+  /** The segment numbers under which something is retained that cannot be found here. */
+  public Set<Integer> holes() {
+    return holes;
+  }
+
+  public void setHoles(Set<Integer> numbers) {
+    holes = numbers;
+  }
+
+  /**
+   * Deletes those of these segments in which nothing is retained. Unless it is stopped first, it
+   * calls back with whether that was all of them.
+   */
+  public void drop(List<Segment> segments, Consumer<Boolean> done) {
+    findStillNeeded(
+        segments,
+        List.of(),
+        needed -> {
+          Set<Segment> kept = new HashSet<>(needed);
+          List<Segment> unneeded =
+              segments.stream().filter(it -> holds(it) && !kept.contains(it)).toList();
+          if (!unneeded.isEmpty()) {
+            save(latest.withSegments(after(unneeded, List.of())), unneeded, () -> {});
+          }
+          done.accept(needed.isEmpty());
+        });
+  }
+
+  /**
+   * Drops the segments below a number that a peer, which has closed them too, no longer has. Their
+   * absence there is only a reason to look: the guard decides.
+   */
+  public void dropAbsentFrom(List<Segment> peers, int below, Runnable done) {
+    List<Segment> absent =
         latest.segments().stream()
             .filter(it -> it.end() <= below)
             .filter(it -> Segment.overlapping(peers, it.number(), it.end()).isEmpty())
             .toList();
-    if (!unneeded.isEmpty()) {
-      replace(unneeded, List.of());
+    drop(absent, _ -> done.run());
+  }
+
+  /** Replaces segments with others, whose files are durable, if that loses nothing. */
+  void replace(List<Segment> old, List<Segment> fresh, Consumer<Boolean> done) {
+    if (!fits(old, fresh)) {
+      done.accept(false);
+      return;
     }
+    findStillNeeded(
+        old,
+        fresh,
+        needed -> {
+          boolean valid = needed.isEmpty() && fits(old, fresh);
+          if (valid) {
+            save(latest.withSegments(after(old, fresh)), old, () -> {});
+          }
+          done.accept(valid);
+        });
+  }
+
+  private void findStillNeeded(
+      List<Segment> old, List<Segment> fresh, Consumer<List<Segment>> done) {
+    List<Segment> leaving = old.stream().filter(it -> !fresh.contains(it)).toList();
+    if (leaving.isEmpty()) {
+      done.accept(List.of());
+      return;
+    }
+    folder.read(
+        guard.stillNeeded(leaving, after(old, fresh)),
+        needed -> {
+          if (!stopped) {
+            done.accept(needed);
+          }
+        });
+  }
+
+  /** Whether the old segments are all still here, and no others are in the way of the new. */
+  private boolean fits(List<Segment> old, List<Segment> fresh) {
+    List<Segment> rest = after(old, List.of());
+    return old.stream().allMatch(this::holds)
+        && fresh.stream()
+            .allMatch(
+                it ->
+                    it.end() <= latest.nextSegment()
+                        && Segment.overlapping(rest, it.number(), it.end()).isEmpty());
+  }
+
+  private List<Segment> after(List<Segment> old, List<Segment> fresh) {
+    Set<Segment> gone = new HashSet<>(old);
+    return Stream.concat(
+            latest.segments().stream().filter(it -> !gone.contains(it)), fresh.stream())
+        .sorted(Comparator.comparingInt(Segment::number))
+        .toList();
   }
 
   /**
-   * Swaps some segments for others, whose files are durable and hold all that is still needed of
-   * them. If the old ones have changed meanwhile, it discards the new ones and returns false.
+   * Keeps the files of these segments from being deleted. Equal contents have equal names, so a
+   * compaction, a repair and a refill may all be after the same files.
    */
-  public boolean replace(List<Segment> old, List<Segment> fresh) {
-    Set<Segment> gone = new HashSet<>(old);
-    List<Segment> segments = new ArrayList<>(latest.segments());
-    segments.removeIf(gone::contains);
-    boolean valid =
-        segments.size() + gone.size() == latest.segments().size()
-            && fresh.stream()
-                .allMatch(
-                    it ->
-                        it.end() <= latest.nextSegment()
-                            && Segment.overlapping(segments, it.number(), it.end()).isEmpty());
-    if (valid) {
-      segments.addAll(fresh);
-      segments.sort(Comparator.comparingInt(Segment::number));
-      save(latest.withSegments(segments), old, () -> {});
-    } else {
-      discard(fresh);
-    }
-    return valid;
+  public void claim(List<Segment> segments) {
+    claimed.addAll(segments);
   }
 
-  /** Deletes the files of these segments, unless they are in use. */
-  public void discard(List<Segment> segments) {
+  /** Ends a claim, and deletes whichever of the files nobody else uses. */
+  public void release(List<Segment> segments) {
+    segments.forEach(claimed::remove);
     Checkpoint saved = latest;
-    tail.whenDurable(
-        () -> delete(segments, saved)); // After any checkpoint that is yet to be saved.
+    if (!stopped) {
+      // After any checkpoint that is yet to be saved.
+      tail.whenDurable(() -> delete(segments, saved));
+    }
   }
 
   private void delete(List<Segment> segments, Checkpoint saved) {
     segments.stream()
-        .filter(it -> !isIn(saved, it) && !holds(it))
+        .filter(it -> it.end() <= saved.nextSegment()) // Or else its name may be the tail's.
+        .filter(it -> !isIn(saved, it) && !holds(it) && !claimed.contains(it))
         .flatMap(it -> it.parts().stream())
         .forEach(part -> folder.delete(part.name()));
   }

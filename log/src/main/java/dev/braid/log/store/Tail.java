@@ -212,6 +212,11 @@ public final class Tail {
     return cachedBytes;
   }
 
+  /** The number of the segment that is being written. */
+  public int openSegment() {
+    return segment;
+  }
+
   /** The length of the segment that is being written. */
   public int openBytes() {
     return at;
