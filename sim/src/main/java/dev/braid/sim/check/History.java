@@ -105,7 +105,7 @@ public final class History {
   }
 
   /** The message that a reader has seen at this place, if any. */
-  Optional<Sent> at(long lane, long offset) {
+  public Optional<Sent> at(long lane, long offset) {
     return Optional.ofNullable(byPlace.get(new Place(lane, offset)));
   }
 

@@ -11,6 +11,8 @@ public enum Promise {
   SAVED,
   /** Promise 1: nothing is deleted before its retention has passed, in true time. */
   RETAINED,
+  /** Promise 1: every replica keeps, or gets back, its copy of all that its log retains. */
+  COPIED,
   /** Promise 2: a sub-key's first deliveries follow send and acknowledgement order. */
   ORDERED,
   /** Promise 2: nothing is stored after a gap, and a replay skips nothing. */

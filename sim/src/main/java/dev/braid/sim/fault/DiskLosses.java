@@ -1,5 +1,6 @@
 package dev.braid.sim.fault;
 
+import dev.braid.log.disk.Files;
 import dev.braid.protocol.port.Clock;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
@@ -67,6 +68,7 @@ final class DiskLosses {
     switch (fault) {
       case DAMAGE -> damage(node);
       case READ_ERROR -> makeUnreadable(node);
+      case LATE_REPAIR -> spoilHeaders(node);
       case ROLLBACK -> rollBack(node);
       case UNMOUNT -> unmount(node, first);
       case DESTROY -> destroy(node);
@@ -87,6 +89,25 @@ final class DiskLosses {
     }
     damaged |= node.disk().damage(dice.pick(List.of(SimDisk.Damage.values())), (_, _) -> true);
     stale = true;
+  }
+
+  /** Such a segment can still be compacted while it awaits its repair. */
+  private void spoilHeaders(Machine node) {
+    if (dice.nextBoolean()) {
+      processes.crash(node); // Its scrubber starts again, and soon.
+    }
+    for (String folder : node.disk().folders()) {
+      Files files = (Files) node.disk().open(folder);
+      for (String file : files.list()) {
+        if (file.matches("\\d+\\.log")
+            && files.size(file.replace(".log", ".index")) > 0
+            && files.size(file) > 4) {
+          node.disk().spoil(folder, file, 0, 4, false);
+          damaged = true;
+          stale = true;
+        }
+      }
+    }
   }
 
   /** A read error never passes for a sound disk, so an operator's word must not revive it. */

@@ -35,6 +35,8 @@ public enum Fault {
   FAILED_SYNC,
   DAMAGE,
   READ_ERROR,
+  /** Closed segments go bad outside their messages, and peers answer the repairs late. */
+  LATE_REPAIR,
   WIPE,
   ROLLBACK,
   /** Nodes start before their volumes are mounted, and later again with them. */
@@ -52,6 +54,7 @@ public enum Fault {
   boolean isSingle() {
     return switch (this) {
       case BLACKOUT, OUTAGE, PARTITION, SLOW_NETWORK, UNMOUNT, REUSED_ID, CLIENT -> false;
+      case LATE_REPAIR -> false; // It holds up all that follows an answer on its connection.
       default -> true;
     };
   }

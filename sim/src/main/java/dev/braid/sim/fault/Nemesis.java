@@ -198,6 +198,10 @@ public final class Nemesis {
       case FAILED_SYNC -> disks.failSync(node);
       case DAMAGE, READ_ERROR, WIPE, ROLLBACK, UNMOUNT, DESTROY, REUSED_ID, REUSED_ADDRESS ->
           losses.lose(fault, node);
+      case LATE_REPAIR -> {
+        losses.lose(fault, node);
+        links.delayListsOfSegments();
+      }
       case CLIENT -> harassClient(node);
     }
     onStrike.run();

@@ -15,12 +15,14 @@ final class NetworkFaults {
   private final Target target;
   private final Dice dice;
   private final ActiveFaults active;
+  private int listDelays;
 
   NetworkFaults(SimNetwork network, Target target, Dice dice, ActiveFaults active) {
     this.network = network;
     this.target = target;
     this.dice = dice;
     this.active = active;
+    network.tap(this::delayOf);
   }
 
   void isolate(Machine machine) {
@@ -82,6 +84,21 @@ final class NetworkFaults {
     network.impair(
         node, dice.scale(10 * MILLISECOND, 400 * MILLISECOND), dice.pick(List.of(0.0, 0.1)));
     active.healLater(() -> network.mend(node));
+  }
+
+  void delayListsOfSegments() {
+    listDelays++;
+    active.healLater(() -> listDelays--);
+  }
+
+  /** Mostly just within the time that a repair waits. */
+  private long delayOf(SimNetwork.Frame frame) {
+    return listDelays > 0
+            && !target.isClient(frame.from())
+            && !target.isClient(frame.to())
+            && target.listsSegments(frame.bytes())
+        ? dice.between(500 * MILLISECOND, 1_100 * MILLISECOND)
+        : 0;
   }
 
   private void cutBothWays(String what, Predicate<Machine> left, Predicate<Machine> right) {

@@ -23,6 +23,11 @@ public interface Target {
     return false;
   }
 
+  /** Whether a frame between nodes says which segments its sender has. */
+  default boolean listsSegments(byte[] frame) {
+    return false;
+  }
+
   /** Starts the node's program on a machine where nothing runs. */
   void start(Machine node);
 

@@ -4,10 +4,14 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.broker.Tuning;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
+import dev.braid.protocol.codec.MalformedException;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.RetentionHistory;
 import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.Copies;
 import dev.braid.sim.cluster.OtherCluster;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -128,6 +132,7 @@ public final class SystemScenario implements Target {
     orders.awaitMerged();
     cluster.awaitWhole();
     requireRetained(List.of(orders.retention(), operator.refunds().retention()));
+    new Copies(cluster).requireOnEveryVoter();
     return marks(operator);
   }
 
@@ -253,6 +258,16 @@ public final class SystemScenario implements Target {
   @Override
   public boolean isClient(Machine machine) {
     return cluster.clients().contains(machine);
+  }
+
+  @Override
+  public boolean listsSegments(byte[] frame) {
+    try {
+      return PeerMessage.CODEC.decode(frame) instanceof PeerMessage.OfLog it
+          && it.message() instanceof LogMessage.Segments;
+    } catch (MalformedException aGreeting) {
+      return false;
+    }
   }
 
   @Override
