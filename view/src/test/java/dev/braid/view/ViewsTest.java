@@ -87,7 +87,7 @@ class ViewsTest {
     NodeReport leader = report(1, Role.LEADER, 1, 1, 2, 3);
     NodeReport second = report(2, Role.FOLLOWER, 1);
     NodeReport empty =
-        new NodeReport(3, 0, 1L << 40, 0, List.of(), List.of(), List.of(), List.of(), List.of());
+        new NodeReport(3, 0, 1L << 40, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
 
     for (NodeReport third : List.of(empty, report(3, Role.FOLLOWER, 0))) {
       Health health = Health.of(new Snapshot(view(3), List.of(leader, second, third)));
