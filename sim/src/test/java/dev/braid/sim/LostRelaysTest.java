@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
@@ -13,6 +14,7 @@ import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +55,42 @@ class LostRelaysTest {
         node -> world.network().partition(List.of(node.machine()), all));
 
     assertWaits();
+  }
+
+  /** It loses nothing, so no timeout replaces it. */
+  @Test
+  @KnownBug("slow-relay")
+  void aRelayThatIsMerelySlowIsReplaced() {
+    start(30, ProducerOptions.DEFAULT);
+    List<SimNode> slow =
+        List.of(cluster.nodes().get(4), cluster.nodes().get(11), cluster.nodes().get(18));
+    List<Machine> machines = slow.stream().map(SimNode::machine).toList();
+    List<Machine> nodes = cluster.nodes().stream().map(SimNode::machine).toList();
+    world
+        .network()
+        .tap(
+            frame ->
+                machines.contains(frame.from()) && !nodes.contains(frame.to())
+                    ? 18 * MILLISECOND
+                    : 0);
+    world.network().latency(3 * MILLISECOND);
+    long settled = world.now() + 4 * SECOND;
+    List<Machine> usedLate = new ArrayList<>();
+    world
+        .network()
+        .tap(
+            frame -> {
+              if (world.now() > settled && !nodes.contains(frame.from())) {
+                usedLate.add(frame.to());
+              }
+              return 0;
+            });
+    sendThrough(List.of(), _ -> {});
+
+    assertThat(usedLate)
+        .as("a tenth, if none were replaced")
+        .filteredOn(machines::contains)
+        .hasSizeLessThan(usedLate.size() / 50);
   }
 
   private void start(int nodes, ProducerOptions options) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -161,6 +162,36 @@ class WrongClocksTest {
     save(1);
     assertThat(cluster.admin().read(lane.id()).getFirst().timeMillis())
         .isCloseTo(cluster.world().wallMillis(), within(1_000L));
+  }
+
+  /**
+   * Seed 905395. New producers' stamps are too old for a log whose time is ahead. Redirects for a
+   * split key wait their turn, and then name only a producer's last append.
+   */
+  @Test
+  @KnownBug("needless-unknown-at-a-split")
+  void aSplitOfALaneWhoseTimeIsAhead() {
+    restart(cluster.nodes(), HOUR_MILLIS);
+    while (!hotLane().range().isWithinOneKey()) {
+      cluster.admin().split(hotLane().id(), 32);
+    }
+    restart(cluster.nodes(), 0);
+    cluster.world().runFor(TWO_WINDOWS);
+    List<SimProducer> producers =
+        Stream.generate(() -> cluster.producer("orders")).limit(100).toList();
+    cluster.admin().split(hotLane().id(), 2);
+
+    for (SimProducer producer : producers) {
+      producer.send("merchant", "order");
+      producer.send("merchant", "order");
+    }
+
+    cluster.finish();
+    assertThat(cluster.history().sends()).allMatch(Sent::isSaved);
+  }
+
+  private LaneInfo hotLane() {
+    return cluster.admin().laneOf("orders", "merchant", "order");
   }
 
   private List<SimNode> leaderFirst(int count) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.lane.Parking;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
@@ -265,6 +266,21 @@ class DeadLetterTest {
     shop.close();
     assertThat(cursor().parked()).isEmpty();
     assertThat(shop.admin.view().groups().getFirst().deadLetters()).isPresent();
+  }
+
+  /** The handler ignores one kind of message, for which it needs no database. */
+  @Test
+  @KnownBug("partial-outage-dead-letters")
+  void anOutageThatSparesSomeMessagesDeadLettersNothing() {
+    deadLetterAfter(3);
+    shop.run(2);
+    ledger.throwOn(delivery -> delivery.id().counter() % 5 != 0);
+    shop.run(30);
+    ledger.throwOn(_ -> false);
+    shop.run(1);
+    shop.close();
+
+    assertThat(shop.marks("group.parked")).isZero();
   }
 
   private void deadLetterAfter(int attempts) {

@@ -1,0 +1,35 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.Range;
+import org.junit.jupiter.api.Test;
+
+/**
+ * All of a log's lanes have fallen out of memory, and take turns at a slow disk. They catch up only
+ * if their reads grow, however long each waits for its turn.
+ */
+class ManyBacklogsTest {
+  private static final int MESSAGES_PER_SECOND = 3_000;
+
+  @Test
+  @KnownBug("many-backlogs")
+  void aGroupCatchesUpThoughEachLaneWaitsLongForItsTurnToRead() {
+    Shop shop = Shop.byHand(3, 96);
+    shop.cluster.nodes().forEach(node -> node.machine().disk().readTime(100 * MILLISECOND, 0));
+    Crew ledger = shop.ledger(2, 20_000);
+    Traffic traffic =
+        shop.merchants(Shop.keysIn(Range.ALL, 2_000)).ofBytes(4_000).at(MESSAGES_PER_SECOND);
+    shop.run(1);
+
+    ledger.workers.forEach(worker -> worker.setPaused(true));
+    shop.run(2);
+    ledger.workers.forEach(worker -> worker.setPaused(false));
+    shop.run(20);
+
+    assertThat(traffic.count() - ledger.group.handled().size())
+        .isLessThan(MESSAGES_PER_SECOND / 10);
+  }
+}
