@@ -31,7 +31,7 @@ public interface Admin extends AutoCloseable {
 
   /**
    * What each of the view's nodes is doing now. Those that do not answer within a second are left
-   * out.
+   * out, as is a node of another cluster that answers in one's place.
    */
   List<NodeReport> inspect(ClusterView view);
 

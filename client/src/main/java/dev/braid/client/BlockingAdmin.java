@@ -61,6 +61,7 @@ final class BlockingAdmin implements Admin {
         .map(CompletableFuture::join)
         .filter(Result.Report.class::isInstance)
         .map(result -> ((Result.Report) result).report())
+        .filter(report -> !report.isForeignTo(view))
         .toList();
   }
 

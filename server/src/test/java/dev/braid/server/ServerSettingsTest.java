@@ -83,6 +83,7 @@ class ServerSettingsTest {
   void onlyANewNodeWithoutSeedsFormatsItself() throws IOException {
     assertThat(formatNodes("--data=" + folder)).isEqualTo(1);
     assertThat(formatNodes("--data=" + folder, "--seeds=a:1")).isZero();
+    assertThat(formatNodes("--data=" + folder, "--id=3")).isZero();
     Files.createDirectory(folder.resolve("log-0"));
     assertThat(formatNodes("--data=" + folder)).isZero();
   }

@@ -1,5 +1,7 @@
 package dev.braid.view;
 
+import dev.braid.client.Admin;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
@@ -40,7 +42,17 @@ public record Health(
   /** One log. Its leader is null if none answered. */
   public record LogRow(int id, Integer leader, List<Integer> voters, List<Integer> inSync) {}
 
+  /** Of the cluster that the seeds lead to, which must be the same whichever of them is asked. */
+  public static Health check(Admin admin, List<Address> seeds) {
+    Snapshot now = Snapshot.takeOrInspect(admin, seeds);
+    return of(now, now.foreignAmong(seeds, admin));
+  }
+
   public static Health of(Snapshot now) {
+    return of(now, List.of());
+  }
+
+  private static Health of(Snapshot now, List<NodeReport> foreign) {
     List<NodeRow> nodes = now.view.nodes().stream().map(node -> NodeRow.of(now, node)).toList();
     List<LogRow> logs = now.view.logs().stream().map(log -> row(now, log)).toList();
     List<String> problems = new ArrayList<>();
@@ -53,6 +65,8 @@ public record Health(
           "there is no log for messages yet: the founding waits for as many nodes as --format said,"
               + " each with a 'machine' of its own");
     }
+    foreign.forEach(
+        it -> problems.add("one of the seeds is node " + it.node() + " of another cluster"));
     if (now.isStale()) {
       problems.add(Snapshot.STALE);
     }

@@ -85,7 +85,7 @@ public final class Snapshot {
   }
 
   /** For health. A node that does not know the directory can still say what it is waiting for. */
-  public static Snapshot takeOrInspect(Admin admin, List<Address> seeds) {
+  static Snapshot takeOrInspect(Admin admin, List<Address> seeds) {
     try {
       return take(admin);
     } catch (BraidException noDirectory) {
@@ -95,6 +95,13 @@ public final class Snapshot {
       }
       return new Snapshot(only(List.of()), reports);
     }
+  }
+
+  /** The nodes at these addresses that belong to another cluster. */
+  List<NodeReport> foreignAmong(List<Address> seeds, Admin admin) {
+    List<Address> members = view.nodes().stream().map(node -> node.info().address()).toList();
+    List<Address> others = seeds.stream().filter(seed -> !members.contains(seed)).toList();
+    return admin.inspect(only(others)).stream().filter(it -> it.isForeignTo(view)).toList();
   }
 
   private static ClusterView only(List<Address> seeds) {

@@ -87,7 +87,8 @@ class ViewsTest {
     NodeReport leader = report(1, Role.LEADER, 1, 1, 2, 3);
     NodeReport second = report(2, Role.FOLLOWER, 1);
     NodeReport empty =
-        new NodeReport(3, 0, 1L << 40, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
+        new NodeReport(
+            3, 0, 0, 1L << 40, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
 
     for (NodeReport third : List.of(empty, report(3, Role.FOLLOWER, 0))) {
       Health health = Health.of(new Snapshot(view(3), List.of(leader, second, third)));
@@ -138,6 +139,7 @@ class ViewsTest {
     OfReplica replica = new OfReplica(1, role, term, node, 9, 9, 0, List.of(inSync), "");
     return new NodeReport(
         node,
+        0,
         1,
         1L << 40,
         1L << 28,

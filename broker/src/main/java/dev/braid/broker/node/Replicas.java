@@ -264,6 +264,7 @@ public final class Replicas {
   public NodeReport report() {
     return new NodeReport(
         node.id(),
+        node.directory().clusterId(),
         node.directory().version(),
         node.disk().freeBytes(),
         node.tuning().diskReserveBytes(),

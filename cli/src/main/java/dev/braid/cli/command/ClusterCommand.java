@@ -6,7 +6,6 @@ import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
 import dev.braid.server.security.Authority;
 import dev.braid.view.Health;
-import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -104,7 +103,7 @@ final class ClusterCommand {
 
   @Command(description = "Shows nodes, logs and whatever is wrong. Ends with 1 unless healthy.")
   int health(@Mixin ClusterOptions cluster) {
-    Health health = Health.of(cluster.ask(admin -> Snapshot.takeOrInspect(admin, cluster.seeds())));
+    Health health = cluster.ask(admin -> Health.check(admin, cluster.seeds()));
     cluster.print(health, health.text());
     return health.status() == Health.Status.HEALTHY ? 0 : 1;
   }

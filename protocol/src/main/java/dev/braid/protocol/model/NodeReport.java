@@ -2,9 +2,14 @@ package dev.braid.protocol.model;
 
 import java.util.List;
 
-/** What one node is doing now: its replicas, and the lanes of the logs that it leads. */
+/**
+ * What one node is doing now: its replicas, and the lanes of the logs that it leads.
+ *
+ * @param clusterId 0 until it has joined a cluster
+ */
 public record NodeReport(
     int node,
+    long clusterId,
     long directoryVersion,
     long freeDiskBytes,
     long reservedDiskBytes,
@@ -16,6 +21,11 @@ public record NodeReport(
     List<Count> counts) {
   /** A wall clock that is further than this from the median of the nodes' is reported. */
   public static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
+
+  /** Whether it is of another cluster than the view, though it may have a member's ID. */
+  public boolean isForeignTo(ClusterView view) {
+    return clusterId != 0 && view.clusterId() != 0 && clusterId != view.clusterId();
+  }
 
   public enum Role {
     /** Reading its disk. */
