@@ -107,6 +107,9 @@ public interface Admin extends AutoCloseable {
    */
   void vouch(Address node, String reason);
 
+  /** The same for the node with this ID, and for no other that has taken its last known address. */
+  void vouch(int node, String reason);
+
   @Override
   void close();
 }

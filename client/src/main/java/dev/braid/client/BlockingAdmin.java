@@ -177,7 +177,25 @@ final class BlockingAdmin implements Admin {
 
   @Override
   public void vouch(Address node, String reason) {
-    expect(start(only(node), new Operation.Vouch(reason), timeout).join(), Result.Done.class);
+    vouchAt(node, new Operation.Vouch(Ids.NO_NODE, reason));
+  }
+
+  @Override
+  public void vouch(int node, String reason) {
+    Address address =
+        cachedCluster().nodes().stream()
+            .filter(status -> status.id() == node)
+            .map(status -> status.info().address())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "node " + node + " is not known; give its address"));
+    vouchAt(address, new Operation.Vouch(node, reason));
+  }
+
+  private void vouchAt(Address address, Operation.Vouch vouch) {
+    expect(start(only(address), vouch, timeout).join(), Result.Done.class);
   }
 
   @Override

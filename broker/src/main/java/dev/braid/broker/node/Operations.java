@@ -76,6 +76,12 @@ final class Operations {
   }
 
   private Result vouch(Operation.Vouch vouch) {
+    if (vouch.node() != Ids.NO_NODE && vouch.node() != node.id()) {
+      return Result.Failed.of(
+          Problem.Code.INVALID,
+          "node %d is now at node %d's last known address; give the new one"
+              .formatted(node.id(), vouch.node()));
+    }
     LOG.warn(
         "AUDIT: an operator vouched for the disk of node {}: {}",
         node.id(),

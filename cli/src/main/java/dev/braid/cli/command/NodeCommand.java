@@ -2,7 +2,6 @@ package dev.braid.cli.command;
 
 import dev.braid.client.Admin;
 import dev.braid.protocol.model.Address;
-import dev.braid.protocol.model.ClusterView;
 import dev.braid.view.Snapshot;
 import java.time.Duration;
 import java.util.List;
@@ -50,7 +49,7 @@ final class NodeCommand {
       @Mixin ClusterOptions cluster) {
     String signed = reason + " (by " + System.getProperty("user.name") + ")";
     cluster.change(
-        admin -> admin.vouch(addressOf(node, admin), signed),
+        admin -> vouchFor(node, signed, admin),
         "Vouched for node "
             + node
             + ". A replica that was damaged or empty still waits: see `braid cluster health`.");
@@ -73,16 +72,11 @@ final class NodeCommand {
     return new Snapshot(admin.cluster(), List.of()).logsOn(node);
   }
 
-  private static Address addressOf(String node, Admin admin) {
-    if (!node.matches("\\d{1,9}")) {
-      return Address.parse(node);
+  private static void vouchFor(String node, String reason, Admin admin) {
+    if (node.matches("\\d{1,9}")) {
+      admin.vouch(Integer.parseInt(node), reason);
+    } else {
+      admin.vouch(Address.parse(node), reason);
     }
-    ClusterView view = admin.cachedCluster();
-    return view.nodes().stream()
-        .filter(status -> status.id() == Integer.parseInt(node))
-        .map(status -> status.info().address())
-        .findFirst()
-        .orElseThrow(
-            () -> new IllegalArgumentException("node " + node + " is not known; give its address"));
   }
 }
