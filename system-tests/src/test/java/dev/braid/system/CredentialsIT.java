@@ -86,6 +86,14 @@ class CredentialsIT {
   }
 
   @Test
+  void rulesWithNoAuthorityBesideThemAreLeftAlone() throws IOException {
+    Path rules = Files.createDirectory(braid.folder.resolve("etc")).resolve("access.rules");
+    Files.writeString(rules, "allow oncall administer *\n");
+    braid.fail(1, "credentials --dir etc", "");
+    assertThat(rules).hasContent("allow oncall administer *");
+  }
+
+  @Test
   void oneBadRuleAppliesNone() throws IOException {
     braid.text("credentials");
     ProcessBuilder allow = braid.command("credentials --token shop");

@@ -61,6 +61,16 @@ public final class Authority {
   public static Authority in(Path folder) {
     Authority authority = new Authority(folder);
     if (!exists(folder)) {
+      for (Path file : List.of(authority.rules(), authority.folder.resolve(AUTHORITY_KEY))) {
+        if (Files.exists(file)) {
+          throw new IllegalArgumentException(
+              "a new authority would replace "
+                  + file
+                  + ", and there is no "
+                  + Tls.AUTHORITY
+                  + " beside it");
+        }
+      }
       KeyPair keys = Certificates.newKeys();
       write(authority.folder.resolve(AUTHORITY_KEY), Certificates.pem(keys.getPrivate()));
       write(authority.rules(), FIRST_RULES);
