@@ -10,7 +10,9 @@ import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -73,6 +75,7 @@ public record Health(
     nodes.forEach(node -> checkNode(node, problems));
     now.reports.forEach(report -> checkDisk(report, problems));
     now.view.logs().forEach(log -> checkLog(log, row(now, log), problems));
+    logs.forEach(log -> checkMachines(log, nodes, problems));
     now.reports.forEach(report -> checkReplicas(report, problems));
     now.reports.forEach(report -> checkClock(report, problems));
 
@@ -154,6 +157,15 @@ public record Health(
     } else if (!row.inSync.containsAll(row.voters)) {
       problems.add(
           "log " + log.id() + " is in sync only on nodes " + row.inSync + " of " + row.voters);
+    }
+  }
+
+  private static void checkMachines(LogRow log, List<NodeRow> nodes, List<String> problems) {
+    Set<String> machines = new HashSet<>();
+    for (NodeRow node : nodes) {
+      if (log.voters.contains(node.id()) && !machines.add(node.machine())) {
+        problems.add("log " + log.id + " has two voters on machine " + node.machine());
+      }
     }
   }
 

@@ -117,7 +117,9 @@ class ViewsTest {
         1,
         IntStream.rangeClosed(1, nodes)
             .mapToObj(
-                id -> new NodeStatus(new NodeInfo(id, new Address("n", id), "z", "m"), true, false))
+                id ->
+                    new NodeStatus(
+                        new NodeInfo(id, new Address("n", id), "z", "m" + id), true, false))
             .toList(),
         List.of(new LogInfo(1, replicas, replicas, 0, 1, 1)),
         List.of(TOPIC),
