@@ -31,7 +31,8 @@ public interface Admin extends AutoCloseable {
 
   /**
    * What each of the view's nodes is doing now. Those that do not answer within a second are left
-   * out, as is a node of another cluster that answers in one's place.
+   * out, as is a node of another cluster that answers in one's place. It throws if the right is
+   * denied.
    */
   List<NodeReport> inspect(ClusterView view);
 

@@ -57,8 +57,15 @@ final class BlockingAdmin implements Admin {
                 node ->
                     start(only(node.info().address()), new Operation.Inspect(), INSPECT_TIMEOUT))
             .toList();
-    return answers.stream()
-        .map(CompletableFuture::join)
+    List<Result> results = answers.stream().map(CompletableFuture::join).toList();
+    if (results.stream().noneMatch(Result.Report.class::isInstance)) {
+      for (Result result : results) {
+        if (Result.problemOf(result).code() == Problem.Code.DENIED) {
+          throw new BraidException(Result.problemOf(result));
+        }
+      }
+    }
+    return results.stream()
         .filter(Result.Report.class::isInstance)
         .map(result -> ((Result.Report) result).report())
         .filter(report -> !report.isForeignTo(view))

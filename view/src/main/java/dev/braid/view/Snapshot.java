@@ -15,6 +15,7 @@ import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.wire.Problem;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -62,8 +63,22 @@ public final class Snapshot {
     }
   }
 
-  /** Works without the controller, since that is when it is most needed. */
+  /**
+   * Works without the controller, since that is when it is most needed. For one who may see no
+   * reports, it has only the directory.
+   */
   public static Snapshot take(Admin admin) {
+    try {
+      return takeWithReports(admin);
+    } catch (BraidException e) {
+      if (e.code() != Problem.Code.DENIED) {
+        throw e;
+      }
+      return new Snapshot(admin.cluster(), List.of());
+    }
+  }
+
+  private static Snapshot takeWithReports(Admin admin) {
     ClusterView view = admin.cachedCluster();
     Snapshot copy = new Snapshot(view, admin.inspect(view), true);
     if (copy.leader(Ids.CONTROLLER_LOG).isEmpty()) {
@@ -87,7 +102,7 @@ public final class Snapshot {
   /** For health. A node that does not know the directory can still say what it is waiting for. */
   static Snapshot takeOrInspect(Admin admin, List<Address> seeds) {
     try {
-      return take(admin);
+      return takeWithReports(admin);
     } catch (BraidException noDirectory) {
       List<NodeReport> reports = admin.inspect(only(seeds));
       if (reports.isEmpty()) {
@@ -197,6 +212,12 @@ public final class Snapshot {
         .flatMap(report -> report.replicas().stream())
         .filter(own -> own.log() == leader.log() && own.term() == leader.term())
         .anyMatch(own -> own.role() == Role.FOLLOWER || own.role() == Role.LEADER);
+  }
+
+  /** Whether some leader of the topic's lanes did not answer, or may not tell of them. */
+  public boolean lacksReportsOf(TopicInfo topic) {
+    return lanesOf(topic).stream().anyMatch(lane -> leader(lane.log()).isEmpty())
+        || view.openLanes(topic.id()).stream().anyMatch(lane -> activity(lane.id()).isEmpty());
   }
 
   /** Empty if its leader did not answer. */

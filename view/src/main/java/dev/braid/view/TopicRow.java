@@ -8,12 +8,15 @@ import java.util.List;
 
 /**
  * One topic. Its {@code retentionBytes} and {@code quotaBytes} are null if it has no such limit.
+ *
+ * @param partial whether some of its lanes were not reported, so that there may be more messages
  */
 public record TopicRow(
     String name,
     int startingLanes,
     int openLanes,
     long messages,
+    boolean partial,
     double messagesPerSecond,
     long retentionMillis,
     Long retentionBytes,
@@ -30,6 +33,7 @@ public record TopicRow(
         topic.startingLanes(),
         now.view.openLanes(topic.id()).size(),
         lanes.stream().mapToLong(lane -> lane.endOffset() - lane.startOffset()).sum(),
+        now.lacksReportsOf(topic),
         lanes.stream().filter(lane -> !lane.sealed()).mapToDouble(OfLane::messagesPerSecond).sum(),
         settings.retentionMillis(),
         limit(settings.retentionBytes()),
@@ -51,7 +55,7 @@ public record TopicRow(
         .left("TOPIC", TopicRow::name)
         .right("LANES", TopicRow::openLanes)
         .right("AT FIRST", TopicRow::startingLanes)
-        .right("MESSAGES", row -> Units.number(row.messages))
+        .right("MESSAGES", row -> Units.number(row.messages) + (row.partial ? " or more" : ""))
         .right("MSG/S", row -> Units.number(row.messagesPerSecond))
         .left("RETENTION", TopicRow::retention)
         .left("QUOTA", row -> row.quotaBytes == null ? null : Units.bytes(row.quotaBytes))

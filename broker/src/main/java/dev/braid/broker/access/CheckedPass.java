@@ -5,6 +5,7 @@ import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Connection;
@@ -225,7 +226,10 @@ final class CheckedPass implements Pass {
       case Operation.FetchMap it ->
           rules.allowsSeeing(principal, it.topic()) ? ALLOWED : mayNot("use topic " + it.topic());
       case Operation.DescribeCluster _ -> ALLOWED; // It is censored.
-      case Operation.Inspect _ -> need(Action.OBSERVE, Rules.ALL);
+      case Operation.Inspect _ ->
+          access.directory().topics().stream().anyMatch(this::administers)
+              ? ALLOWED
+              : need(Action.OBSERVE, Rules.ALL); // It is censored.
       case Operation.Vouch _, Operation.DrainNode _ -> need(Action.ADMINISTER, Rules.ALL);
       case Operation.CreateTopic it -> need(Action.ADMINISTER, it.topic());
       case Operation.AlterTopic it -> need(Action.ADMINISTER, it.topic());
@@ -322,11 +326,18 @@ final class CheckedPass implements Pass {
 
   @Override
   public Result censor(Result result) {
-    if (!(result instanceof Result.Cluster(ClusterView view))
-        || rules.allowsSeeing(principal, Rules.ALL)) {
-      return result;
-    }
-    return new Result.Cluster(view.only(topic -> rules.allowsSeeing(principal, topic.name())));
+    return switch (result) {
+      case Result.Cluster(ClusterView view) when !rules.allowsSeeing(principal, Rules.ALL) ->
+          new Result.Cluster(view.only(topic -> rules.allowsSeeing(principal, topic.name())));
+      case Result.Report(NodeReport report)
+          when !rules.allows(principal, Action.OBSERVE, Rules.ALL) ->
+          new Result.Report(report.only(access.directory().view().only(this::administers)));
+      default -> result;
+    };
+  }
+
+  private boolean administers(TopicInfo topic) {
+    return rules.allows(principal, Action.ADMINISTER, topic.name());
   }
 
   @Override

@@ -1,6 +1,9 @@
 package dev.braid.protocol.model;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
+import java.util.Set;
 
 /**
  * What one node is doing now: its replicas, and the lanes of the logs that it leads.
@@ -25,6 +28,24 @@ public record NodeReport(
   /** Whether it is of another cluster than the view, though it may have a member's ID. */
   public boolean isForeignTo(ClusterView view) {
     return clusterId != 0 && view.clusterId() != 0 && clusterId != view.clusterId();
+  }
+
+  /** Without the counts, and without all that is of other topics than the view's. */
+  public NodeReport only(ClusterView view) {
+    Set<Integer> topics = view.topics().stream().map(TopicInfo::id).collect(toSet());
+    Set<Integer> groups = view.groups().stream().map(GroupInfo::id).collect(toSet());
+    return new NodeReport(
+        node,
+        clusterId,
+        directoryVersion,
+        freeDiskBytes,
+        reservedDiskBytes,
+        clockSkewMillis,
+        replicas,
+        lanes.stream().filter(it -> topics.contains(it.topic())).toList(),
+        quotas.stream().filter(it -> topics.contains(it.topic())).toList(),
+        workers.stream().filter(it -> groups.contains(it.group())).toList(),
+        List.of());
   }
 
   public enum Role {
