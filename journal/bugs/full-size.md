@@ -22,4 +22,4 @@ None yet.
 
 ## Test
 
-None yet.
+Cannot be tested: it takes 300 brokers and 20,000 producers, on some 400 machines. `workloads/tallyway.yaml` is that run, and [scale.md](../../docs/scale.md) has its figures.

@@ -22,4 +22,4 @@ None yet.
 
 ## Test
 
-`check/run mtu`.
+`PromisesIT`, which runs `check/run mtu`.

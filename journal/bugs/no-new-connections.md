@@ -22,4 +22,4 @@ None yet.
 
 ## Test
 
-`check/run syn`.
+`PromisesIT`, which runs `check/run syn`.

@@ -22,4 +22,4 @@ None yet.
 
 ## Test
 
-None yet.
+`PromisesIT`, which runs `check/run replaced`. It misses only in some runs.

@@ -3,6 +3,7 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Ids;
@@ -42,6 +43,26 @@ class ReliefTest {
     start(new Shop(24, 24 * 20), 1_000);
     Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(4_000);
     shop.run(9);
+
+    assertRecovered(crowd);
+  }
+
+  @Test
+  void aSuddenLoadOfOverTwiceWhatABrokerCanTakeIsShedInTime() {
+    start(new Shop(24, 24 * 20), 1_000);
+    Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(6_000);
+    shop.run(9);
+
+    assertRecovered(crowd);
+  }
+
+  @Test
+  @KnownBug("sudden-overload")
+  void aBrokerThatIsFilledJustAfterAFailoverShedsInTime() {
+    start(new Shop(24, 24 * 20), 1_000);
+    Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(4_000);
+    shop.cluster.leaderOf(shop.startingLaneOf("hot").log()).machine().kill();
+    shop.run(15);
 
     assertRecovered(crowd);
   }
