@@ -21,6 +21,7 @@ PROMISES = {
     "B12": "a duplicate has its original ID",
     "B13": "a resend stores no second copy",
     "B14": "a write waits at most 5 s",
+    "B15": "a deleted topic acknowledges nothing",
     "B16": "other keys' p99 under 50 ms (seconds)",
     "B17": "the same in a failover (seconds)",
     "D1": "replicas are apart",
@@ -29,18 +30,23 @@ PROMISES = {
     "D4": "the library's retries store one copy",
     "D5": "every send is answered, with an outcome",
     "D8": "no node ends by itself",
+    "G1.1": "a failed sync stops the node",
     "G1.9": "no worker is stopped without cause",
     "G1.10": "a seek or a new group gets what it is owed",
     "G1.11": "timestamps never go back",
     "G2.1": "nothing is stored after a failed send",
     "G5.1": "'not written' is true",
     "G5.3": "producers work again after the faults",
+    "G8.1": "a deleted topic leaves the disks",
+    "G9.4": "a released message has its original ID",
     "O1": "the cluster heals",
     "O2": "health tells of nodes that are down",
     "O3": "documented commands succeed",
+    "O11": "a folder serves only its own node",
     "A1": "an offset holds one message",
     "J1": "what is delivered was sent, unchanged",
     "J2": "the limits on a message",
+    "J9": "a deleted topic's workers stop",
 }
 NEVER = math.inf
 
@@ -58,6 +64,11 @@ class Message:
         outcomes[1:-1] = ["..."] if len(outcomes) > 2 else []
         return (f"#{it.n} {it.topic}/{it.key[1:20]}/{it.sub_key[1:20]} ({it.kind.lower()} {it.producer}) "
                 f"sent at {it.at:.3f}, {', '.join(outcomes) or 'unanswered'}, stored at {list(self.copies)}")
+
+
+def is_replay(call):
+    """A dead letter that was released has no place in a lane."""
+    return call.group == "poisoned" and call.lane == 0
 
 
 def overlap(span, begin, end):
@@ -90,7 +101,8 @@ class Judge:
             if it.outcome == "saved":
                 message.acked = min(message.acked, it.at)
         self.calls = sorted((it for it in rows["call"] if it.n in self.messages), key=lambda it: it.at)
-        for it in self.calls:
+        self.live_calls = [it for it in self.calls if not is_replay(it)]
+        for it in self.live_calls:
             self.messages[it.n].copies.setdefault((it.lane, it.offset), it.id)
         self.groups = grouped(self.calls, lambda it: (it.topic, it.group))
         self.stalls = sorted(rows["stall"])
@@ -115,7 +127,7 @@ class Judge:
 
     def judge(self):
         for rule in (self.answers, self.copies, self.owed, self.gaps, self.order, self.one_call, self.lineage,
-                     self.waits, self.quiet, self.sales, self.placement, self.survivors):
+                     self.waits, self.quiet, self.sales, self.placement, self.survivors, self.deletions):
             rule()
         return self
 
@@ -144,6 +156,9 @@ class Judge:
             genuine = (it and (call.topic, call.checksum) == (it.send.topic, it.send.checksum)
                        and (len(it.answers) < len(it.sends) or any(call.id == answer.id for answer in it.answers)))
             self.case("J1", genuine, call.at, call, it)
+            if is_replay(call):
+                self.case("G9.4", it and call.id in it.copies.values(), call.at, call, it)
+                continue
             first = at_place.setdefault((call.lane, call.offset), call)
             self.case("A1", first.n == call.n, call.at, first, call)
             namesake = with_id.setdefault(call.id, call)
@@ -193,7 +208,7 @@ class Judge:
                 newest, last_of, last_in = None, {}, {}
                 for call in calls:
                     it = self.messages[call.n]
-                    before = last_in.get(call.lane, call)
+                    before = call if is_replay(call) else last_in.get(call.lane, call)
                     self.case("B9", not (newest and it.acked < newest.send.at) and before.offset <= call.offset,
                               it.send.at, "group", group, "got", it, "after", newest)
                     own = last_of.get(it.send.producer, it)
@@ -225,7 +240,7 @@ class Judge:
             ranges = sorted((self.lanes[lane].low, self.lanes[lane].high) for lane in it.lanes)
             self.case("B6", [low for low, _ in ranges] + [2**62] == [0] + [high for _, high in ranges], it.at, it)
         position = cache(record.position)
-        places = {(it.lane, it.offset): it for it in self.calls}
+        places = {(it.lane, it.offset): it for it in self.live_calls}
         last_stamp = {}
         for _, it in sorted(places.items()):
             send, lane = self.messages[it.n].send, self.lanes.get(it.lane)
@@ -235,7 +250,7 @@ class Judge:
         inherited = self.over_ancestors(last_stamp)
         for it in places.values():
             self.case("G1.11", it.stamp >= inherited(it.lane), it.at, it, "is older than", inherited(it.lane))
-        for topic, group in [it for it in self.groups if it[1] != "relaxed"]:
+        for topic, group in [it for it in self.groups if it[1] not in ("relaxed", "poisoned")]:
             calls = self.handled(topic, group)
             ended = {}  # a paused call may end long after another worker has made it again
             for it in self.groups[topic, group]:
@@ -340,6 +355,16 @@ class Judge:
                               messages[-1], *(it.text for it in messages[-1].answers[-1:]))
         for it in self.rows["fact"]:
             self.case(it.promise, it.ok, it.at, it.text)
+
+    def deletions(self):
+        stopped = {it.worker for it in self.rows["stopped"]}
+        for deleted in self.rows["deleted"]:
+            for it in self.messages.values():
+                if it.send.topic == deleted.topic and it.send.at > deleted.at:
+                    self.case("B15", it.acked == NEVER, it.send.at, it, "after the delete at", deleted.at)
+            for it in self.rows["worker"]:
+                if it.topic == deleted.topic:
+                    self.case("J9", it.worker in stopped, deleted.at, it)
 
     def report(self):
         outcomes = Counter(it.outcome for it in self.rows["answer"])
