@@ -1,6 +1,6 @@
 # revoked-progress
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -16,12 +16,12 @@ Trigger: it held a slice when its `consume` rule was deleted, and it has any oth
 
 ## Fix
 
-None yet.
+A connection speaks for one worker in one group: its first status names them, and one that names another closes it. `Feeds` takes progress, returns and failures only for that group's slices, so the right that was checked is the right that is used, also through a tunnel. `CheckedPass` allows them only once it has found that right under the present rules, which it cannot for a topic that its node has yet to hear of.
 
 ## Cost
 
-None yet.
+Protocol: a second status for another topic or group is malformed. No client of ours sent one. Each report of progress compares the group's name.
 
 ## Test
 
-`RevokedProgressTest`.
+`RevokedProgressTest`, with a status for no topic, and with a second connection in another group, direct and tunnelled.

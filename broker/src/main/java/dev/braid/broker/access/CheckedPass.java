@@ -51,10 +51,13 @@ final class CheckedPass implements Pass {
   /** The one producer or worker that it may act as, or 0. */
   private long provenId;
 
+  /** Its last status. Only that group's slices take its progress. */
+  private Request.Status joined;
+
   // What these rules have been found to allow.
   private Rules rules;
   private Integer producingTo;
-  private Request.Status joined;
+  private boolean mayJoin;
 
   CheckedPass(AccessControl access, Connection connection) {
     this.access = access;
@@ -109,19 +112,13 @@ final class CheckedPass implements Pass {
 
   /** The rules have changed. Until it passes them, they are tried again at every request. */
   private Optional<Problem> recheck() {
-    Rules earlier = rules;
-    rules = access.rules();
-    producingTo = null;
-    Optional<Problem> problem = judgeAgain();
-    rules = problem.isEmpty() ? rules : earlier;
-    return problem;
-  }
-
-  private Optional<Problem> judgeAgain() {
-    if (!rules.principal(certifiedName, token).equals(Optional.of(principal))) {
+    if (!access.rules().principal(certifiedName, token).equals(Optional.of(principal))) {
       return deny("the token of " + principal + " has been revoked");
     }
-    return joined == null ? ALLOWED : judgeStatus(joined);
+    rules = access.rules();
+    producingTo = null;
+    mayJoin = false;
+    return ALLOWED;
   }
 
   private Optional<Problem> judge(Request request) {
@@ -129,8 +126,7 @@ final class CheckedPass implements Pass {
       case Request.Append append -> judgeAppend(append);
       case Request.Relay relay -> judge(unwrap(relay));
       case Request.Status status -> judgeStatus(status);
-      case Request.Progress _, Request.Return _, Request.Failed _ ->
-          joined != null ? ALLOWED : deny(principal + " has not said which worker it is");
+      case Request.Progress _, Request.Return _, Request.Failed _ -> judgeProgress();
       case Request.Call call -> judgeCall(call.operation());
       case Request.Prove prove -> prove(prove.secret());
       case Request.Tunnel _ -> judgeTunnel();
@@ -201,18 +197,30 @@ final class CheckedPass implements Pass {
     if (provenId == 0 || status.worker() != provenId) {
       return deny(principal + " has not proved that it is this worker");
     }
-    // If the topic is unknown here, so is the group, and that will be the answer. But a tunnel's
-    // far end may know both.
-    if (tunnelled && access.directory().topic(status.topic()).isEmpty()) {
-      return defer("this node knows of no topic " + status.topic());
+    joined = status;
+    mayJoin = false;
+    Optional<TopicInfo> topic = access.directory().topic(status.topic());
+    if (topic.isEmpty()) {
+      // Then the group is unknown too, and that will be the answer. But a tunnel's far end may
+      // know both.
+      return tunnelled ? defer("this node knows of no topic " + status.topic()) : ALLOWED;
     }
     Optional<Problem> problem =
-        access
-            .directory()
-            .topic(status.topic())
-            .flatMap(topic -> needToJoin(topic.name(), shownName(topic), status.group()));
-    joined = problem.isEmpty() ? status : joined;
+        needToJoin(topic.get().name(), shownName(topic.get()), status.group());
+    mayJoin = problem.isEmpty();
     return problem;
+  }
+
+  /** A log may hold lanes of a topic that its node has yet to hear of, and so cannot judge. */
+  private Optional<Problem> judgeProgress() {
+    if (joined == null) {
+      return deny(principal + " has not said which worker it is");
+    } else if (mayJoin) {
+      return ALLOWED;
+    }
+    return joined.topic() > access.directory().lastId()
+        ? unknown(joined.topic())
+        : judgeStatus(joined);
   }
 
   private Optional<Problem> judgeCall(Operation operation) {

@@ -234,18 +234,33 @@ public final class Feeds {
     rebalancer.tick(frontier.active());
   }
 
-  public void onProgress(long worker, Request.Progress progress) {
-    Flow flow = byGrant.get(progress.grant());
-    if (flow != null && flow.worker == worker && !flow.isReplaced()) {
+  /**
+   * The slice under a grant, if the worker holds it in the group that its status names; or null.
+   * Its rights have been checked for that group only.
+   */
+  private Flow heldBy(Request.Status joined, long grant) {
+    Flow flow = byGrant.get(grant);
+    boolean isHeld =
+        flow != null
+            && flow.worker == joined.worker()
+            && flow.feed.group.topic() == joined.topic()
+            && flow.feed.group.name().equals(joined.group())
+            && !flow.isReplaced();
+    return isHeld ? flow : null;
+  }
+
+  public void onProgress(Request.Status joined, Request.Progress progress) {
+    Flow flow = heldBy(joined, progress.grant());
+    if (flow != null) {
       flow.onProgress(progress.handled(), progress.consumed(), progress.received());
       proceed(flow);
     }
   }
 
-  public void onReturn(long worker, Request.Return returned) {
-    recalls.onReturn(worker, returned.grant());
-    Flow flow = byGrant.get(returned.grant());
-    if (flow != null && flow.worker == worker && !flow.isReplaced()) {
+  public void onReturn(Request.Status joined, Request.Return returned) {
+    recalls.onReturn(joined.worker(), returned.grant());
+    Flow flow = heldBy(joined, returned.grant());
+    if (flow != null) {
       flow.onReturn(returned);
       if (returned.timedOutBelow() > flow.nextOffset()) {
         flow.feed.failures.onTimeout(flow, returned.timedOutBelow());
@@ -255,9 +270,9 @@ public final class Feeds {
     }
   }
 
-  public void onFailed(long worker, Request.Failed failed) {
-    Flow flow = byGrant.get(failed.grant());
-    if (flow != null && flow.worker == worker && !flow.isReplaced()) {
+  public void onFailed(Request.Status joined, Request.Failed failed) {
+    Flow flow = heldBy(joined, failed.grant());
+    if (flow != null) {
       flow.feed.failures.onFailure(flow, failed.failure());
     }
   }

@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.InboundLoad;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.group.Feeds;
 import dev.braid.broker.group.Roster;
 import dev.braid.broker.relay.Relays;
 import dev.braid.protocol.Limits;
@@ -59,13 +60,12 @@ public final class Dispatcher {
       case Request.Relay relay -> relays.pass(session.id(), session::sendFrame, relay);
       case Request.Tunnel tunnel -> session.openTunnel(tunnel.node());
       case Request.Reach reach -> session.send(relays.reach(reach.node()));
-      case Request.Progress progress ->
-          withLeader(
-              progress.grant(), leader -> leader.feeds().onProgress(session.worker, progress));
-      case Request.Return returned ->
-          withLeader(returned.grant(), leader -> leader.feeds().onReturn(session.worker, returned));
-      case Request.Failed failed ->
-          withLeader(failed.grant(), leader -> leader.feeds().onFailed(session.worker, failed));
+      case Request.Progress it ->
+          withFeeds(session, it.grant(), feeds -> feeds.onProgress(session.joined, it));
+      case Request.Return it ->
+          withFeeds(session, it.grant(), feeds -> feeds.onReturn(session.joined, it));
+      case Request.Failed it ->
+          withFeeds(session, it.grant(), feeds -> feeds.onFailed(session.joined, it));
       case Request.Status status -> onStatus(session, status);
       case Request.Call call ->
           operations.perform(
@@ -91,10 +91,10 @@ public final class Dispatcher {
     relays.forget(session.id());
   }
 
-  private void withLeader(long grant, Consumer<Leader> action) {
+  private void withFeeds(Session session, long grant, Consumer<Feeds> action) {
     Leader leader = replicas.leaderOf(Ids.logOf(grant));
-    if (leader != null) {
-      action.accept(leader);
+    if (leader != null && session.joined != null) {
+      action.accept(leader.feeds());
     }
   }
 
@@ -124,11 +124,15 @@ public final class Dispatcher {
         || !(status.load() >= 0 && status.load() < Double.POSITIVE_INFINITY)
         || status.creditBytes() < 1
         || status.creditBytes() > MAX_CREDIT_BYTES
-        || status.name().length() > Limits.KEY_BYTES
-        || (session.worker != 0 && session.worker != status.worker())) {
+        || status.name().length() > Limits.KEY_BYTES) {
       throw new MalformedException("a status's worker, name, load or credit is out of range");
     }
-    session.worker = status.worker();
+    session.joined = session.joined == null ? status : session.joined;
+    if (status.worker() != session.joined.worker()
+        || status.topic() != session.joined.topic()
+        || !status.group().equals(session.joined.group())) {
+      throw new MalformedException("a connection speaks for one worker, in one group");
+    }
     Directory directory = node.directory();
     if (!roster.hear(session, status)) {
       session.send(new Reply.NoSuchGroup());

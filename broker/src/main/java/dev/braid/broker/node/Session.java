@@ -56,8 +56,8 @@ public final class Session implements Client {
   /** Null unless its worker's requests are for another node. */
   private Tunnel tunnel;
 
-  /** The worker at the other end, if it is one. */
-  long worker;
+  /** The first status, which names the one worker and group that it speaks for; or null. */
+  Request.Status joined;
 
   long nodesVersion;
   long answeredAt;

@@ -2,7 +2,6 @@ package dev.braid.sim.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.Identities;
@@ -13,18 +12,12 @@ import dev.braid.sim.cluster.SimNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A principal that has lost its right to a group still moves that group's progress, so the group's
- * real workers never get the messages that it passed over.
- *
- * <p>Trigger: it held a slice when its {@code consume} rule was deleted, and it has any other rule
- * left. It sends a status for a topic ID that does not exist, and then its progress.
- *
- * <p>Cause: {@code CheckedPass.judge} allows {@code Progress}, {@code Return} and {@code Failed}
- * once {@code joined} is set, whatever group the grant is in. {@code judgeStatus} sets {@code
- * joined} for an unknown topic with no right at all. {@code Feeds.onProgress} checks only the
- * worker's ID.
+ * A principal that has lost its right to a group cannot move that group's progress, though it held
+ * a slice when its {@code consume} rule was deleted, and has other rules left.
  */
 class RevokedProgressTest {
   private static final String SECRET = "secret";
@@ -38,9 +31,38 @@ class RevokedProgressTest {
   }
 
   @Test
-  @KnownBug("revoked-progress")
   void evenAfterAStatusForNoTopic() {
     assertNothingIsSkipped(true);
+  }
+
+  @ParameterizedTest(name = "through a tunnel: {0}")
+  @ValueSource(booleans = {false, true})
+  void norOnAConnectionThatHasJoinedAnotherGroup(boolean tunnelled) {
+    Shop shop = Shop.byHand(3, 1);
+    shop.crew("ledger", GroupSettings.DEFAULT);
+    LaneInfo lane = shop.startingLanes.getFirst();
+    SimNode leader = shop.cluster.leaderOf(lane.log());
+    String admin = "allow admin administer *";
+    String own = "allow mallory consume orders group own";
+    RawClient.enforce(shop.cluster, admin, own, "allow mallory consume orders group ledger");
+    RawClient first = new RawClient(shop.cluster, "mallory", leader).greet();
+    long grant = takeASlice(shop, first, lane.topic());
+
+    RawClient.enforce(shop.cluster, admin, own);
+    shop.everyone().burst(MESSAGES);
+    shop.run(0.5);
+    SimNode near = tunnelled ? shop.cluster.nodes().get(leader.id() % 3) : leader;
+    RawClient second = new RawClient(shop.cluster, "mallory", near).greet();
+    second.send(new Request.Prove(SECRET));
+    if (tunnelled) {
+      second.send(new Request.Tunnel(leader.id()));
+    }
+    second.send(status(lane.topic(), "own", 6));
+    second.send(new Request.Progress(grant, MESSAGES, MESSAGES, MESSAGES));
+    shop.run(5);
+
+    assertThat(second.closed).isFalse();
+    assertThat(shop.cursorOf(lane).slices().getFirst().offset()).isZero();
   }
 
   private static void assertNothingIsSkipped(boolean disguised) {
@@ -54,8 +76,28 @@ class RevokedProgressTest {
     String other = "allow mallory produce clicks";
     RawClient.enforce(shop.cluster, admin, other, "allow mallory consume orders group ledger");
 
-    List<Reply.Assign> assigned = new ArrayList<>();
     RawClient mallory = new RawClient(shop.cluster, "mallory", leader).greet();
+    long grant = takeASlice(shop, mallory, lane.topic());
+    if (disguised) {
+      mallory.send(status(NO_SUCH_TOPIC, "ledger", 6));
+      shop.run(0.01);
+    }
+
+    RawClient.enforce(shop.cluster, admin, other);
+    shop.everyone().burst(MESSAGES);
+    shop.run(1);
+    long end = 4 + MESSAGES;
+    mallory.send(new Request.Progress(grant, end, end, end));
+    shop.run(5);
+
+    assertThat(shop.cursorOf(lane).slices().getFirst().offset())
+        .as("the committed progress of ledger, which has had no other worker")
+        .isZero();
+  }
+
+  /** Returns its grant. */
+  private static long takeASlice(Shop shop, RawClient mallory, int topic) {
+    List<Reply.Assign> assigned = new ArrayList<>();
     mallory.onReply =
         reply -> {
           if (reply instanceof Reply.Assign assign) {
@@ -64,30 +106,16 @@ class RevokedProgressTest {
         };
     mallory.send(new Request.Prove(SECRET));
     for (int stamp = 1; stamp <= 5; stamp++) {
-      mallory.send(status(lane.topic(), stamp));
+      mallory.send(status(topic, "ledger", stamp));
       shop.run(0.2);
     }
     assertThat(assigned).hasSize(1);
-    if (disguised) {
-      mallory.send(status(NO_SUCH_TOPIC, 6));
-      shop.run(0.01);
-    }
-
-    RawClient.enforce(shop.cluster, admin, other);
-    shop.everyone().burst(MESSAGES);
-    shop.run(1);
-    long end = 4 + MESSAGES;
-    mallory.send(new Request.Progress(assigned.getFirst().grant(), end, end, end));
-    shop.run(5);
-
-    assertThat(shop.cursorOf(lane).slices().getFirst().offset())
-        .as("the committed progress of ledger, which has had no other worker")
-        .isZero();
+    return assigned.getFirst().grant();
   }
 
-  private static Request status(int topic, long stamp) {
+  private static Request status(int topic, String group, long stamp) {
     long id = Identities.idOf(SECRET);
     return new Request.Status(
-        topic, "ledger", id, "w", stamp, true, HandlerHealth.SUCCEEDING, 0, 0, 0, 0, 0, 1);
+        topic, group, id, "w", stamp, true, HandlerHealth.SUCCEEDING, 0, 0, 0, 0, 0, 1);
   }
 }
