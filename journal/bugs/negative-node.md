@@ -1,6 +1,6 @@
 # negative-node
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ Trigger: a hello with node -1. The connection then speaks the nodes' protocol, a
 
 ## Fix
 
-None yet.
+`Identities.isNode` is the one rule. A hello, and a node that checks its own certificate, now ask it whether the name is a node's, and that node's.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

@@ -67,7 +67,7 @@ final class CheckedPass implements Pass {
   @Override
   public Optional<Problem> greet(Request.Hello hello, Optional<String> name) {
     if (hello.node() != Ids.NO_NODE) {
-      return name.equals(Optional.of(Identities.ofNode(hello.node())))
+      return name.filter(it -> Identities.isNode(it, hello.node())).isPresent()
           ? ALLOWED
           : audit(deny("only the certificate of node " + hello.node() + " may speak for it"));
     }

@@ -25,6 +25,11 @@ public final class Identities {
     return NODE_NAME.matcher(name).matches();
   }
 
+  /** Whether the name is a node's, and that node's. */
+  public static boolean isNode(String name, int node) {
+    return isNode(name) && name.equals(ofNode(node));
+  }
+
   /** The producer's or worker's ID that belongs to whoever knows the secret. */
   public static long idOf(String secret) {
     MessageDigest sha256 = sha256();

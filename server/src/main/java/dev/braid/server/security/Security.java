@@ -62,7 +62,7 @@ public final class Security implements AutoCloseable {
 
   private static void requireOwn(X509Certificate certificate, int node) {
     String name = Tls.nameIn(certificate).orElse("nobody");
-    if (!name.equals(Identities.ofNode(node))) {
+    if (!Identities.isNode(name, node)) {
       throw new IllegalArgumentException(
           "the certificate's common name is " + name + ", and must be " + Identities.ofNode(node));
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.access.Rules;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.LaneInfo;
@@ -20,21 +19,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A client certificate with the name {@code braid-node--1} is taken for a node's. {@code braid
- * credentials --client} issues that name, and the rules accept it, as an ordinary client's.
- *
- * <p>Trigger: a hello with node -1. The connection then speaks the nodes' protocol, and with one
- * {@code Tunnelled} becomes a client whose requests nobody checks.
- *
- * <p>Cause: {@code CheckedPass.greet} compares the name with {@code
- * Identities.ofNode(hello.node())} for any node but 0, while {@code Identities.isNode}, which
- * everything else uses, knows only positive numbers.
+ * A client certificate with the name {@code braid-node--1} is not node -1's. If it were, one {@code
+ * Tunnelled} would make it a client whose requests nobody checks.
  */
 class NegativeNodeTest {
   /** The first is the control. */
   @ParameterizedTest
   @ValueSource(strings = {"braid-node-x", "braid-node--1"})
-  @KnownBug(value = "negative-node", cases = "braid-node--1")
   void aClientWithNoRuleReadsNothing(String name) {
     assertThat(name).matches(Rules.PRINCIPAL);
     assertThat(Identities.isNode(name)).isFalse();
