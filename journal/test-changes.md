@@ -39,6 +39,8 @@ This page once called these three mended. A later reader found each still weaker
 
 | Commit | Change | Why |
 | --- | --- | --- |
+| `overtaken-commands` | `PastBug.COMMAND_RUN_TWICE` removes `ControllerLeader.outOfTurn`, and not `CommandOrder.admit` | That no longer returns a boolean. The same guard is removed. Not yet checked by someone else |
+| `revoked-progress` | `RevokedProgressTest` takes its slice in a method of its own | Two new cases share it. The steps and assertions are the same. Not yet checked by someone else |
 | 8cd4fee | Node logs are searched for ` ERROR `, not `[ERROR]`; the timeout moved to a file | The old pattern never matched. It is still 6 minutes |
 | 016b108 | A simulated send fails with the one ahead of it, on its way to the loop | It copies the threaded producer, which `BufferedProducerTest` holds to that |
 | d9ae3b6 | A rolled-back follower is 1,000 entries behind, not 50 | With 50, the test passed without its guard |

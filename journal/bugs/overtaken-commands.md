@@ -1,6 +1,6 @@
 # overtaken-commands
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -16,12 +16,14 @@ Trigger: it repeats `EnsureGroup`, each time with a fresh ticket, within its all
 
 ## Fix
 
-None yet.
+`CommandOrder` keeps each subject's turn by its name, so nothing about one topic overtakes a command about another. When a command is overtaken, those that only create, which are all that a consumer may send, wait until its new ticket arrives, for 2 s at most. So a consumer costs an administrator one round trip.
+
+We did not simply ignore commands that change nothing. A delete that had timed out could then run after "the group exists" had been answered, which promise 4 forbids.
 
 ## Cost
 
-None yet.
+Availability: if an overtaken administrator goes away, that topic's new groups wait for 2 s. Two administrators of one topic can still overtake each other.
 
 ## Test
 
-`OvertakenCommandsTest`.
+`OvertakenCommandsTest`; `CommandOrderTest` for subjects that have been forgotten.

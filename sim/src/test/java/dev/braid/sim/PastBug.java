@@ -63,7 +63,7 @@ enum PastBug {
       any(),
       it ->
           it.replace("broker.controller.Receipts", "answerTo", PastBug::empty)
-              .replace("broker.controller.CommandOrder", "admit", YES)),
+              .replace("broker.controller.ControllerLeader", "outOfTurn", PastBug::empty)),
   FOLLOWERS_IGNORE_THE_RESERVE(
       "RESERVE",
       any(),

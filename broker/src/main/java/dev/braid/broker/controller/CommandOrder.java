@@ -1,7 +1,10 @@
 package dev.braid.broker.controller;
 
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Ticket;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
  * Keeps a command that timed out from undoing a later one, as a delete would if it arrived after
@@ -9,23 +12,65 @@ import dev.braid.protocol.wire.Ticket;
  * tickets. One that has been overtaken needs a new ticket, which only a client that is still
  * waiting will use.
  *
+ * <p>A ticket is a round trip old when it arrives, so a stream of commands would overtake each new
+ * one too. Those that only create, which any consumer may send, therefore wait for it.
+ *
  * <p>Tickets are good only in the term that issued them, so none of this is replicated.
  */
 final class CommandOrder {
-  /** Subjects that share a slot only cause a needless retry. */
-  private static final int SLOTS = 1_024;
+  /** A client gives up an attempt after this long. */
+  private static final long PATIENCE_NANOS = 2 * Clock.SECOND;
 
-  private final long[] lastExecuted = new long[SLOTS];
+  /** Longer than any name that can exist. */
+  private static final int SUBJECT_CHARS = 256;
+
+  enum Verdict {
+    EXECUTE,
+    OVERTAKEN,
+    /** An overtaken command about its subject is to go first. */
+    WAIT
+  }
+
+  private static final class Turn {
+    long lastExecuted;
+    long keptUntil = Long.MIN_VALUE;
+  }
+
+  /** By subject, the least recently used first. As many are kept as receipts are. */
+  private final SequencedMap<String, Turn> turns = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The highest ticket of any subject that is no longer kept. */
+  private long forgotten;
 
   /** Says whether the command may be executed now, and if so takes it that it is. */
-  boolean admit(Operation operation, Ticket ticket, int term) {
-    int slot = Math.floorMod(subjectOf(operation).hashCode(), SLOTS);
-    if (ticket.term() != term
-        || (ticket.number() < lastExecuted[slot] && !onlyCreates(operation))) {
-      return false;
+  Verdict admit(Operation operation, Ticket ticket, int term, long now) {
+    if (ticket.term() != term) {
+      return Verdict.OVERTAKEN;
     }
-    lastExecuted[slot] = Math.max(lastExecuted[slot], ticket.number());
-    return true;
+    Turn turn = turnOf(subjectOf(operation));
+    if (onlyCreates(operation) && now < turn.keptUntil) {
+      return Verdict.WAIT;
+    } else if (!onlyCreates(operation) && ticket.number() < turn.lastExecuted) {
+      turn.keptUntil = now + PATIENCE_NANOS;
+      return Verdict.OVERTAKEN;
+    }
+    turn.keptUntil = Long.MIN_VALUE;
+    turn.lastExecuted = Math.max(turn.lastExecuted, ticket.number());
+    return Verdict.EXECUTE;
+  }
+
+  private Turn turnOf(String subject) {
+    String key = subject.substring(0, Math.min(subject.length(), SUBJECT_CHARS));
+    Turn turn = turns.get(key);
+    if (turn == null) {
+      if (turns.size() == Receipts.MAX_RECEIPTS) {
+        forgotten = Math.max(forgotten, turns.pollFirstEntry().getValue().lastExecuted);
+      }
+      turn = new Turn();
+      turn.lastExecuted = forgotten;
+      turns.put(key, turn);
+    }
+    return turn;
   }
 
   /** These destroy nothing, and many workers may send one at once. */
@@ -35,14 +80,14 @@ final class CommandOrder {
 
   private static String subjectOf(Operation operation) {
     return switch (operation) {
-      case Operation.CreateTopic it -> it.topic();
-      case Operation.AlterTopic it -> it.topic();
-      case Operation.DeleteTopic it -> it.topic();
-      case Operation.EnsureGroup it -> it.topic();
-      case Operation.SeekGroup it -> it.topic();
-      case Operation.DeleteGroup it -> it.topic();
-      case Operation.LimitGroup it -> it.topic();
-      case Operation.SetDeadLetters it -> it.topic();
+      case Operation.CreateTopic it -> "topic " + it.topic();
+      case Operation.AlterTopic it -> "topic " + it.topic();
+      case Operation.DeleteTopic it -> "topic " + it.topic();
+      case Operation.EnsureGroup it -> "topic " + it.topic();
+      case Operation.SeekGroup it -> "topic " + it.topic();
+      case Operation.DeleteGroup it -> "topic " + it.topic();
+      case Operation.LimitGroup it -> "topic " + it.topic();
+      case Operation.SetDeadLetters it -> "topic " + it.topic();
       case Operation.DrainNode it -> "node " + it.node();
       default -> "";
     };

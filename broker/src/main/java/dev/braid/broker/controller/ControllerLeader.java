@@ -156,12 +156,9 @@ final class ControllerLeader {
   private Decisions.Decision decideOnce(Asked asked, List<Receipts.Receipt> outcomes) {
     Optional<Result> earlier =
         asked.ticket.flatMap(it -> receipts.answerTo(it, directory.clusterId(), replica.term()));
-    if (earlier.isPresent()) {
-      return new Decisions.Decision(List.of(), earlier.get());
-    } else if (asked.ticket.isPresent()
-        && !order.admit(asked.operation, asked.ticket.get(), replica.term())) {
-      node.marks().hit("controller.command_overtaken");
-      return new Decisions.Decision(List.of(), issueTicket());
+    Optional<Result> instead = earlier.or(() -> asked.ticket.flatMap(it -> outOfTurn(asked, it)));
+    if (instead.isPresent()) {
+      return new Decisions.Decision(List.of(), instead.get());
     }
     var decision = new Decisions(directory, node.clock().millis()).decide(asked.operation);
     asked
@@ -170,6 +167,21 @@ final class ControllerLeader {
         .filter(Receipts.Receipt::isFinal)
         .ifPresent(outcomes::add);
     return decision;
+  }
+
+  /** The answer to a command whose turn it is not. */
+  private Optional<Result> outOfTurn(Asked asked, Ticket ticket) {
+    return switch (order.admit(asked.operation, ticket, replica.term(), node.nanos())) {
+      case EXECUTE -> Optional.empty();
+      case OVERTAKEN -> {
+        node.marks().hit("controller.command_overtaken");
+        yield Optional.of(issueTicket());
+      }
+      case WAIT ->
+          Optional.of(
+              Result.Failed.of(
+                  Problem.Code.UNAVAILABLE, "an earlier command about this topic goes first"));
+    };
   }
 
   private void answer(Asked asked, Result result) {

@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.TopicSettings;
@@ -19,17 +18,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * A principal that may only consume its own topics keeps an administrator's commands from ever
- * running: those about its own topic, about any other tenant's topic, and about a node.
- *
- * <p>Trigger: it repeats {@code EnsureGroup}, each time with a fresh ticket, within its allowance
- * of calls. To aim at another subject it picks a name under its own prefix that falls in the same
- * one of {@code CommandOrder}'s 1,024 slots. No such topic need exist.
- *
- * <p>Cause: {@code CommandOrder.admit} raises {@code lastExecuted[slot]} for every ticketed
- * command, before it is decided: also for one that changes nothing, or is refused. An
- * administrator's ticket is a round trip old when it arrives, so it has always been overtaken, and
- * {@code ControllerLeader.decideOnce} only issues it another. Here the administrator is 5 ms away.
+ * A principal that may only consume its own topics cannot keep an administrator's commands from
+ * running, by repeating {@code EnsureGroup} with fresh tickets. To aim at another subject it picks
+ * a name whose hash has the same low bits. The administrator is 5 ms away, so each of its tickets
+ * is older than some of the consumer's when it arrives.
  */
 class OvertakenCommandsTest {
   private static final int SLOTS = 1_024;
@@ -53,19 +45,16 @@ class OvertakenCommandsTest {
   }
 
   @Test
-  @KnownBug("overtaken-commands")
   void aConsumerCannotKeepItsGroupFromBeingDeleted() {
     assertIsExecutedBeside("clicks", new Operation.DeleteGroup("clicks", "g"));
   }
 
   @Test
-  @KnownBug("overtaken-commands")
   void aConsumerCannotKeepAnotherTenantsGroupFromBeingSought() {
     assertIsExecutedBeside(inSlotOf("payments"), new Operation.SeekGroup("payments", "ledger", 0));
   }
 
   @Test
-  @KnownBug("overtaken-commands")
   void aConsumerCannotKeepANodeFromBeingDrained() {
     assertIsExecutedBeside(inSlotOf("node 4"), new Operation.DrainNode(4, true));
   }
