@@ -14,7 +14,7 @@ Reports needed `observe *`, and `Admin.inspect` dropped a denial as it drops sil
 
 ## Fix
 
-Whoever administers a topic gets the nodes' reports, cut down to that topic. A denial is an error, which health shows. A count that lacks some lane's report says "or more", and "is not stuck" says when it cannot be sure.
+Whoever administers a topic gets the nodes' reports, cut down to that topic. A denial is an error, which health shows. A count that lacks some lane's report says "or more".
 
 ## Cost
 

@@ -204,13 +204,13 @@ final class GroupCommand {
       Function<GroupLag, Stream<T>> rows) {
     Snapshot now = cluster.snapshot();
     GroupInfo group = now.group(topic, name);
-    String doubt =
+    String absence =
         now.lacksReportsOf(now.topic(topic))
-            ? ", as far as is known: not all of its lanes were reported"
-            : "";
+            ? "nothing was done: not all of topic " + topic + "'s lanes were reported, so try again"
+            : "group " + name + " " + otherwise;
     return rows.apply(GroupLag.of(now, now.topic(topic), group))
         .map(row -> new Found<>(group.id(), row))
         .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("group " + name + " " + otherwise + doubt));
+        .orElseThrow(() -> new IllegalArgumentException(absence));
   }
 }
