@@ -3,6 +3,7 @@ package dev.braid.examples;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.braid.client.Braid;
@@ -12,8 +13,8 @@ import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
@@ -30,8 +31,11 @@ public final class Ledger implements Handler {
   private final Set<String> booked = new HashSet<>();
   private long end;
 
-  private Ledger(FileChannel book, byte[] entries) throws IOException {
+  private Ledger(FileChannel book) throws IOException {
     this.book = book;
+    book.lock(); // Waits for a ledger that is being replaced. Two would erase each other's entries.
+    // Through the same channel, since closing any other would end the lock.
+    byte[] entries = Channels.newInputStream(book).readAllBytes();
     int whole = entries.length;
     while (whole > 0 && entries[whole - 1] != '\n') {
       whole--; // A crash tore the last entry, which will therefore be delivered again.
@@ -47,10 +51,9 @@ public final class Ledger implements Handler {
       System.exit(2);
     }
     Path file = Path.of(arguments[1]);
-    try (FileChannel book = FileChannel.open(file, CREATE, WRITE, DSYNC);
+    try (FileChannel book = FileChannel.open(file, CREATE, READ, WRITE, DSYNC);
         Braid braid = Braid.connect(arguments[0]);
-        Worker worker =
-            braid.worker("payments", "ledger", new Ledger(book, Files.readAllBytes(file)))) {
+        Worker worker = braid.worker("payments", "ledger", new Ledger(book))) {
       worker.ready().join();
       worker.stopped().join();
     }
