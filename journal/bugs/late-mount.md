@@ -1,6 +1,6 @@
 # late-mount
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -14,12 +14,12 @@ A node finds each file by its path (FileDisk.root, FolderWriter, FolderReader), 
 
 ## Fix
 
-None yet.
+A node holds its data folder open, and finds every file from that descriptor (`DataFolder`), so no write can reach a folder that later takes its name. Four times a second it checks that the name still leads to the lock that it holds, and stops if not.
 
 ## Cost
 
-None yet.
+A node stops if its folder is moved, emptied, unmounted or mounted over. Without Linux's `/proc`, files are found by name as before, and only the check protects them. A warning about a shortage names its file under `/proc/self/fd`.
 
 ## Test
 
-`LateMountIT`.
+`FileDiskTest.aFolderThatTakesItsNameIsLeftAloneAndStopsTheNode`, `LateMountIT`.

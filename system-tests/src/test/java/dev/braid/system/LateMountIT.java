@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
@@ -15,9 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LateMountIT {
   @ParameterizedTest
   @ValueSource(strings = {"control", "runbook", "behind"})
-  @KnownBug(
-      value = "late-mount",
-      cases = {"runbook", "behind"})
   void nothingIsLost(String which, @TempDir Path folder) throws Exception {
     Script.passes("late-mount", which, folder);
   }

@@ -1,14 +1,10 @@
 package dev.braid.server.disk;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Folder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,7 +36,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   final LongAdder writtenBytes = new LongAdder();
   private final Path root;
-  private final FileChannel lock;
+  private final DataFolder data;
   private final Executor loop;
   private final Consumer<Throwable> onFailure;
   private final Map<String, FolderLife> lives = new ConcurrentHashMap<>();
@@ -60,13 +56,13 @@ public final class FileDisk implements Disk, AutoCloseable {
   private volatile boolean closed;
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private FileDisk(Path root, FileChannel lock, Executor loop, Consumer<Throwable> onFailure) {
-    this.root = root;
-    this.lock = lock;
+  private FileDisk(DataFolder data, Executor loop, Consumer<Throwable> onFailure) {
+    this.data = data;
+    this.root = data.path;
     this.loop = loop;
     this.onFailure = onFailure;
-    measure();
-    gauge.scheduleWithFixedDelay(this::measure, 0, FREE_SPACE_MILLIS, TimeUnit.MILLISECONDS);
+    freeBytes = root.toFile().getUsableSpace();
+    gauge.scheduleWithFixedDelay(this::watch, 0, FREE_SPACE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -76,24 +72,10 @@ public final class FileDisk implements Disk, AutoCloseable {
    */
   public static FileDisk open(Path folder, Executor loop, Consumer<Throwable> onFailure)
       throws IOException {
-    Path root = folder.toAbsolutePath().normalize();
-    Folders.createDurably(root);
-    FileChannel lock = FileChannel.open(root.resolve(".lock"), CREATE, WRITE);
-    if (!tryLock(lock)) {
-      lock.close();
-      throw new IOException("another node is using " + root);
-    }
-    FolderLife.finishRemovals(root);
-    Folders.sync(root); // A killed process may have left a folder that is only in the cache.
-    return new FileDisk(root, lock, loop, onFailure);
-  }
-
-  private static boolean tryLock(FileChannel lock) throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException inThisProcess) {
-      return false;
-    }
+    DataFolder data = DataFolder.lock(folder);
+    FolderLife.finishRemovals(data.path);
+    Folders.sync(data.path); // A killed process may have left a folder that is only in the cache.
+    return new FileDisk(data, loop, onFailure);
   }
 
   /** The folders that a node has made in this data folder, which need not exist. */
@@ -139,16 +121,19 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** Finishes what is queued, calls nobody back, and unlocks the folder. */
   @Override
   public void close() throws IOException {
+    if (closed) {
+      return;
+    }
     closed = true;
     gauge.shutdown();
     readers.shutdown();
     List<FolderQueue> ending = List.copyOf(queues);
     ending.forEach(queue -> queue.close(false));
     if (!ending.stream().allMatch(FolderQueue::awaitEnd)) {
-      throw new IOException("writes to " + root + " are stuck, so it stays locked");
+      throw new IOException("writes to " + data.name + " are stuck, so it stays locked");
     }
     openFiles.forget(root);
-    lock.close();
+    data.close();
   }
 
   boolean isClosed() {
@@ -175,7 +160,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   void fail(Throwable failure) {
-    onFailure.accept(failure);
+    onFailure.accept(failure instanceof IOException e ? data.named(e) : failure);
   }
 
   void ended(FolderQueue queue) {
@@ -183,7 +168,15 @@ public final class FileDisk implements Disk, AutoCloseable {
     lives.values().removeIf(FolderLife::isGone);
   }
 
-  private void measure() {
+  private void watch() {
     freeBytes = root.toFile().getUsableSpace();
+    if (!data.hasItsName() && !closed) {
+      gauge.shutdown();
+      fail(
+          new IOException(
+              data.name
+                  + " is no longer the folder that this node started on, and was left untouched."
+                  + " Start the node again to use it"));
+    }
   }
 }

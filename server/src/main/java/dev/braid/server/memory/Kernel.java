@@ -15,9 +15,10 @@ import java.lang.reflect.Method;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** Advice to Linux for which Java has no call. Elsewhere, or if it is refused, nothing happens. */
+/** Calls to Linux that Java lacks. Elsewhere, or if it is refused, nothing happens. */
 public final class Kernel {
   private static final int READ_ONLY = 0;
+  private static final int CLOSE_ON_EXEC = 0x80000;
   private static final int FADVISE_RANDOM = 1;
   private static final int FADVISE_DONT_NEED = 4;
   private static final int MADVISE_POPULATE_WRITE = 23;
@@ -55,6 +56,17 @@ public final class Kernel {
     } catch (ReflectiveOperationException anotherJdk) {
       // Then the kernel does as it likes.
     }
+  }
+
+  /** Opens a folder, and returns its descriptor; or -1. */
+  public static int hold(Path folder) {
+    try (Arena arena = Arena.ofConfined()) {
+      return call(OPEN, arena.allocateFrom(folder.toString()), READ_ONLY | CLOSE_ON_EXEC);
+    }
+  }
+
+  public static void release(int descriptor) {
+    call(CLOSE, descriptor);
   }
 
   /** Each call is linked when it is first made, which would otherwise be in a sale. */

@@ -48,6 +48,28 @@ class FileDiskTest {
     assertThat(failures).isEmpty();
   }
 
+  /** A mount does the same to the name, and needs root. */
+  @Test
+  void aFolderThatTakesItsNameIsLeftAloneAndStopsTheNode(@TempDir Path parent) throws Exception {
+    Path data = parent.resolve("data");
+    try (FileDisk first = FileDisk.open(data, Runnable::run, failures::add)) {
+      Folder log = first.open("log");
+      sync(log);
+      Files.move(data, parent.resolve("hidden"));
+      Files.writeString(Files.createDirectories(data.resolve("log")).resolve("a"), "payments");
+      Files.createFile(data.resolve(".lock"));
+
+      log.truncate("a", 0);
+      log.write("loss", 0, new byte[1]);
+      log.delete("a");
+      sync(log);
+
+      assertThat(data.resolve("log/a")).hasContent("payments");
+      assertThat(data.resolve("log/loss")).doesNotExist();
+      assertThat(failures.take()).hasMessageContaining(data + " is no longer the folder");
+    }
+  }
+
   /** After a failed fsync, the page cache may hold what the device does not. */
   @Test
   void aSettledFileIsReadFromTheDevice() throws IOException {

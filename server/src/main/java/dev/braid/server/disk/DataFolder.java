@@ -1,0 +1,96 @@
+package dev.braid.server.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.braid.server.memory.Kernel;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+
+/**
+ * A node's data folder, locked against every other node. Its name may come to mean another folder,
+ * as when a volume is mounted there, so it is held open and its files are found from that.
+ */
+final class DataFolder implements AutoCloseable {
+  private static final String LOCK = ".lock";
+
+  /** As the operator gave it. */
+  final Path name;
+
+  /** On Linux, this leads to the folder that was locked, whatever becomes of its name. */
+  final Path path;
+
+  private final int descriptor;
+  private FileChannel lock;
+  private Object identity;
+
+  private DataFolder(Path name) {
+    this.name = name;
+    this.descriptor = Kernel.hold(name);
+    Path held = Path.of("/proc/self/fd/" + descriptor);
+    this.path = Files.isDirectory(held) ? held : name;
+  }
+
+  /** Creates it if need be. */
+  static DataFolder lock(Path folder) throws IOException {
+    Path name = folder.toAbsolutePath().normalize();
+    Folders.createDurably(name);
+    DataFolder data = new DataFolder(name);
+    try {
+      data.takeLock();
+      return data;
+    } catch (IOException e) {
+      data.close();
+      throw data.named(e);
+    }
+  }
+
+  private void takeLock() throws IOException {
+    lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
+    if (!tryLock()) {
+      throw new IOException("another node is using " + name);
+    }
+    identity = identityOf(path);
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException inThisProcess) {
+      return false;
+    }
+  }
+
+  private static Object identityOf(Path folder) throws IOException {
+    return Files.readAttributes(folder.resolve(LOCK), BasicFileAttributes.class).fileKey();
+  }
+
+  /** False once it has been moved, emptied, unmounted or mounted over. */
+  boolean hasItsName() {
+    try {
+      return Objects.equals(identity, identityOf(name));
+    } catch (IOException gone) {
+      return false;
+    }
+  }
+
+  /** The same failure, in terms of the name that the operator knows. */
+  IOException named(IOException failure) {
+    return !path.equals(name) && failure.toString().contains(path + "/")
+        ? new IOException(failure.toString().replace(path + "/", name + "/"), failure)
+        : failure;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lock != null) {
+      lock.close();
+    }
+    Kernel.release(descriptor);
+  }
+}
