@@ -1,6 +1,6 @@
 # oversized-entry
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -16,12 +16,14 @@ Trigger: the group has a dead-letter topic, and is behind on the parents of a wi
 
 ## Fix
 
-None yet.
+- Recovery cuts no entry for its size, so a folder that holds an oversized one opens. It checks such an entry in pieces first, since a damaged length looks the same.
+- A lane inherits at most 12 MiB of parked sub-keys (`ParentGate`).
+- Every path that builds an entry keeps to 16 MiB: `Batch` leaves out a command that does not fit, as if it were out of date, and the controller takes at most 8 MiB of news at once. `Entry.create` checks the limit before anything is written.
 
 ## Cost
 
-None yet.
+A group that parks more than that in the parents of one merge stops at their child, with an error in the leader's log, until it is sought. Before, it stopped or cut the whole log. No format changes.
 
 ## Test
 
-`OversizedEntryIT`, `OversizedEntryTest`.
+`OversizedEntryTest`, `OversizedEntryIT`, `StoreTest.anEntryOverTheLimitIsRecovered`, `BatchTest`. The controller's limit has no test.

@@ -12,9 +12,11 @@ import dev.braid.log.disk.Files;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Recovery;
+import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.world.SimDisk;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +84,25 @@ class StoreTest {
 
     Recovery recovery = node.read(files -> new Recovery(LOG, 1, inReadsOf(300_000, files)));
     assertThat(recovery.isDamaged()).isTrue();
+  }
+
+  /** An earlier version could commit one. */
+  @Test
+  void anEntryOverTheLimitIsRecovered() {
+    Cluster cluster = new Cluster(1, 1, ROOMY);
+    Node node = cluster.node(1);
+    cluster.write(2);
+    node.machine.kill();
+    byte[] segment = contents(node, FIRST);
+    int at = segment.length - Node.FRAME_BYTES;
+    byte[] large = Arrays.copyOfRange(segment, at, at + 2 * Entry.MAX_BODY_BYTES);
+    ByteBuffer.wrap(large).putInt(4, large.length);
+    node.tamper(folder -> folder.write(FIRST, at, Checksum.stamp(large)));
+
+    assertThat(recover(node).isTorn()).isFalse();
+    flip(node, FIRST, at + large.length - 1);
+    assertThat(node.read(files -> new Recovery(LOG, 1, inReadsOf(300_000, files))).isTorn())
+        .isTrue();
   }
 
   /** Linux marks pages clean when their write-back fails, so a restart can still read them. */

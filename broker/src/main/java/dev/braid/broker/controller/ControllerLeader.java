@@ -5,6 +5,8 @@ import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.replica.Replica;
+import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
@@ -30,6 +32,11 @@ final class ControllerLeader {
   private static final long HOLD_NANOS = Clock.SECOND;
   private static final long REVIEW_NANOS = 200 * Clock.MILLISECOND;
   private static final long PUSH_NANOS = 10 * Clock.MILLISECOND;
+  private static final Codec<Change> CHANGE = Codec.of(Change.class);
+
+  /** The other half is for one decision, which the limits on lanes and names keep far smaller. */
+  private static final int NEWS_BYTES = Entry.MAX_BODY_BYTES / 2;
+
   private static final int MAX_REQUESTS = 4_096;
 
   private record Asked(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {}
@@ -145,11 +152,25 @@ final class ControllerLeader {
       confirmationsDue = false;
       changes.addAll(adoptions.confirmations());
     }
-    news.stream().filter(directory::isNews).forEach(changes::add);
-    news.clear();
+    takeNews(changes);
     if (!changes.isEmpty() || !answers.isEmpty()) {
       replica.propose(Controller.encode(changes, outcomes));
     }
+  }
+
+  /** Whatever does not fit in this entry comes again, with its log's next heartbeat. */
+  private void takeNews(List<Change> changes) {
+    long bytes = 0;
+    for (Change change : news) {
+      if (directory.isNews(change)) {
+        int size = CHANGE.encode(change).length;
+        if (bytes + size <= NEWS_BYTES) {
+          bytes += size;
+          changes.add(change);
+        }
+      }
+    }
+    news.clear();
   }
 
   /** A refusal is recorded too, or a late duplicate could succeed. Only a retryable one is not. */

@@ -52,6 +52,7 @@ final class Feed {
   final List<ParkedSubKey> parkedInParents = new ArrayList<>();
 
   long askParentsAt;
+  long inheritedBytes;
   long reslicedAt;
 
   private final Term term;

@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Parents first. A lane's feed waits until its group has finished each parent; and a parent is not
@@ -21,6 +23,7 @@ import java.util.Map;
  * repeated only in case it was lost, or a leader changed; so neither log need remember it.
  */
 final class ParentGate {
+  private static final Logger LOG = LoggerFactory.getLogger(ParentGate.class);
   private static final long ASK_NANOS = 100 * Clock.MILLISECOND;
   private static final long ASK_FOR_STOPPED_GROUP_NANOS = Clock.SECOND;
 
@@ -104,11 +107,18 @@ final class ParentGate {
    * record it; unless sub-keys are parked, which workers must be told with their grants.
    */
   void onFinished(Feed child, PeerMessage.Finished finished) {
-    if (!child.waitingFor.remove(finished.parent())) {
+    if (!child.waitingFor.contains(finished.parent())) {
       return;
     }
-    child.parkedInParents.addAll(
-        new Parking(finished.parked(), false).within(child.lane.info().range()));
+    List<ParkedSubKey> parked =
+        new Parking(finished.parked(), false).within(child.lane.info().range());
+    child.inheritedBytes += Parking.bytesOf(parked);
+    if (child.inheritedBytes > Parking.MAX_INHERITED_BYTES) {
+      refuseToInherit(child);
+      return;
+    }
+    child.waitingFor.remove(finished.parent());
+    child.parkedInParents.addAll(parked);
     if (child.waitingFor.isEmpty()) {
       term.mark("group.released");
       term.proposals()
@@ -117,6 +127,18 @@ final class ParentGate {
                   finished.child(), finished.group(), List.copyOf(child.parkedInParents)));
       child.pump();
       answer(finished.child());
+    }
+  }
+
+  /** To forget a parked sub-key would leave a gap in it, so the group waits until it is sought. */
+  private void refuseToInherit(Feed child) {
+    if (child.askParentsAt != Long.MAX_VALUE) {
+      child.askParentsAt = Long.MAX_VALUE;
+      term.mark("group.parked_too_much");
+      LOG.error(
+          "group {} has parked more in the parents of lane {} than that can inherit; seek it",
+          child.group.name(),
+          child.lane.id());
     }
   }
 

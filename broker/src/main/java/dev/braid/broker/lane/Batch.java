@@ -17,6 +17,9 @@ import dev.braid.protocol.wire.Request;
 public final class Batch {
   private static final int APPEND = 0;
 
+  /** No lane has this ID. Its result is 0, as is that of any command that is out of date. */
+  private static final Command NOTHING = new Command.Retire(0);
+
   interface Visitor {
     /** Comes first. */
     void onClock(LogClock clock);
@@ -50,8 +53,15 @@ public final class Batch {
     out.varint(append.stampMillis() - baseMillis).bytes(append.record());
   }
 
-  public void add(Command command) {
-    Command.CODEC.write(out, command);
+  /** Returns false, and adds a command that does nothing, if the entry cannot hold this one. */
+  public boolean add(Command command) {
+    byte[] bytes = Command.CODEC.encode(command);
+    if (out.size() + bytes.length > Entry.MAX_BODY_BYTES) {
+      Command.CODEC.write(out, NOTHING);
+      return false;
+    }
+    out.raw(bytes, 0, bytes.length);
+    return true;
   }
 
   public int size() {

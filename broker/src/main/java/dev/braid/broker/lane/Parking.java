@@ -1,5 +1,6 @@
 package dev.braid.broker.lane;
 
+import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.ParkedSubKey.State;
@@ -31,6 +32,14 @@ import java.util.function.UnaryOperator;
 public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
   /** A lane that has this many parks no more, and lanes do not merge by themselves into more. */
   public static final int MAX_SUB_KEYS = 100;
+
+  /**
+   * The most that a lane inherits, since that goes whole into one entry. It holds 100 sub-keys of
+   * 490 bytes, errors included, from each parent of the widest merge.
+   */
+  public static final int MAX_INHERITED_BYTES = 12 << 20;
+
+  private static final Codec<ParkedSubKey> SUB_KEY = Codec.of(ParkedSubKey.class);
 
   static final Parking NONE = new Parking(List.of(), false);
 
@@ -66,6 +75,10 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
   static Parking inheriting(List<ParkedSubKey> ofParents, long offset) {
     return new Parking(
         ofParents.stream().map(it -> it.storedTo(offset, it.letters())).toList(), false);
+  }
+
+  public static long bytesOf(List<ParkedSubKey> subKeys) {
+    return subKeys.stream().mapToLong(it -> SUB_KEY.encode(it).length).sum();
   }
 
   public boolean isEmpty() {

@@ -12,12 +12,15 @@ import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gathers appends and commands into entries, so that one round trip and one sync serve many
  * producers. Entries are paced, since CPU follows syncs and wake-ups far more than messages.
  */
 public final class Proposals implements Lanes.Outcomes {
+  private static final Logger LOG = LoggerFactory.getLogger(Proposals.class);
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 16;
 
@@ -140,7 +143,7 @@ public final class Proposals implements Lanes.Outcomes {
         batch.add(pending.append());
         queuedBytes -= bytesOf(pending);
       } else {
-        batch.add(((PendingCommand) proposed.getLast()).command());
+        add(batch, ((PendingCommand) proposed.getLast()).command());
       }
     }
     wanted = isAnyQueued();
@@ -149,6 +152,13 @@ public final class Proposals implements Lanes.Outcomes {
     paceNanos =
         node.tuning().commitPaceNanos() * Math.clamp(proposed.size(), 1, BUSY_ITEMS) / BUSY_ITEMS;
     replica.propose(batch.finish());
+  }
+
+  private void add(Batch batch, Command command) {
+    if (!batch.add(command)) {
+      node.marks().hit("log.command_too_large");
+      LOG.error("left out a {} too large for an entry", command.getClass().getSimpleName());
+    }
   }
 
   /** At the back, since a lane's earlier appends may be in the queue. */

@@ -1,5 +1,7 @@
 package dev.braid.log.store;
 
+import static dev.braid.protocol.Invariant.check;
+
 import dev.braid.log.Members;
 import dev.braid.log.Point;
 import dev.braid.log.Segment;
@@ -22,7 +24,11 @@ import java.util.Optional;
 public final class Entry {
   private static final int SLOTS_AT = 38;
   public static final int HEADER_BYTES = SLOTS_AT + Commit.SLOTS_BYTES;
+
+  /** No larger entry is written: with those beside it, it must fit in a frame to a follower. */
   static final int MAX_BYTES = 16 << 20;
+
+  public static final int MAX_BODY_BYTES = MAX_BYTES - HEADER_BYTES;
 
   public enum Kind {
     /** Its body is the state machine's. */
@@ -84,6 +90,7 @@ public final class Entry {
       Kind kind,
       boolean closes,
       byte[] body) {
+    check(body.length <= MAX_BODY_BYTES, "an entry can be replicated", body.length, MAX_BODY_BYTES);
     ByteWriter out = new ByteWriter(HEADER_BYTES + body.length);
     out.int32(0)
         .int32(HEADER_BYTES + body.length)

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * What a replica finds on its disk: a checkpoint, and the unbroken run of entries after it.
@@ -120,7 +121,9 @@ public final class Recovery {
     byte[] head = new byte[8];
     int length =
         from + 8 <= size && read(files, file, from, head) ? ByteBuffer.wrap(head).getInt(4) : 0;
-    if (length < Entry.HEADER_BYTES || length > Math.min(Entry.MAX_BYTES, size - from)) {
+    if (length < Entry.HEADER_BYTES
+        || length > size - from
+        || (length > Entry.MAX_BYTES && !isStamped(files, file, from, length))) {
       return Optional.empty();
     }
     byte[] frame = new byte[length];
@@ -131,6 +134,22 @@ public final class Recovery {
     } catch (MalformedException bad) {
       return Optional.empty();
     }
+  }
+
+  /**
+   * An earlier version could commit an entry of any size. A damaged length looks the same, and may
+   * be more than the heap, so this checks it a piece at a time.
+   */
+  private boolean isStamped(Files files, String file, long from, int length) {
+    byte[] stamp = new byte[Integer.BYTES];
+    boolean readable = read(files, file, from, stamp);
+    CRC32C sum = new CRC32C();
+    for (long done = stamp.length; readable && done < length; done += SEARCH_BYTES) {
+      byte[] piece = new byte[(int) Math.min(SEARCH_BYTES, length - done)];
+      readable = read(files, file, from + done, piece);
+      sum.update(piece);
+    }
+    return readable && ByteBuffer.wrap(stamp).getInt() == (int) sum.getValue();
   }
 
   /** Reads bytes that the file is known to have. */

@@ -1,6 +1,5 @@
 package dev.braid.server.disk;
 
-
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Folder;
 import java.io.IOException;

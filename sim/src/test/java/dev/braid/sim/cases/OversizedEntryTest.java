@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.HandlerHealth;
@@ -31,19 +30,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A principal that may only consume one topic makes a log commit an entry of 22 MB. When its
- * replicas restart together, each takes that entry for damage and cuts its log there. Every
- * tenant's acknowledged messages after it are gone from all three disks, and the log never reopens.
+ * A principal that may only consume one topic tries to make a log commit an entry of 22 MB or more,
+ * and then the replicas restart together. Another topic's messages must survive.
  *
- * <p>Trigger: the group has a dead-letter topic, and is behind on the parents of a wide merge. Its
- * worker reports false failures, and so parks 100 sub-keys of 7 KB in each parent. The child
- * inherits them all in one {@code Command.Release}.
- *
- * <p>Cause: {@code Recovery.frameAt} reads no entry over {@code Entry.MAX_BYTES} (16 MiB), but
- * nothing that writes or replicates an entry checks that limit, and {@code Recovery.tidy}
- * truncates. {@code ParentGate.onFinished} puts no bound on what a child inherits: {@code
- * MergeRows} counts only what was parked before the merge. {@code Failures.onFailure} limits keys
- * in characters, not in bytes.
+ * <p>The group has a dead-letter topic, and is behind on the parents of a wide merge. Its worker
+ * reports false failures, and so parks 100 sub-keys of 7 KB in each parent. The child would inherit
+ * them all in one {@code Command.Release}.
  */
 class OversizedEntryTest {
   private static final String SECRET = "secret";
@@ -64,14 +56,12 @@ class OversizedEntryTest {
   }
 
   @Test
-  @KnownBug("oversized-entry")
   void whatThirtyTwoParentsPassOnSurvivesARestart() {
     assertPaymentsSurviveARestart(32);
   }
 
   /** An entry of 35 MB is over {@code Limits.FRAME_BYTES} too, so it takes no restart. */
   @Test
-  @KnownBug("oversized-entry")
   void whatFiftyParentsPassOnStopsNoLog() {
     parkInParentsOfAMerge(50);
     pay();
