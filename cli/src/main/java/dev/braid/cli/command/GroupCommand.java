@@ -55,10 +55,13 @@ final class GroupCommand {
       @Option(names = "--to", required = true, paramLabel = "START", description = STARTS)
           String to,
       @Mixin ClusterOptions cluster) {
-    long startMillis = Units.parseStart(to, Instant.now());
+    Instant now = Instant.now();
+    long startMillis = Units.parseStart(to, now);
+    // A start in the future means the end.
+    String start = startMillis > now.toEpochMilli() ? "the end" : Units.start(startMillis);
     cluster.change(
         admin -> admin.seekGroup(topic, group, startMillis),
-        group + " now reads from " + Units.start(startMillis) + ".");
+        group + " now reads from " + start + ".");
   }
 
   @Command(

@@ -3,6 +3,9 @@ package dev.braid.cli.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.protocol.model.Delivery;
@@ -21,6 +24,8 @@ import java.util.Set;
  */
 final class JsonMessages {
   private static final String BASE64 = "base64";
+  private static final JsonPointer VALUE = JsonPointer.compile("/value");
+  private static final JsonPointer HEADERS = JsonPointer.compile("/headers");
   private static final Set<String> FIELDS =
       Set.of("key", "sub_key", "headers", "value", "id", "lane", "offset", "time");
 
@@ -39,7 +44,10 @@ final class JsonMessages {
     return Json.line(line).getBytes(UTF_8);
   }
 
-  /** The key and sub-key serve if the line has none. A value that is not bytes is sent as JSON. */
+  /**
+   * The key and sub-key serve if the line has none. A value that is not bytes is sent as it is
+   * written.
+   */
   static Message read(byte[] line, String key, String subKey) throws IOException {
     JsonNode fields;
     try {
@@ -55,12 +63,15 @@ final class JsonMessages {
     require(
         !fields.has("headers") || fields.get("headers").isObject(), "\"headers\" is not an object");
     Map<String, byte[]> headers = new LinkedHashMap<>();
-    fields.path("headers").forEachEntry((name, value) -> headers.put(name, bytes(value)));
+    for (var header : fields.path("headers").properties()) {
+      headers.put(
+          header.getKey(), bytes(line, header.getValue(), HEADERS.appendProperty(header.getKey())));
+    }
     return new Message(
         text(fields, "key", key),
         text(fields, "sub_key", subKey),
         headers,
-        bytes(fields.get("value")));
+        bytes(line, fields.get("value"), VALUE));
   }
 
   private static void putBytes(ObjectNode object, String name, byte[] bytes) {
@@ -72,11 +83,30 @@ final class JsonMessages {
     }
   }
 
-  private static byte[] bytes(JsonNode value) {
+  private static byte[] bytes(byte[] line, JsonNode value, JsonPointer at) throws IOException {
     if (value.size() == 1 && value.path(BASE64).isTextual()) {
       return Base64.getDecoder().decode(value.get(BASE64).textValue());
     }
-    return (value.isTextual() ? value.textValue() : Json.line(value)).getBytes(UTF_8);
+    String text = value.isTextual() ? value.textValue() : asWritten(new String(line, UTF_8), at);
+    require(UTF_8.newEncoder().canEncode(text), "it has half of a surrogate pair");
+    return text.getBytes(UTF_8);
+  }
+
+  /** Writing the parsed value again would turn 0.00000010 into 1.0E-7. */
+  private static String asWritten(String line, JsonPointer at) throws IOException {
+    try (JsonParser parser = Json.MAPPER.createParser(line)) {
+      JsonToken token;
+      do {
+        token = parser.nextToken();
+      } while (token == JsonToken.FIELD_NAME
+          || !parser.getParsingContext().pathAsPointer().equals(at));
+      if (token.isScalarValue()) {
+        return parser.getText();
+      }
+      long start = parser.currentTokenLocation().getCharOffset();
+      return line.substring(
+          (int) start, (int) parser.skipChildren().currentLocation().getCharOffset());
+    }
   }
 
   private static String text(JsonNode fields, String name, String fallback) {

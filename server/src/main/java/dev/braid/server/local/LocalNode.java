@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * can find it again: {@code node.conf}, {@code node.log}, {@code pid} and {@code data/}.
  */
 public final class LocalNode {
+  private static final String CONFIG_FLAG = "--config=";
   private static final Duration STOP_WAIT = Duration.ofSeconds(25);
   private static final Duration POLL = Duration.ofMillis(10);
   private static final int LOG_LINES_IN_ERRORS = 20;
@@ -70,7 +71,7 @@ public final class LocalNode {
       throw new IllegalStateException("node " + id + " is running already");
     }
     List<String> command = launch.command(id);
-    command.addAll(List.of(configFlag(), "--data=" + data()));
+    command.addAll(List.of(CONFIG_FLAG + folder.resolve(LocalCluster.CONFIG), "--data=" + data()));
     command.addAll(List.of(flags));
     ProcessBuilder builder =
         new ProcessBuilder(command)
@@ -196,17 +197,28 @@ public final class LocalNode {
     }
   }
 
-  private String configFlag() {
-    return "--config=" + folder.resolve(LocalCluster.CONFIG);
-  }
-
   /** Process IDs are reused, so the process must also have been started with this node's file. */
   private Optional<ProcessHandle> findProcess() {
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(folder.resolve("pid")).strip()))
-          .filter(found -> found.info().commandLine().orElse("").contains(configFlag()));
+          .filter(
+              found ->
+                  Stream.of(found.info().arguments().orElse(new String[0]))
+                      .anyMatch(this::namesItsConfig));
     } catch (IOException | NumberFormatException neverStarted) {
       return Optional.empty();
+    }
+  }
+
+  /** By whatever path: the folder may have been reached through a link. */
+  private boolean namesItsConfig(String argument) {
+    try {
+      return argument.startsWith(CONFIG_FLAG)
+          && Files.isSameFile(
+              Path.of(argument.substring(CONFIG_FLAG.length())),
+              folder.resolve(LocalCluster.CONFIG));
+    } catch (IOException missing) {
+      return false;
     }
   }
 }
