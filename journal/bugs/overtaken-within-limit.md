@@ -1,6 +1,6 @@
 # overtaken-within-limit
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -12,16 +12,16 @@ Trigger: a group with a limit is sought to a time, and its workers are not runni
 
 ## Cause
 
-`Grants.addCursors` puts the cursor at `LaneIndex.offsetBefore`, a lower bound that may be the start of the lane. Only a worker's progress moves it on. `LaggingGroups.isOverLimit` measures the lag from that offset, and ignores `Cursor.sinceMillis`; so messages from before the seek's time overtake the group. `Feed.report` does allow for it, so the lag that is shown is under the limit.
+`LaggingGroups` counted three things that the group was not owed. A seek to a time puts the cursor at a lower bound, and the messages between that and the time counted as unread. Retention by size was compared with the whole topic, which is over its size before each trim. And a group that was sought to old messages was charged their age from before the seek.
 
 ## Fix
 
-None yet.
+It judges by a run whose last message the group is certainly owed (`Lane.runOwedTo`), and by the bytes from that run on. The limit counts from when the log adopted the group or its seek (`GroupAdoptions`).
 
 ## Cost
 
-None yet.
+A checkpoint ends with each group's time of adoption. Older checkpoints are read; earlier versions cannot read the new. Only runs on the heap are consulted, so a sought group that never runs may be stopped well after its limit.
 
 ## Test
 
-`SoughtGroupOvertakenIT`, `LimitWithinRetentionTest`.
+`LimitWithinRetentionTest`, `OvertakenGroupTest.aGroupThatIsSoughtToOldMessages…`, `SoughtGroupOvertakenIT`.

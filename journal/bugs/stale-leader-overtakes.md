@@ -1,6 +1,6 @@
 # stale-leader-overtakes
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -10,20 +10,16 @@ A leader wakes from a pause, and has a group that kept up stopped as overtaken. 
 
 ## Cause
 
-A leader is frozen for a minute, which is longer than its topic's retention and its group's limit. Another replica takes over at once, and the group keeps up throughout.
-
-As the old leader wakes, it still believes that it leads. `Housekeeper.tick` measures its stale cursor against a clock that has run on (`LaggingGroups.overLimit`), with no commit to show that it leads. If its heartbeat leaves before it hears of the new term, the controller commits `GroupOvertaken`: `Directory.isNews` asks for no term. The group stops for good, every log drops its progress, and retention drops what it has not read.
-
-It is a race between timers and frames, so the freeze begins at ten different moments.
+A leader judged its groups by its cursors and its running clock, with no commit to show that it still led. After a pause the cursors were stale, and the controller believed the report. A pause of a whole log did the same without any rival: the time in which the group could commit nothing counted as lag.
 
 ## Fix
 
-None yet.
+A review counts only once a later entry has been committed, and none is made until then. A group is reported only after six such reviews in a row, so its workers have 5 s to report what they did during an outage. The report (`GroupOverLimit`) names its term, and is void once the directory knows of another.
 
 ## Cost
 
-None yet.
+A group is stopped about 5 s later. The controller's log has a new kind of change, which earlier versions cannot read; their own is still read.
 
 ## Test
 
-`FrozenLeaderIT`, `StaleLeaderOvertakesTest`; `check/run frozen`.
+`LongFreezeTest` (seeded freezes of any nodes, or all: each of its 20 seeds failed before), `StaleLeaderOvertakesTest`, `FrozenLeaderIT`.

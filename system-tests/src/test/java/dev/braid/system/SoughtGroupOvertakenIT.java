@@ -3,7 +3,6 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
@@ -48,7 +47,6 @@ class SoughtGroupOvertakenIT {
   }
 
   @Test
-  @KnownBug("overtaken-within-limit")
   void aGroupThatIsSoughtToATimeIsNotOvertakenWithinItsLimit() throws InterruptedException {
     seekAndWait(Optional.of(Duration.ofSeconds(13)));
   }

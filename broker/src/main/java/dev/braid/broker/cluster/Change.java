@@ -7,6 +7,7 @@ import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicSettings;
 import java.util.List;
 
 /**
@@ -63,9 +64,17 @@ public sealed interface Change {
   @Tag(12)
   record LeasesEnded(Directory.Departure departure) implements Change {}
 
-  /** A leader's report that a group holds expired messages which are older than this limit. */
+  /** Stops a group, if it still has this limit. Only earlier versions committed one by itself. */
   @Tag(24)
   record GroupOvertaken(int group, long maxLagMillis) implements Change {}
+
+  /**
+   * A leader's report that a group has been owed, for longer than its limit, messages that these
+   * settings would drop. It is void once the log has another term, or the topic keeps more.
+   */
+  @Tag(40)
+  record GroupOverLimit(int log, int term, TopicSettings settings, GroupOvertaken overtaken)
+      implements Change {}
 
   /** Every log that has a lane of the topic has adopted the change. */
   @Tag(20)

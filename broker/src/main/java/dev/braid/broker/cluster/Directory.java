@@ -142,8 +142,15 @@ public final class Directory {
       case Change.LaneRetired retired -> lineage.sealOf(retired.lane()).isPresent();
       case Change.GroupOvertaken(int id, long limit) ->
           groups.containsKey(id) && groups.get(id).hold().equals(new RetentionHold(limit, false));
+      case Change.GroupOverLimit report -> isNews(report.overtaken()) && isCurrent(report);
       default -> false;
     };
+  }
+
+  private boolean isCurrent(Change.GroupOverLimit report) {
+    TopicInfo topic = topics.get(groups.get(report.overtaken().group()).topic());
+    return log(report.log()).filter(log -> log.term() == report.term()).isPresent()
+        && !topic.settings().keepsMoreThan(report.settings());
   }
 
   private boolean isNews(Change.LogLed led, LogInfo log) {
@@ -190,7 +197,9 @@ public final class Directory {
       case Change.LeasesEnded ended -> departures.remove(ended.departure());
       case Change.Confirmed confirmed -> unconfirmed.remove(confirmed.change());
       case Change.GroupOvertaken overtaken when isNews(overtaken) -> changeCatalog(change);
+      case Change.GroupOverLimit report when isNews(report) -> changeCatalog(report.overtaken());
       case Change.LogLed _,
+          Change.GroupOverLimit _,
           Change.LanesSealed _,
           Change.LaneRetired _,
           Change.GroupOvertaken _ -> {}

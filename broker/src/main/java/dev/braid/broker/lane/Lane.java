@@ -206,6 +206,14 @@ public final class Lane {
         : 0;
   }
 
+  /** The oldest run, of those known without a read, whose last message the group is owed. */
+  public Optional<Run.Summary> runOwedTo(int group) {
+    Cursor cursor = cursor(group);
+    long offset = cursor.offset();
+    return index.firstOnHeap(
+        run -> run.endOffset() > offset && run.lastMillis() >= cursor.sinceMillis());
+  }
+
   /** Every group has handled everything below this. */
   public long readByAll() {
     return cursors.values().stream().mapToLong(Cursor::offset).min().orElse(end());

@@ -88,7 +88,7 @@ public final class LaneIndex {
     return firstOnHeap(isLater).map(run -> totalBytes - run.bytesBefore()).orElse(0L);
   }
 
-  private Optional<Run.Summary> firstOnHeap(Predicate<Run.Summary> test) {
+  Optional<Run.Summary> firstOnHeap(Predicate<Run.Summary> test) {
     return oldestClosed()
         .filter(test)
         .or(() -> first(roots, test))

@@ -4,6 +4,8 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
@@ -74,6 +76,7 @@ public final class Lanes {
   private final Map<Integer, Sequences> sequences = new TreeMap<>();
   private final LaneIds ids;
   private final Grants grants;
+  private final GroupAdoptions adoptions;
   private final ProducerWindow window;
   private final FreedSegments freed = new FreedSegments();
 
@@ -87,7 +90,10 @@ public final class Lanes {
   private long shape;
 
   public Lanes(int log, byte[] state) {
-    Image image = state.length == 0 ? Image.EMPTY : IMAGE.decode(state);
+    ByteReader in = new ByteReader(state);
+    Image image = state.length == 0 ? Image.EMPTY : IMAGE.read(in);
+    adoptions = new GroupAdoptions(in);
+    in.expectEnd();
     this.log = log;
     ids = new LaneIds(log, image.lastNumber, image.lastStartingNumber, image.reservations);
     grants = new Grants(log, image.lastGrant);
@@ -129,8 +135,11 @@ public final class Lanes {
                 .toList(),
             List.copyOf(ids.reservations()),
             List.copyOf(openings.values()));
+    ByteWriter out = new ByteWriter();
+    IMAGE.write(out, image);
+    adoptions.write(out);
     // The compactor drops segments, as soon as it can and not only when another closes.
-    return new Archive.Snapshot(IMAGE.encode(image), IndexFile.encode(segment, runs), _ -> true);
+    return new Archive.Snapshot(out.finish(), IndexFile.encode(segment, runs), _ -> true);
   }
 
   public void onArchived(int segment) {
@@ -274,6 +283,7 @@ public final class Lanes {
     catalog =
         new Command.Adopt(
             adopt.version(), adopt.lastId(), adopt.topics(), adopt.groups(), List.of());
+    adoptions.adopt(adopt.groups(), knownId, clock.uptimeMillis());
     changedLanes.addAll(lanes.keySet());
     lanes.values().stream()
         .filter(lane -> isDeleted(lane.info().topic()))
@@ -420,6 +430,10 @@ public final class Lanes {
   /** The topics and groups that this log has adopted from the directory. */
   public Command.Adopt catalog() {
     return catalog;
+  }
+
+  public long adoptedUptimeMillis(int group) {
+    return adoptions.uptimeOf(group);
   }
 
   public Collection<LaneIds.Reservation> reservations() {

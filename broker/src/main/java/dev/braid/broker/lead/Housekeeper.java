@@ -17,14 +17,15 @@ public final class Housekeeper {
   private final Term term;
   private final Expiry expiry;
   private final Retention retention;
+  private final LaggingGroups lagging;
   private final Runnable onAdopted;
   private long adopting;
-  private List<Change> overdue = List.of();
 
   public Housekeeper(Term term, Runnable onAdopted) {
     this.term = term;
     this.expiry = new Expiry(term);
     this.retention = new Retention(term, expiry);
+    this.lagging = new LaggingGroups(term);
     this.onAdopted = onAdopted;
   }
 
@@ -60,7 +61,7 @@ public final class Housekeeper {
   public void tick() {
     forgetSilentProducers();
     retention.tick();
-    overdue = LaggingGroups.overLimit(term.lanes(), term.clock().now().uptimeMillis());
+    lagging.review();
   }
 
   /** On an idle log this also commits the uptime, so that a restart loses little of it. */
@@ -92,6 +93,6 @@ public final class Housekeeper {
         lineage.sealedLanes().stream()
             .filter(lane -> Ids.logOf(lane) == term.log() && term.lanes().isGone(lane))
             .map(Change.LaneRetired::new);
-    return Stream.of(sealed, retired, overdue.stream()).flatMap(changes -> changes);
+    return Stream.of(sealed, retired, lagging.news()).flatMap(changes -> changes);
   }
 }

@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
@@ -37,7 +36,6 @@ class LimitWithinRetentionTest {
   /** Retention keeps 200 s of traffic, the limit is 10 s, and the group falls 30 s behind. */
   @ParameterizedTest(name = "retained by size: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "overtaken-within-limit", cases = "true")
   void aGroupThatIsWellWithinRetentionIsNotStopped(boolean bySize) {
     TopicSettings settings = TopicSettings.DEFAULT.withSplitting(false);
     Shop shop =
@@ -73,7 +71,6 @@ class LimitWithinRetentionTest {
   /** Retention is 200 s, and the limit 100 s. The group is never owed anything older than 75 s. */
   @ParameterizedTest(name = "its workers are running: {0}")
   @ValueSource(booleans = {true, false})
-  @KnownBug(value = "overtaken-within-limit", cases = "false")
   void aGroupThatIsSoughtToWithinItsLimitIsNotStopped(boolean running) {
     TopicSettings settings =
         TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(200));

@@ -1,15 +1,20 @@
 package dev.braid.sim.cases;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimWorker;
+import dev.braid.sim.cluster.Trap;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +78,57 @@ class OvertakenGroupTest {
     assertThat(shop.admin.view().groups())
         .noneMatch(GroupInfo::isOvertaken)
         .anyMatch(group -> group.hold().maxLagMillis() == 20_000);
+  }
+
+  /** Another group has kept messages that are older than both the retention and the limit. */
+  @Test
+  void aGroupThatIsSoughtToOldMessagesHasItsWholeLimitToReadThem() {
+    shop.crew("archive", GroupSettings.DEFAULT);
+    shop.everyone().burst(100);
+    shop.run(100);
+    limit(Duration.ofSeconds(60));
+    shop.admin.call(
+        new Operation.SeekGroup(Shop.TOPIC, GROUP, GroupSettings.BEGINNING), Result.Done.class);
+
+    // The time of the seek must outlast a checkpoint and a restart.
+    shop.everyone().burst(100);
+    shop.run(20);
+    shop.cluster.nodes().forEach(node -> node.machine().kill());
+    shop.cluster.nodes().forEach(SimNode::start);
+    shop.run(30);
+    assertThat(shop.admin.view().groups()).noneMatch(GroupInfo::isOvertaken);
+
+    shop.run(30);
+    assertThat(shop.admin.view().groups()).anyMatch(GroupInfo::isOvertaken);
+  }
+
+  @Test
+  void aReportThatWasMadeBeforeRetentionWasRaisedStopsNobody() {
+    SimNode controller = shop.cluster.leaderOf(Ids.CONTROLLER_LOG);
+    LaneInfo lane =
+        shop.startingLanes.stream()
+            .filter(it -> shop.cluster.leaderOf(it.log()) != controller)
+            .findFirst()
+            .orElseThrow();
+    var raise = new Operation.AlterTopic(Shop.TOPIC, TopicSettings.DEFAULT.withSplitting(false));
+    Trap report =
+        shop.cluster
+            .aim()
+            .atPeerFrame(
+                frame ->
+                    PeerMessage.CODEC.decode(frame.bytes()) instanceof PeerMessage.Heartbeat beat
+                        && beat.news().toString().contains("GroupOvertaken"))
+            .hold(300 * MILLISECOND)
+            .then(_ -> shop.admin.start(raise, _ -> {}));
+    limit(Duration.ofSeconds(10));
+    shop.merchants(Shop.keysIn(lane.range(), 5)).burst(100);
+
+    shop.run(30);
+
+    assertThat(report.hasSprung()).isTrue();
+    assertThat(shop.admin.view().groups()).noneMatch(GroupInfo::isOvertaken);
+    reports.hire(1, 20_000);
+    shop.close();
   }
 
   private void limit(Duration maxLag) {
