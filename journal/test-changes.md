@@ -388,3 +388,9 @@ New tests were read only where a later commit removed one of their assertions. T
 - The audit now excuses an overlap of two calls, but only if the first lasted 2 s and a worker or node failed meanwhile. Its old groups' calls take 1 ms. Its check of parents is stricter.
 
 Slow tests, which include most reproductions on real processes and `EndlessElectionsTest`, are not run by CI.
+
+## Groups, in the third round (not yet checked by a second reader)
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `FalseLagIT` | Its dead-letter topic has an unlimited retention, where it had 24 hours | Any other is [now refused](bugs/short-dead-letter-retention.md). Nothing expired in the test before, and no assertion changed |

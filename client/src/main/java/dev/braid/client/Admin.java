@@ -57,8 +57,8 @@ public interface Admin extends AutoCloseable {
   void deleteGroup(String topic, String group);
 
   /**
-   * Gives a group a dead-letter topic, for life. A topic that has to be created keeps its messages
-   * for ever. Calling this again changes only the attempts.
+   * Gives a group a dead-letter topic, for life. It must keep its messages for ever, as one that
+   * has to be created does. Calling this again changes only the attempts.
    *
    * @param attempts how often a message must fail while others succeed, or {@link
    *     DeadLetterPolicy#MANUAL}

@@ -23,6 +23,7 @@ import dev.braid.view.StuckMessage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -88,7 +89,8 @@ class FalseLagIT {
   private void park(TopicSettings ofDeadLetters) {
     cluster.start(1, Map.of());
     cluster.admin.createTopic(TOPIC, 1, TopicSettings.DEFAULT.withSplitting(false));
-    cluster.admin.createTopic("dead", 1, ofDeadLetters);
+    cluster.admin.createTopic(
+        "dead", 1, ofDeadLetters.withRetention(Duration.ofMillis(Long.MAX_VALUE)));
     worker = cluster.braid.worker(TOPIC, "ledger", this::handle);
     worker.ready().join();
     cluster.admin.setDeadLetters(TOPIC, "ledger", "dead", DeadLetterPolicy.MANUAL);

@@ -242,6 +242,14 @@ final class Decisions {
     } else if (group.deadLetters().filter(policy -> policy.topic() != topic).isPresent()) {
       return Decision.refuse(
           Problem.Code.INVALID, "group " + group.name() + " has another dead-letter topic already");
+    } else if (group.deadLetters().isEmpty()
+        && existing.filter(it -> KEEP_FOREVER.keepsMoreThan(it.settings())).isPresent()) {
+      return Decision.refuse(
+          Problem.Code.INVALID,
+          "topic "
+              + set.deadLetterTopic()
+              + " could drop dead letters before they are released: make its retention unlimited,"
+              + " in age and in bytes, or name a new topic");
     }
     Decision creation =
         existing.isPresent()

@@ -143,7 +143,7 @@ final class GroupCommand {
               names = "--dead-letter-topic",
               required = true,
               paramLabel = "NAME",
-              description = "If it does not exist, it is created, and keeps messages for ever.")
+              description = "It must keep messages for ever. If it does not exist, it is created.")
           String deadLetterTopic,
       @Option(
               names = "--attempts",

@@ -7,7 +7,7 @@ import dev.braid.server.Quantity;
 import dev.braid.view.LaneRow;
 import dev.braid.view.Snapshot;
 import dev.braid.view.TopicRow;
-import java.time.Duration;
+import dev.braid.view.Units;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,8 +30,8 @@ final class TopicCommand {
     @Option(
         names = "--retention",
         paramLabel = "AGE",
-        description = "How long messages are kept, such as 7d. At first: 24h")
-    Duration retention;
+        description = "How long messages are kept, such as 7d, or unlimited. At first: 24h")
+    String retention;
 
     @Option(
         names = "--retention-bytes",
@@ -68,9 +68,15 @@ final class TopicCommand {
           : Quantity.parse(size, 1, TopicSettings.UNLIMITED);
     }
 
+    private static long millis(String age) {
+      return age.equals("unlimited")
+          ? TopicSettings.UNLIMITED
+          : Units.parseDuration(age).toMillis();
+    }
+
     TopicChanges given() {
       return new TopicChanges(
-          Optional.ofNullable(retention).map(Duration::toMillis),
+          Optional.ofNullable(retention).map(Changes::millis),
           Optional.ofNullable(retentionBytes).map(Changes::bytes),
           Optional.ofNullable(splitting).map(Switch.ON::equals),
           Optional.ofNullable(quota).map(Changes::bytes),

@@ -185,6 +185,20 @@ class DeadLetterTest {
   }
 
   @Test
+  void aTopicThatWouldDropDeadLettersIsRefused() {
+    TopicSettings forEver = TopicSettings.DEFAULT.withRetention(Duration.ofMillis(Long.MAX_VALUE));
+    var choose = new Operation.SetDeadLetters(Shop.TOPIC, "ledger", DEAD_LETTERS, 2);
+    shop.admin.createTopic(DEAD_LETTERS, 1, TopicSettings.DEFAULT);
+    assertThat(shop.admin.call(choose)).asString().contains("INVALID", "retention");
+
+    shop.admin.call(new Operation.AlterTopic(DEAD_LETTERS, forEver.withRetentionBytes(1 << 20)));
+    assertThat(shop.admin.call(choose)).asString().contains("INVALID", "retention");
+
+    shop.admin.call(new Operation.AlterTopic(DEAD_LETTERS, forEver));
+    shop.admin.call(choose, Result.Done.class);
+  }
+
+  @Test
   void aDeadLetterThatFailsAgainIsParkedAgainAndCanBeDiscarded() {
     deadLetterAfter(3);
     List<Sent> order = parkOrder(3);
