@@ -178,9 +178,14 @@ public sealed interface PeerMessage {
   @Tag(30)
   record Await(int log, long parent, int group, Range range, long child) implements ToLeader {}
 
-  /** Answers {@link Await}, with the sub-keys that the group left parked in the parent. */
+  /**
+   * Answers {@link Await}, with the sub-keys that the group left parked in the parent.
+   *
+   * @param retired the parent is gone, and with it that list
+   */
   @Tag(31)
-  record Finished(int log, long parent, int group, long child, List<ParkedSubKey> parked)
+  record Finished(
+      int log, long parent, int group, long child, List<ParkedSubKey> parked, boolean retired)
       implements ToLeader {}
 
   /** A slice, and the worker that has it. */

@@ -46,10 +46,11 @@ final class Feed {
   /** The parents that the group is not yet known to have finished. */
   final Set<Long> waitingFor = new TreeSet<>();
 
-  /**
-   * What the finished parents had parked in its range. It is not released until that is committed.
-   */
+  /** What the finished parents had parked in its range. */
   final List<ParkedSubKey> parkedInParents = new ArrayList<>();
+
+  /** If so, it is not released until its cursor says so, and has the list. */
+  boolean mayInheritParking;
 
   long askParentsAt;
   long inheritedBytes;
@@ -130,7 +131,7 @@ final class Feed {
   }
 
   boolean isReleased() {
-    return waitingFor.isEmpty() && (parkedInParents.isEmpty() || cursor().released());
+    return waitingFor.isEmpty() && (!mayInheritParking || cursor().released());
   }
 
   /**

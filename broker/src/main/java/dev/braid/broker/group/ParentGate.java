@@ -86,7 +86,7 @@ final class ParentGate {
       List<ParkedSubKey> parked = parent == null ? List.of() : parent.cursor().parking().subKeys();
       var answer =
           new PeerMessage.Finished(
-              Ids.logOf(child), question.parent(), question.group(), child, parked);
+              Ids.logOf(child), question.parent(), question.group(), child, parked, parent == null);
       term.node().peers().send(from, answer);
     }
     // With no feed, the log has yet to adopt the group, or has dropped it.
@@ -104,7 +104,9 @@ final class ParentGate {
 
   /**
    * What the parent's log has committed stays true, so delivery need not wait for this log to
-   * record it; unless sub-keys are parked, which workers must be told with their grants.
+   * record it; unless sub-keys are parked, which workers must be told with their grants. A retired
+   * parent may have passed some to a later leader of this log, so only a commit shows that it had
+   * none.
    */
   void onFinished(Feed child, PeerMessage.Finished finished) {
     if (!child.waitingFor.contains(finished.parent())) {
@@ -119,6 +121,7 @@ final class ParentGate {
     }
     child.waitingFor.remove(finished.parent());
     child.parkedInParents.addAll(parked);
+    child.mayInheritParking |= finished.retired() || !parked.isEmpty();
     if (child.waitingFor.isEmpty()) {
       term.mark("group.released");
       term.proposals()
