@@ -1,6 +1,6 @@
 # close-abandons-calls
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -12,16 +12,16 @@ Trigger: a worker with a concurrency above 1 is closed, as in a deployment, and 
 
 ## Cause
 
-A draining slice begins calls for `handlerTimeout` (`Inbox.tidy`), even for new messages while any call is slow (`HeldSlice.isDrainDeferred`). The last of them may take as long again. But `ThreadedWorker.close` waits for one timeout in all, and then aborts. The simulator does not run that class.
+A draining slice begins calls for one `handlerTimeout`, and the last may take another. `ThreadedWorker.close` waited for one in all, and then aborted. The drain also took new messages while any call was slow, so it often lasted that long.
 
 ## Fix
 
-None yet.
+`close` waits until the core has stopped, which it does once each call has ended or timed out. A closing worker reads nothing new.
 
 ## Cost
 
-None yet.
+`close` may take twice `handlerTimeout`. While a closing worker finishes a slow call, that slice's other sub-keys wait for it.
 
 ## Test
 
-`CloseDuringDrainIT`.
+`HandlerIT.closeWaitsForTheLastCallOfItsDrain`, `InboxTest.aWorkerThatIsClosing…`, `CloseDuringDrainIT`.

@@ -3,6 +3,7 @@ package dev.braid.client;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.HandlerCall;
 import dev.braid.client.core.WorkerCore;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
@@ -236,9 +237,12 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     core.inbox().close();
     onLoop(core::leave);
     if (Thread.currentThread() != thread && inCall.get() == null && !loop.isCurrentThread()) {
+      // A drain begins calls for one timeout, and the last may take another. The core then stops
+      // by itself, so this bound is reached only if its loop is not running.
+      long longestNanos = 2 * spec.limits().timeoutNanos() + Limits.LEASE_NANOS;
       stopped
           .exceptionally(failure -> null)
-          .completeOnTimeout(null, spec.limits().timeoutNanos(), TimeUnit.NANOSECONDS)
+          .completeOnTimeout(null, longestNanos, TimeUnit.NANOSECONDS)
           .join();
       abort();
     }

@@ -31,7 +31,9 @@ public interface Worker extends AutoCloseable {
 
   /**
    * Finishes the calls under way, and any messages that those have overtaken; then returns its
-   * slices with their progress, and stops. From the handler, it does not wait for that.
+   * slices with their progress, and stops. That takes at most twice the {@linkplain
+   * WorkerOptions#handlerTimeout handler timeout}, and leaves running only calls that have timed
+   * out. From the handler, it does not wait for that.
    */
   @Override
   void close();

@@ -82,6 +82,34 @@ class HandlerIT {
     Wait.until(() -> assertThat(handled).hasPositiveValue());
   }
 
+  /** The drain begins its last call 2 s after the close, and that ends after the timeout of 3 s. */
+  @Test
+  void closeWaitsForTheLastCallOfItsDrain() {
+    cluster.start(1, Map.of());
+    cluster.admin.createTopic("payments", 1, TopicSettings.DEFAULT);
+    Producer producer = cluster.braid.producer("payments");
+    for (int i = 0; i < 4; i++) {
+      producer.send(Message.of("merchant", "order", new byte[1])).join();
+    }
+    AtomicInteger calls = new AtomicInteger();
+    Worker worker =
+        cluster.braid.worker(
+            "payments",
+            "ledger",
+            WorkerOptions.DEFAULT.withConcurrency(4).withHandlerTimeout(Duration.ofSeconds(3)),
+            _ -> {
+              calls.incrementAndGet();
+              Wait.millis(2_200);
+              calls.decrementAndGet();
+            });
+    Wait.until(() -> assertThat(calls).hasPositiveValue());
+    Wait.millis(200);
+
+    worker.close();
+
+    assertThat(calls).hasValue(0);
+  }
+
   enum Kind {
     BATCH,
     CONCURRENT,

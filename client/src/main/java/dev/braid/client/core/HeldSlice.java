@@ -57,6 +57,9 @@ final class HeldSlice {
   /** The node that leads its lane, as far as this worker knows. */
   int node;
 
+  /** Whether its worker is closing, so that new calls would only put that off. */
+  boolean closing;
+
   volatile long leaseUntil;
   long leasedAt;
 
@@ -146,10 +149,15 @@ final class HeldSlice {
 
   /**
    * A slice cannot be returned during a call. So while a slow call holds it here anyway, its other
-   * sub-keys go on, and it drains afterwards; unless they fail too, as on a broken worker.
+   * sub-keys go on, and it drains afterwards; unless they fail too, as on a broken worker, or the
+   * worker is closing.
    */
   boolean isDrainDeferred(long now) {
-    return state == State.DRAINING && inSlowCalls > 0 && now < leaseUntil && failuresInDrain < 2;
+    return state == State.DRAINING
+        && !closing
+        && inSlowCalls > 0
+        && now < leaseUntil
+        && failuresInDrain < 2;
   }
 
   void onFailed() {

@@ -247,6 +247,7 @@ public final class Inbox {
   /** Takes no more slices. From any thread, so that it holds as soon as a handler asks for it. */
   public synchronized void close() {
     closed = true;
+    slices.values().forEach(slice -> slice.closing = true);
     revokeAll();
   }
 

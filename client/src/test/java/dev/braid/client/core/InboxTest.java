@@ -52,12 +52,28 @@ class InboxTest {
     assertThat(reports).hasAtLeastOneElementOfType(Request.Return.class);
   }
 
+  @Test
+  void aWorkerThatIsClosingBeginsNothingNewBesideASlowCall() {
+    deliverOneMessage();
+    inbox.begin();
+    pass(10 * SECOND);
+    deliver(1, Message.of("shop", "another order", new byte[1]));
+
+    inbox.close();
+
+    assertThat(inbox.begin()).isNull();
+  }
+
   private void deliverOneMessage() {
-    byte[] record = Records.encode(new MessageId(1, 0), Message.of("shop", "order", new byte[1]));
-    byte[] items = new ByteWriter().varint(0).varint(0).bytes(record).finish();
     inbox.assign(NODE, new Reply.Assign(GRANT, 1, 1, Range.ALL, 0, 0, 0, List.of()));
     pass(0);
-    inbox.deliver(new Reply.Deliver(GRANT, new Page(1, 0, 1, items), false));
+    deliver(0, Message.of("shop", "order", new byte[1]));
+  }
+
+  private void deliver(long offset, Message message) {
+    byte[] record = Records.encode(new MessageId(1, offset), message);
+    byte[] items = new ByteWriter().varint(0).varint(0).bytes(record).finish();
+    inbox.deliver(new Reply.Deliver(GRANT, new Page(1, offset, offset + 1, items), false));
   }
 
   /** Its leader keeps the lease fresh. */
