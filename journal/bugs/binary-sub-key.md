@@ -1,6 +1,6 @@
 # binary-sub-key
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -12,15 +12,15 @@ Trigger: a producer that speaks the wire protocol sends a key or sub-key that is
 
 ## Cause
 
-`Unfinished.add` indexes a lone message by `Position.of` its decoded strings, and the next by the position of its raw bytes. They differ, so the next does not wait.
+`Unfinished` indexed a lone message by the position of its decoded strings, and the next by that of its bytes.
 
 ## Fix
 
-None yet.
+Each message keeps the position of its bytes, and the worker orders and returns by that alone. A handler still sees such a sub-key with U+FFFD in it, and it can be skipped but not parked, which is refused in those words.
 
 ## Cost
 
-None yet.
+A worker hashes every message's keys, where it hashed only those that overlapped with another.
 
 ## Test
 

@@ -3,7 +3,6 @@ package dev.braid.client.core;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Page;
-import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -189,16 +188,15 @@ final class HeldSlice {
    */
   private Optional<Request.Return.Overtaken> overtaken() {
     Pending first = unfinished.first();
-    SubKey behind = first == null ? null : SubKey.of(first.delivery.message());
-    if (behind == null || !behind.isExact()) {
+    if (first == null) {
       return Optional.empty();
     }
     Pending other = first;
-    while (other != null && SubKey.of(other.delivery.message()).equals(behind)) {
+    while (other != null && other.position == first.position) {
       other = other.later;
     }
     long offset = other == null ? pages.consumed() : other.delivery.offset();
-    return Optional.of(new Request.Return.Overtaken(behind.position(), offset));
+    return Optional.of(new Request.Return.Overtaken(first.position, offset));
   }
 
   long bytes() {

@@ -72,8 +72,10 @@ final class PageQueue {
     Pending message = null;
     if (delivery.offset() >= consumed) {
       consumed = delivery.offset() + 1;
-      message = new Pending(slice, slice.withEarlierAttempts(delivery), reader.recordBytes());
-      unfinished.add(message, reader);
+      message =
+          new Pending(
+              slice, slice.withEarlierAttempts(delivery), reader.position(), reader.recordBytes());
+      unfinished.add(message);
     }
     if (!reader.hasNext()) {
       Page page = pages.poll();

@@ -11,8 +11,8 @@ final class Pending {
   final int bytes;
   Delivery delivery;
 
-  /** Negative until it is needed: see {@link Unfinished}. */
-  long position = -1;
+  /** Of its key's and sub-key's bytes, which its strings do not keep unless they are UTF-8. */
+  final long position;
 
   /** Its neighbours by offset, among its slice's unfinished messages. */
   Pending earlier;
@@ -44,9 +44,10 @@ final class Pending {
   /** How many calls had begun when it last failed. */
   long callsAtFailure;
 
-  Pending(HeldSlice slice, Delivery delivery, int bytes) {
+  Pending(HeldSlice slice, Delivery delivery, long position, int bytes) {
     this.slice = slice;
     this.delivery = delivery;
+    this.position = position;
     this.bytes = bytes;
   }
 

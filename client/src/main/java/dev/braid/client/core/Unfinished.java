@@ -1,8 +1,5 @@
 package dev.braid.client.core;
 
-import dev.braid.protocol.model.Message;
-import dev.braid.protocol.model.Page;
-import dev.braid.protocol.model.Position;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -11,7 +8,7 @@ import java.util.Map;
  * head is the slice's progress, and in a queue for each sub-key.
  *
  * <p>A lone message conflicts with nothing, so it is not indexed until a second one joins it. A
- * handler that takes one message at a time therefore pays for no hashing.
+ * handler that takes one message at a time therefore never uses the map.
  */
 final class Unfinished {
   private final Map<Long, Pending> lastByPosition = new HashMap<>();
@@ -20,20 +17,17 @@ final class Unfinished {
   private long bytes;
   private int blocked;
 
-  /** Adds the message that a reader has just returned, behind any other with its sub-key. */
-  void add(Pending message, Page.Reader reader) {
+  /** Adds a message that has just been read, behind any other with its sub-key. */
+  void add(Pending message) {
     bytes += message.bytes;
     if (last == null) {
       first = message;
       last = message;
       return;
     }
-    if (last.position < 0) {
-      Message lone = last.delivery.message();
-      last.position = Position.of(lone.key(), lone.subKey());
+    if (lastByPosition.isEmpty()) {
       lastByPosition.put(last.position, last);
     }
-    message.position = reader.position();
     message.predecessor = lastByPosition.put(message.position, message);
     if (message.isBlocked()) {
       message.predecessor.successor = message;
@@ -50,7 +44,7 @@ final class Unfinished {
     if (message.successor != null) {
       message.successor.predecessor = null;
       blocked--;
-    } else if (message.position >= 0) {
+    } else if (!lastByPosition.isEmpty()) {
       lastByPosition.remove(message.position);
     }
     if (message.earlier == null) {

@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
@@ -42,7 +41,6 @@ class BinarySubKeyTest implements Connection.Listener {
   /** A worker with the default options, whose handler fails once. */
   @ParameterizedTest(name = "sub-key {0}")
   @ValueSource(strings = {"6f3741", "6f37ff"})
-  @KnownBug(value = "binary-sub-key", cases = "6f37ff")
   void aMessageThatFailsOnceIsNotOvertaken(String hex) {
     Crew ledger = shop.ledger(1, MILLISECOND);
     ledger.throwOn(delivery -> delivery.id().counter() == 0 && delivery.attempt() == 1);
@@ -56,7 +54,6 @@ class BinarySubKeyTest implements Connection.Listener {
   /** The simulator's checker fails the run if two calls share a sub-key. */
   @ParameterizedTest(name = "sub-key {0}")
   @ValueSource(strings = {"6f3741", "6f37ff"})
-  @KnownBug(value = "binary-sub-key", cases = "6f37ff")
   void concurrentCallsDoNotShareIt(String hex) {
     Crew ledger =
         shop.crew("ledger", GroupSettings.DEFAULT)
