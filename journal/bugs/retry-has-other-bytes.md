@@ -1,6 +1,6 @@
 # retry-has-other-bytes
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -12,16 +12,16 @@ Trigger: a handler decrypts or wipes the value in place, and then throws.
 
 ## Cause
 
-`Retries.onFailedAlone` keeps the decoded `Delivery`, so the retry has the changed bytes under the original ID.
+A retry was given the same decoded `Delivery`, whose arrays the handler could change.
 
 ## Fix
 
-None yet.
+Each call gets its own copy of the value and the headers (`HandlerCall.delivery`).
 
 ## Cost
 
-None yet.
+One more copy of each message in the worker. The copies in calls are not counted in `bufferBytes`.
 
 ## Test
 
-`ClosingClientIT.aRetryHasTheBytesThatWereSent`.
+`InboxTest.aRetryHasTheValueAndHeadersThatWereStored`, `ClosingClientIT.aRetryHasTheBytesThatWereSent`.

@@ -147,7 +147,6 @@ class ClosingClientIT {
    * the retry has the changed bytes under the original ID.
    */
   @Test
-  @KnownBug("retry-has-other-bytes")
   void aRetryHasTheBytesThatWereSent() {
     List<Byte> offered = new CopyOnWriteArrayList<>();
     braid.worker(

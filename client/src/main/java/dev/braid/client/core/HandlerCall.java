@@ -1,8 +1,11 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Message;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One call of the handler, from {@link Inbox#begin} until it is ended there. The object is then
@@ -38,8 +41,20 @@ public final class HandlerCall {
     return messages.size();
   }
 
+  /** A copy, so that whatever the handler does to it, a retry has the bytes that were stored. */
   public Delivery delivery(int index) {
-    return messages.get(index).delivery;
+    Delivery it = messages.get(index).delivery;
+    return new Delivery(
+        it.id(), copyOf(it.message()), it.lane(), it.offset(), it.timeMillis(), it.attempt());
+  }
+
+  private static Message copyOf(Message message) {
+    Map<String, byte[]> headers = message.headers();
+    if (!headers.isEmpty()) {
+      headers = new LinkedHashMap<>(headers);
+      headers.replaceAll((name, value) -> value.clone());
+    }
+    return new Message(message.key(), message.subKey(), headers, message.value().clone());
   }
 
   /** A new list, which the handler may keep or change. */

@@ -87,7 +87,7 @@ public final class Inbox {
     long now = clock.nanos();
     if (call.size() == 1 && call.state != HandlerCall.State.TIMED_OUT) {
       outcomes.onFailedAlone(call, call.messages.get(0), now);
-      if (call.delivery(0).attempt() > 1) { // Most failures end with the first retry.
+      if (call.messages.get(0).delivery.attempt() > 1) { // Most failures end with the first retry.
         reportFailure(call.messages.get(0), error.toString());
       }
     }

@@ -13,6 +13,7 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Calls that wait in an application's executor, which the simulator does not have. */
@@ -62,6 +63,24 @@ class InboxTest {
     inbox.close();
 
     assertThat(inbox.begin()).isNull();
+  }
+
+  @Test
+  void aRetryHasTheValueAndHeadersThatWereStored() {
+    deliverOneMessage();
+    inbox.succeed(inbox.begin());
+    deliver(1, new Message("shop", "order", Map.of("iv", new byte[] {1}), new byte[] {7}));
+    HandlerCall first = inbox.begin();
+    Message changed = first.deliveries().get(0).message();
+    changed.value()[0] = 0;
+    changed.headers().remove("iv")[0] = 0;
+    inbox.fail(first, new IllegalStateException());
+    pass(SECOND);
+
+    Message retried = inbox.begin().delivery(0).message();
+
+    assertThat(retried.value()).containsExactly(7);
+    assertThat(retried.headers().get("iv")).containsExactly(1);
   }
 
   private void deliverOneMessage() {
