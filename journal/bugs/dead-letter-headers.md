@@ -1,6 +1,6 @@
 # dead-letter-headers
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -12,15 +12,15 @@ Trigger: the message has such a header already. A dead letter that was sent agai
 
 ## Cause
 
-`DeadLetterRecord.wrap` puts its headers first, and `Records.message` keeps the last of two with one name. So a reader of the dead-letter topic sees the producer's values.
+A dead letter's own headers come first in its record, and the decoder kept the last of two with one name.
 
 ## Fix
 
-None yet.
+The first counts. That also mends dead letters that are already stored, and a replay still restores the original record.
 
 ## Cost
 
-None yet.
+The protocol now says which of two such headers counts. The Java producer cannot send two.
 
 ## Test
 

@@ -3,7 +3,6 @@ package dev.braid.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
@@ -38,7 +37,6 @@ class DeadLetterHeadersIT {
   }
 
   @Test
-  @KnownBug("dead-letter-headers")
   void aDeadLetterNamesItsMessageWhateverHeadersThatHad() {
     deadLetter(Map.of(ID, "3f2a9c41d07be655-7".getBytes(UTF_8)));
   }

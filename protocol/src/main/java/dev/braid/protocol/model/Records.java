@@ -107,6 +107,7 @@ public final class Records {
     return new MessageId(in.int64(), in.varint());
   }
 
+  /** Of two headers with one name the first counts, since a dead letter's own come first. */
   public static Message message(byte[] bytes, int from, int length) {
     ByteReader in = atKey(bytes, from, length);
     String key = in.string();
@@ -114,7 +115,7 @@ public final class Records {
     int count = in.length();
     Map<String, byte[]> headers = count == 0 ? Map.of() : new LinkedHashMap<>();
     for (int i = 0; i < count; i++) {
-      headers.put(in.string(), in.bytes());
+      headers.putIfAbsent(in.string(), in.bytes());
     }
     return new Message(key, subKey, headers, in.bytes());
   }
