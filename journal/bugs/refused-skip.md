@@ -1,6 +1,6 @@
 # refused-skip
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -12,15 +12,15 @@ Trigger: for 2 s, what a node sends to the operator is lost, and a skip is sent 
 
 ## Cause
 
-Skips, dead-letterings, releases and splits have no ticket, so `Call` repeats them and reports the second answer. It adds "may have been carried out" only if the first connection was welcomed (`Call.onLost`), but the command leaves right behind the hello.
+Operations on lanes have no ticket, so `Call` repeats them and reports the last answer. It noted a doubt only if the lost connection had been welcomed, but the request leaves right behind the hello.
 
 ## Fix
 
-None yet.
+Any lost connection is a doubt, and a refusal after it says that an earlier attempt may have been carried out.
 
 ## Cost
 
-None yet.
+That is also said after a dial that never connected.
 
 ## Test
 

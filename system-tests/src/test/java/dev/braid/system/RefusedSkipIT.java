@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
@@ -48,7 +47,6 @@ class RefusedSkipIT {
   /** Without the loss is the control. */
   @ParameterizedTest(name = "the first connection's replies are lost: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "refused-skip", cases = "true")
   void aSkipThatWasCarriedOutIsNotRefused(boolean lossy) throws IOException {
     cluster.start(1, Map.of());
     cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT);

@@ -117,7 +117,8 @@ public final class Call implements Link.Listener {
   }
 
   private boolean mayHaveEffect() {
-    return ticket.isPresent() || operation instanceof Operation.OnLane;
+    return ticket.isPresent()
+        || (operation instanceof Operation.OnLane && !(operation instanceof Operation.ReadLane));
   }
 
   /** Whether the problem is the recorded outcome of this ticket, and so of every attempt. */
@@ -136,7 +137,7 @@ public final class Call implements Link.Listener {
   @Override
   public void onLost(Link lost) {
     // Even with no welcome, the request may have been sent, and may yet arrive.
-    inDoubt |= ticket.isPresent() || (lost.wasWelcomed() && mayHaveEffect());
+    inDoubt |= mayHaveEffect();
     retry("no answer from " + asked + (refusal.isEmpty() ? "" : "; before that, " + refusal));
   }
 
