@@ -1,6 +1,6 @@
 # false-lag
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -12,15 +12,15 @@ Trigger 1: a sub-key is parked, and its dead-letter topic takes no writes (here,
 
 ## Cause
 
-Cause of both: `Feed.report` counts only slices, and neither `ParkedSubKey.offset` nor the dead letters that are due. `GroupLag.of` then hides a sealed lane with a lag of 0, although its children wait for it. Trigger 3: a lane is split while the controller is down. Cause: `GroupLag.of` goes through the directory's lanes, and ignores the children that their leaders have just reported.
+A lane's lag counted only its slices: neither a parked sub-key's messages that were not yet dead letters, nor released dead letters. A slice's part was all the offsets behind it times its share of the latest pages, which decays while it is stuck. And `GroupLag` went through the directory's lanes, which lack the children of a seal that the controller has not heard of.
 
 ## Fix
 
-None yet.
+`Lag` counts stuck slices and parked sub-keys from the lane's index, and adds released dead letters. Slices that move are still estimated. `GroupLag` adds the lanes that only their leaders know, and says "or more" if a seal's children are unknown or a log has yet to adopt the group.
 
 ## Cost
 
-None yet.
+While anything is stuck or parked in a lane, its leader makes one read of the index every 100 ms. A count trails by that much for each stuck or parked sub-key, and a new leader counts again.
 
 ## Test
 

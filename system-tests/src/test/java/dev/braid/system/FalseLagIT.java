@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.Worker;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.Delivery;
@@ -59,7 +58,6 @@ class FalseLagIT {
   }
 
   @Test
-  @KnownBug("false-lag")
   void messagesThatAreNeitherHandledNorDeadLetteredAreLag() throws IOException {
     park(TopicSettings.DEFAULT.withQuotaBytes(10_000));
     Wait.millis(5_000);
@@ -71,7 +69,6 @@ class FalseLagIT {
   }
 
   @Test
-  @KnownBug("false-lag")
   void aReleasedSubKeyThatHasYetToBeReplayedIsLag() throws IOException {
     park(TopicSettings.DEFAULT);
     Wait.until(() -> assertThat(ledger().parked().getFirst().letters()).isEqualTo(OWED + 1));
@@ -115,7 +112,6 @@ class FalseLagIT {
   }
 
   @Test
-  @KnownBug("false-lag")
   void theLagInChildrenIsCountedWhileTheControllerIsDown() {
     splitAndSend(true);
   }

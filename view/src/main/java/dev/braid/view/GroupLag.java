@@ -3,7 +3,6 @@ package dev.braid.view;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.HandlerHealth;
-import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport.OfCursor;
 import dev.braid.protocol.model.NodeReport.OfLane;
 import dev.braid.protocol.model.NodeReport.OfSlice;
@@ -13,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * How far behind a group is, lane by lane. Sealed lanes that it has finished are left out.
@@ -27,7 +28,10 @@ public record GroupLag(
     List<StuckMessage> stuck,
     List<ParkedRow> parked,
     String deadLetters) {
-  /** The lag is at least this much, and may be more if any lane's leader did not answer. */
+  /**
+   * The lag is at least this much, and may be more if any lane is unanswered: its leader did not
+   * answer or has yet to adopt the group, or the directory does not know its children.
+   */
   public record Total(
       String topic,
       String name,
@@ -76,10 +80,16 @@ public record GroupLag(
     List<OfSlice> slices = new ArrayList<>();
     List<StuckMessage> stuck = new ArrayList<>();
     Map<Long, ParkedRow> parked = new TreeMap<>();
+    Set<Long> withKnownChildren =
+        now.view.seals().stream().flatMap(it -> it.parents().stream()).collect(Collectors.toSet());
     int unanswered = 0;
-    for (LaneInfo info : now.lanesOf(topic)) {
-      Optional<OfLane> lane = now.activity(info.id());
-      unanswered += lane.isEmpty() ? 1 : 0;
+    for (long id : now.laneIdsOf(topic)) {
+      Optional<OfLane> lane = now.activity(id);
+      boolean known =
+          lane.filter(it -> !it.sealed() || withKnownChildren.contains(id))
+              .filter(it -> group.isOvertaken() || hasCursor(it, group))
+              .isPresent();
+      unanswered += known ? 0 : 1;
       for (OfCursor cursor : lane.map(OfLane::cursors).orElse(List.of())) {
         boolean finished =
             lane.get().sealed() && cursor.lagMessages() == 0 && cursor.waitingFor().isEmpty();
@@ -90,7 +100,7 @@ public record GroupLag(
         if (cursor.group() == group.id()) {
           cursor.stuck().forEach(it -> stuck.add(StuckMessage.of(lane.get(), it)));
           // For a moment both a parent and its child list a sub-key. The child comes later.
-          cursor.parked().forEach(it -> parked.put(it.id(), ParkedRow.of(info.id(), it)));
+          cursor.parked().forEach(it -> parked.put(it.id(), ParkedRow.of(id, it)));
         }
       }
     }
@@ -108,6 +118,10 @@ public record GroupLag(
             unanswered);
     String policy = group.deadLetters().map(it -> describe(now, it)).orElse(null);
     return new GroupLag(total, lanes, workers, stuck, List.copyOf(parked.values()), policy);
+  }
+
+  private static boolean hasCursor(OfLane lane, GroupInfo group) {
+    return lane.cursors().stream().anyMatch(cursor -> cursor.group() == group.id());
   }
 
   private static String describe(Snapshot now, DeadLetterPolicy policy) {

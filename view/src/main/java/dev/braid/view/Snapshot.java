@@ -183,6 +183,18 @@ public final class Snapshot {
         .toList();
   }
 
+  /** The same, and then those that only their leaders know of. */
+  List<Long> laneIdsOf(TopicInfo topic) {
+    return Stream.concat(
+            lanesOf(topic).stream().map(LaneInfo::id),
+            lanes.values().stream()
+                .filter(it -> it.topic() == topic.id())
+                .map(OfLane::lane)
+                .sorted())
+        .distinct()
+        .toList();
+  }
+
   Optional<NodeReport> report(int node) {
     return reports.stream().filter(report -> report.node() == node).findFirst();
   }

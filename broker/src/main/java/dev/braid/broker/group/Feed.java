@@ -42,6 +42,7 @@ final class Feed {
   final long sinceMillis;
   final Failures failures;
   final DeadLetters deadLetters;
+  final Lag lag;
 
   /** The parents that the group is not yet known to have finished. */
   final Set<Long> waitingFor = new TreeSet<>();
@@ -88,6 +89,7 @@ final class Feed {
     this.failures = new Failures(term, this);
     this.deadLetters = new DeadLetters(term, this, topics);
 
+    this.lag = new Lag(term, this);
     if (!cursor().released()) {
       waitingFor.addAll(lane.info().parents());
     }
@@ -344,17 +346,6 @@ final class Feed {
   }
 
   NodeReport.OfCursor report() {
-    long owedFrom = start.offset(); // What lies before it will be skipped, and is not lag.
-    double total = flows.stream().mapToDouble(flow -> flow.share.value()).sum();
-    long offset = lane.end();
-    double lag = 0;
-    for (Flow flow : flows) {
-      long next = Math.max(flow.handled(), owedFrom);
-      offset = Math.min(offset, next);
-      lag += (lane.end() - next) * (total == 0 ? 1 : flow.share.value() / total);
-    }
-    long lagMillis =
-        offset < lane.end() ? Math.max(0, term.logMillis() - backlog.millisAt(offset)) : 0;
     List<NodeReport.OfSlice> slices =
         flows.stream()
             .map(flow -> new NodeReport.OfSlice(flow.range, flow.handled(), flow.worker))
@@ -362,8 +353,8 @@ final class Feed {
     List<NodeReport.OfStuck> stuck = failures.report();
     return new NodeReport.OfCursor(
         group.id(),
-        Math.max(Math.round(lag), stuck.size()),
-        lagMillis,
+        Math.max(lag.messages(), stuck.size()),
+        lag.millis(),
         List.copyOf(waitingFor),
         slices,
         stuck,

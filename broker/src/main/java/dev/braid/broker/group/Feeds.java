@@ -216,6 +216,7 @@ public final class Feeds {
       feed.flows().forEach(Flow::watchWorker);
       gate.ask(feed);
       balancer.tend(feed);
+      feed.lag.tick();
       feed.chase();
       feed.pump();
       for (Flow flow : feed.flows()) {

@@ -3,6 +3,7 @@ package dev.braid.broker.lane;
 import dev.braid.log.disk.Files;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -85,6 +86,14 @@ public final class PageReader {
     Function<StoredRun, Long> scan =
         run -> new Scan(run, run.summary().firstOffset(), Long.MAX_VALUE).firstSince(millis);
     SegmentReads.run(replica, search.orElseThrow().andThen(scan), done);
+  }
+
+  /** Counts a range's messages from an offset on, for at least one offset. */
+  void count(
+      Lane lane, Range range, long from, long limit, Consumer<Optional<RangeCount.Tally>> done) {
+    long to = Math.min(limit, from + Stretch.MOST_ITEMS);
+    SegmentReads.run(
+        replica, searchFor(lane, from).andThen(run -> new Scan(run, from, to).count(range)), done);
   }
 
   /** The stretch of a run that holds an offset, as far as it must be read from disk. */

@@ -109,6 +109,18 @@ final class Scan {
     return IntStream.range(from, end).mapToLong(item -> block.getLong(Run.itemAt(item)));
   }
 
+  RangeCount.Tally count(Range range) {
+    ByteBuffer block = null;
+    int messages = 0;
+    for (int item = from; item < to; item++) {
+      if (block == null || item % Run.BLOCK_ITEMS == 0) {
+        block = block(item / Run.BLOCK_ITEMS);
+      }
+      messages += range.contains(block.getLong(Run.itemAt(item))) ? 1 : 0;
+    }
+    return new RangeCount.Tally(run.firstOffset() + from, run.firstOffset() + to, messages);
+  }
+
   /** The offset of its first message that is no older than a time. */
   long firstSince(long millis) {
     int low = from;
