@@ -1,6 +1,6 @@
 # broken-exception
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -12,16 +12,16 @@ Trigger: the handler throws an exception whose `getMessage` throws in turn, as o
 
 ## Cause
 
-`ThreadedWorker.logFailure` and `Inbox.fail` call `toString` on it, unguarded. The worker's thread dies, and the message goes on to end each other worker in turn.
+The worker called the exception's `toString`, to log and to report it, unguarded. So did `CompletableFuture.whenComplete`, for a stage's failure.
 
 ## Fix
 
-None yet.
+If that throws, the exception is known by its class alone. Stages are observed with `handle`.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 
-`BrokenExceptionIT`.
+`BrokenExceptionIT`, `HandlerIT.aStageThatFailsWithAnExceptionThatCannotBePrinted…`.

@@ -151,13 +151,22 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     if (stage == null) {
       end(call, null);
     } else {
-      stage.whenComplete((result, failure) -> end(call, failure));
+      // Not whenComplete, which would wrap the failure, and so ask it for its message.
+      stage.handle(
+          (result, failure) -> {
+            end(call, failure);
+            return null;
+          });
     }
   }
 
   private void end(HandlerCall call, Throwable failure) {
     if (failure != null) {
-      logFailure(call, failure);
+      try {
+        logFailure(call, failure);
+      } catch (Throwable unprintable) {
+        LOG.warn("The handler of group {} threw a {}", spec.group(), failure.getClass().getName());
+      }
     }
     boolean more = failure == null ? core.inbox().succeed(call) : core.inbox().fail(call, failure);
     if ((more || rejected) && Thread.currentThread() != thread) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.Worker;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.List;
@@ -47,7 +46,6 @@ class BrokenExceptionIT {
 
   @ParameterizedTest(name = "getMessage throws: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "broken-exception", cases = "true")
   void theWorkersGoOn(boolean broken) {
     cluster.start(1, Map.of());
     cluster.admin.createTopic("payments", 1, TopicSettings.DEFAULT);

@@ -110,6 +110,36 @@ class HandlerIT {
     assertThat(calls).hasValue(0);
   }
 
+  @Test
+  void aStageThatFailsWithAnExceptionThatCannotBePrintedIsRetried() {
+    cluster.start(1, Map.of());
+    cluster.admin.createTopic("payments", 1, TopicSettings.DEFAULT);
+    cluster.braid.producer("payments").send(Message.of("merchant", "order", new byte[1])).join();
+    AtomicInteger attempt = new AtomicInteger();
+    Worker worker =
+        cluster.braid.asyncWorker(
+            "payments",
+            "ledger",
+            WorkerOptions.DEFAULT,
+            delivery -> {
+              attempt.set(delivery.attempt());
+              return CompletableFuture.failedFuture(new Unprintable());
+            });
+
+    Wait.until(() -> assertThat(attempt.get() > 4 || worker.stopped().isDone()).isTrue());
+
+    assertThat(worker.stopped().isDone()).isFalse();
+  }
+
+  private static final class Unprintable extends Exception {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public String getMessage() {
+      throw new IllegalStateException();
+    }
+  }
+
   enum Kind {
     BATCH,
     CONCURRENT,

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The slices that a worker holds. Its loop leaves pages and leases here, and whoever runs the
@@ -83,12 +84,25 @@ public final class Inbox {
   }
 
   /** The handler has thrown. Says whether another call may be able to begin. */
-  public synchronized boolean fail(HandlerCall call, Throwable error) {
+  public boolean fail(HandlerCall call, Throwable error) {
+    return fail(call, describe(error));
+  }
+
+  /** An exception's own methods are the application's code, and may fail too. */
+  private static String describe(Throwable error) {
+    try {
+      return Objects.requireNonNull(error.toString());
+    } catch (Throwable broken) {
+      return error.getClass().getName();
+    }
+  }
+
+  private synchronized boolean fail(HandlerCall call, String error) {
     long now = clock.nanos();
     if (call.size() == 1 && call.state != HandlerCall.State.TIMED_OUT) {
       outcomes.onFailedAlone(call, call.messages.get(0), now);
       if (call.messages.get(0).delivery.attempt() > 1) { // Most failures end with the first retry.
-        reportFailure(call.messages.get(0), error.toString());
+        reportFailure(call.messages.get(0), error);
       }
     }
     scheduler.onFailed(call, now);
