@@ -1,6 +1,6 @@
 # silent-after-out-of-memory
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -12,16 +12,16 @@ Trigger: one message makes the handler fill its heap of 128 MB, three times over
 
 ## Cause
 
-While the heap is full, the error can strike the client's loop too. `WorkerCore.tick` schedules its next run in its last line, and `ClientThreads.start` only logs what a task throws. So one error in `tick` ends the worker's statuses for good.
+While the heap is full, the error can strike the client's loop too. The loop only logged what a task threw, and a worker's tick schedules the next in its last line.
 
 ## Fix
 
-None yet.
+A worker sees its loop through `FailStop`: once any of its tasks, or its own code on any thread, has thrown, none runs again, and `stopped()` fails with that error. Its thread repeats that until there is memory for it. Each second that thread also checks that the loop takes tasks, and restarts a tick that was lost.
 
 ## Cost
 
-None yet.
+A handler that fills the heap may now stop its worker, as a crash would. One small allocation for each frame and task of a worker.
 
 ## Test
 
-`ClientOutOfMemoryIT`.
+`FailingWorkerTest`, `ClientOutOfMemoryIT`.

@@ -4,6 +4,7 @@ import dev.braid.client.core.Contact;
 import dev.braid.client.core.HandlerCall;
 import dev.braid.client.core.WorkerCore;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
@@ -30,7 +31,10 @@ import org.slf4j.LoggerFactory;
 final class ThreadedWorker implements Worker, WorkerCore.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
-  private final Loop loop;
+  private static final long WATCH_NANOS = Clock.SECOND;
+
+  private final FailStop loop;
+  private final Loop sharedLoop;
   private final WorkerCore core;
   private final WorkerCore.Spec spec;
   private final Invoker invoker;
@@ -61,8 +65,9 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
       Optional<Executor> given,
       Duration timeout,
       Set<Runnable> closers) {
-    this.loop = host.loop();
-    this.core = new WorkerCore(host, contact, spec, this);
+    this.loop = new FailStop(host, this::tryToStop);
+    this.sharedLoop = host.loop();
+    this.core = new WorkerCore(loop.host(), contact, spec, this);
     this.spec = spec;
     this.invoker = invoker;
     this.closers = closers;
@@ -79,12 +84,16 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   private void run() {
     try {
-      while (!stopped.isDone()) {
+      long watchAt = loop.nanos() + WATCH_NANOS;
+      while (!hasEnded()) {
         submit();
         HandlerCall call = isWaitingForExecutor() ? null : core.inbox().begin();
         if (call == null) {
-          LockSupport.park(this);
-          Thread.interrupted(); // A handler's leftover interrupt would turn parking into spinning.
+          park();
+          if (loop.nanos() >= watchAt) {
+            watchAt = loop.nanos() + WATCH_NANOS;
+            loop.execute(core::keepTicking); // It throws if the loop has ended.
+          }
         } else if (executor == null) {
           invoke(call);
         } else {
@@ -92,11 +101,39 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
         }
       }
     } catch (RuntimeException | Error fatal) {
-      stopped.completeExceptionally(fatal);
-      loop.execute(core::abort);
-      throw fatal;
-    } finally {
-      ownExecutor.ifPresent(ExecutorService::shutdown);
+      loop.fail(fatal);
+    }
+    while (loop.failure() != null && !tryToStop()) {
+      park();
+    }
+    ownExecutor.ifPresent(ExecutorService::shutdown);
+    if (loop.failure() != null && stopped.isCompletedExceptionally()) {
+      LOG.error("A worker of group {} has failed", spec.group(), loop.failure());
+    }
+  }
+
+  private void park() {
+    LockSupport.parkNanos(this, WATCH_NANOS);
+    Thread.interrupted(); // A handler's leftover interrupt would turn parking into spinning.
+  }
+
+  private boolean hasEnded() {
+    return stopped.isDone() || loop.failure() != null;
+  }
+
+  /** Stops as in a crash, after a failure of its own code. False if the heap is still full. */
+  private boolean tryToStop() {
+    wake();
+    try {
+      closers.remove(closer);
+      ready.completeExceptionally(loop.failure());
+      stopped.completeExceptionally(loop.failure());
+      sharedLoop.execute(core::abort);
+      return true;
+    } catch (RejectedExecutionException loopHasEnded) {
+      return true;
+    } catch (OutOfMemoryError again) {
+      return false;
     }
   }
 
@@ -126,14 +163,16 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
   }
 
   private void invokeIfLeased(HandlerCall call) {
-    if (stopped.isDone() || !call.isLeased(loop.nanos())) {
-      core.inbox().cancel(call);
-      wake();
-      return;
-    }
-    inCall.set(true);
     try {
-      invoke(call);
+      if (hasEnded() || !call.isLeased(loop.nanos())) {
+        core.inbox().cancel(call);
+        wake();
+      } else {
+        inCall.set(true);
+        invoke(call);
+      }
+    } catch (RuntimeException | Error fatal) {
+      loop.fail(fatal);
     } finally {
       inCall.remove();
     }
@@ -161,20 +200,29 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
   }
 
   private void end(HandlerCall call, Throwable failure) {
-    if (failure != null) {
-      try {
+    try {
+      if (failure != null) {
         logFailure(call, failure);
-      } catch (Throwable unprintable) {
-        LOG.warn("The handler of group {} threw a {}", spec.group(), failure.getClass().getName());
       }
-    }
-    boolean more = failure == null ? core.inbox().succeed(call) : core.inbox().fail(call, failure);
-    if ((more || rejected) && Thread.currentThread() != thread) {
-      wake();
+      boolean more =
+          failure == null ? core.inbox().succeed(call) : core.inbox().fail(call, failure);
+      if ((more || rejected) && Thread.currentThread() != thread) {
+        wake();
+      }
+    } catch (RuntimeException | Error fatal) {
+      loop.fail(fatal); // A stage would swallow it.
     }
   }
 
   private void logFailure(HandlerCall call, Throwable failure) {
+    try {
+      print(call, failure);
+    } catch (Throwable unprintable) {
+      LOG.warn("The handler of group {} threw a {}", spec.group(), failure.getClass().getName());
+    }
+  }
+
+  private void print(HandlerCall call, Throwable failure) {
     if (call.size() == 1) {
       LOG.warn(
           "The handler of group {} failed on message {} (attempt {}), which will be retried",
@@ -258,8 +306,12 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
   }
 
   private void onLoop(Runnable task) {
-    if (!stopped.isDone()) {
-      loop.execute(task);
+    try {
+      if (!stopped.isDone()) {
+        loop.execute(task);
+      }
+    } catch (RejectedExecutionException loopHasEnded) {
+      loop.fail(loopHasEnded);
     }
   }
 }

@@ -17,7 +17,8 @@ public interface Worker extends AutoCloseable {
 
   /**
    * Completes when it has stopped, or fails with a {@link BraidException} if its topic or group is
-   * deleted.
+   * deleted. If the worker's own code fails, as it may while the heap is full, it stops as in a
+   * crash, and this fails with that error.
    */
   CompletableFuture<Void> stopped();
 

@@ -71,11 +71,11 @@ final class PageQueue {
     Delivery delivery = reader.next();
     Pending message = null;
     if (delivery.offset() >= consumed) {
-      consumed = delivery.offset() + 1;
       message =
           new Pending(
               slice, slice.withEarlierAttempts(delivery), reader.position(), reader.recordBytes());
       unfinished.add(message);
+      consumed = delivery.offset() + 1; // Last, so that a full heap cannot make progress skip it.
     }
     if (!reader.hasNext()) {
       Page page = pages.poll();

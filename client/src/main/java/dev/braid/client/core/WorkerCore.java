@@ -71,6 +71,7 @@ public final class WorkerCore implements Link.Listener {
   private double busy;
   private long busyNanos;
   private long sampledAt;
+  private long ticks;
   private Request.Status broadcast;
   private long checkGroupAt;
 
@@ -260,7 +261,21 @@ public final class WorkerCore implements Link.Listener {
       }
     }
     owner.wake();
-    loop.schedule(TICK_NANOS, this::tick);
+    long last = ++ticks;
+    loop.schedule(
+        TICK_NANOS,
+        () -> {
+          if (last == ticks) {
+            tick();
+          }
+        });
+  }
+
+  /** Ticks now if a tick is long overdue: a loop that ran out of memory may have lost its timer. */
+  public void keepTicking() {
+    if (ticks > 0 && loop.nanos() - sampledAt > IDLE_STATUS_NANOS) {
+      tick();
+    }
   }
 
   private void sampleBusy(long now) {
