@@ -6,20 +6,22 @@
 
 ## How it showed
 
-Three ways of closing a client leave a thread waiting for ever, and an interrupted close leaves workers running.
+An asynchronous handler that closes its worker from another thread waits for itself until `handlerTimeout`. Three other ways of closing a client left a thread waiting for ever, or workers running, and are fixed.
 
 ## Cause
 
-Ways of closing a client that leave a thread waiting for ever. Each test gives its cause.
+`Braid.close` stopped the loop under an admin's call, and under the worker whose handler had called it; and it gave up at the first producer whose `close` threw. `Worker.close` knows a handler only by its thread, so an asynchronous stage that calls it from another thread waits for itself.
 
 ## Fix
 
-None yet.
+Three of the four are fixed. `Braid.close` closes workers, then every producer, then ends the threads and fails the admins' calls. From a handler, it leaves the threads running until the workers have stopped.
+
+**Still open:** the stage waits until its call times out, and that message is then delivered again. The worker cannot tell that thread from any other, whose `close` must wait for the stage ([close-abandons-calls](close-abandons-calls.md)). A fix needs a way to close without waiting, which is a change of the API.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 
-`ClosingClientIT`.
+`ClosingClientIT`, of which `anAsynchronousHandlerMayCloseItsWorker` is still marked.

@@ -23,7 +23,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Makes each operation a {@link Call}, and waits for it. */
 final class BlockingAdmin implements Admin {
@@ -33,7 +35,11 @@ final class BlockingAdmin implements Admin {
   private final Contact contact;
   private final Duration timeout;
 
-  BlockingAdmin(Host host, Contact contact, Duration timeout) {
+  /** Those under way, which whoever stops the loop must end. */
+  private final Set<Consumer<Result>> operations;
+
+  BlockingAdmin(Host host, Contact contact, Duration timeout, Set<Consumer<Result>> operations) {
+    this.operations = operations;
     this.host = host;
     this.contact = contact;
     this.timeout = timeout;
@@ -221,8 +227,10 @@ final class BlockingAdmin implements Admin {
   private CompletableFuture<Result> start(Contact nodes, Operation operation, Duration limit) {
     Waits.requireOff(host.loop(), "an admin's operation");
     CompletableFuture<Result> result = new CompletableFuture<>();
-    host.loop()
-        .execute(() -> Call.start(host, nodes, operation, Waits.nanos(limit), result::complete));
+    Consumer<Result> end = result::complete;
+    operations.add(end);
+    var unused = result.thenRun(() -> operations.remove(end));
+    host.loop().execute(() -> Call.start(host, nodes, operation, Waits.nanos(limit), end));
     return result;
   }
 

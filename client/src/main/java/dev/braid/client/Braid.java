@@ -10,6 +10,8 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * The way in to a cluster. It owns a few threads, which any number of producers, workers and admins
@@ -43,6 +46,8 @@ public final class Braid implements AutoCloseable {
   private final SecureRandom identities = new SecureRandom();
   private final Map<Host, MapFetcher> maps = new ConcurrentHashMap<>();
   private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
+  private final Set<ThreadedWorker> workers = ConcurrentHashMap.newKeySet();
+  private final Set<Consumer<Result>> operations = ConcurrentHashMap.newKeySet();
 
   private Braid(Builder builder) {
     this.contact = new Contact(builder.seeds, builder.tokenToSend());
@@ -116,11 +121,11 @@ public final class Braid implements AutoCloseable {
                 Waits.nanos(options.handlerTimeout()),
                 options.bufferBytes()));
     return new ThreadedWorker(
-        threads.next(), own, spec, invoker, options.executor(), timeout, closers);
+        threads.next(), own, spec, invoker, options.executor(), timeout, workers);
   }
 
   public Admin admin() {
-    return new BlockingAdmin(threads.next(), contact, timeout);
+    return new BlockingAdmin(threads.next(), contact, timeout, operations);
   }
 
   private Contact newContact() {
@@ -136,11 +141,51 @@ public final class Braid implements AutoCloseable {
     return secure ? Identities.idOf(own.secret()) : identities.nextLong(1, Long.MAX_VALUE);
   }
 
-  /** Closes the producers and workers that are still open, then ends the threads. */
+  /**
+   * Closes the workers and then the producers that are still open, and ends the threads. From a
+   * handler, it does not wait for the workers: the threads end once those have stopped.
+   */
   @Override
   public void close() {
-    List.copyOf(closers).forEach(Runnable::run);
+    List<ThreadedWorker> closing = List.copyOf(workers);
+    closing.forEach(ThreadedWorker::beginClose);
+    boolean mayWait = closing.stream().noneMatch(ThreadedWorker::wouldWaitForItself);
+    if (mayWait) {
+      closing.forEach(ThreadedWorker::awaitClose);
+    }
+    try {
+      closeProducers();
+    } finally {
+      if (mayWait) {
+        endThreads();
+      } else {
+        new Thread(this::close, "braid-close").start();
+      }
+    }
+  }
+
+  /** All of them, though some may throw, as they do if this thread is interrupted. */
+  private void closeProducers() {
+    RuntimeException first = null;
+    for (Runnable closer : List.copyOf(closers)) {
+      try {
+        closer.run();
+      } catch (RuntimeException e) {
+        first = first == null ? e : first;
+      }
+    }
+    if (first != null) {
+      throw first;
+    }
+  }
+
+  private void endThreads() {
     threads.close();
+    Result closed =
+        Result.Failed.of(
+            Problem.Code.UNAVAILABLE,
+            "the client was closed, and the operation may have been carried out");
+    operations.forEach(operation -> operation.accept(closed));
   }
 
   /** Settings for a {@link Braid}. Only the seeds are required. */

@@ -52,8 +52,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   private final Optional<ExecutorService> ownExecutor;
   private final ThreadLocal<Boolean> inCall = new ThreadLocal<>();
-  private final Set<Runnable> closers;
-  private final Runnable closer = this::close;
+  private final Set<ThreadedWorker> running;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
@@ -64,20 +63,20 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
       Invoker invoker,
       Optional<Executor> given,
       Duration timeout,
-      Set<Runnable> closers) {
+      Set<ThreadedWorker> running) {
     this.loop = new FailStop(host, this::tryToStop);
     this.sharedLoop = host.loop();
     this.core = new WorkerCore(loop.host(), contact, spec, this);
     this.spec = spec;
     this.invoker = invoker;
-    this.closers = closers;
+    this.running = running;
     this.thread = new Thread(this::run, "braid-worker-" + spec.group());
     this.ownExecutor =
         given.isEmpty() && invoker.blocks() && spec.limits().concurrency() > 1
             ? Optional.of(HandlerThreads.create(thread.getName()))
             : Optional.empty();
     this.executor = given.or(() -> ownExecutor).orElse(null);
-    closers.add(closer);
+    running.add(this);
     thread.start();
     loop.execute(() -> core.start(Waits.nanos(timeout), () -> ready.complete(null)));
   }
@@ -125,7 +124,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
   private boolean tryToStop() {
     wake();
     try {
-      closers.remove(closer);
+      running.remove(this);
       ready.completeExceptionally(loop.failure());
       stopped.completeExceptionally(loop.failure());
       sharedLoop.execute(core::abort);
@@ -246,7 +245,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   @Override
   public void onStopped(Optional<Problem> problem) {
-    closers.remove(closer);
+    running.remove(this);
     ready.completeExceptionally(
         new BraidException(
             problem.orElse(new Problem(Problem.Code.UNAVAILABLE, "the worker was stopped"))));
@@ -288,21 +287,35 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   @Override
   public void close() {
-    if (stopped.isDone()) {
-      return;
+    beginClose();
+    if (!wouldWaitForItself()) {
+      awaitClose();
     }
-    core.inbox().close();
-    onLoop(core::leave);
-    if (Thread.currentThread() != thread && inCall.get() == null && !loop.isCurrentThread()) {
-      // A drain begins calls for one timeout, and the last may take another. The core then stops
-      // by itself, so this bound is reached only if its loop is not running.
-      long longestNanos = 2 * spec.limits().timeoutNanos() + Limits.LEASE_NANOS;
-      stopped
-          .exceptionally(failure -> null)
-          .completeOnTimeout(null, longestNanos, TimeUnit.NANOSECONDS)
-          .join();
-      abort();
+  }
+
+  void beginClose() {
+    if (!hasEnded()) {
+      core.inbox().close();
+      onLoop(core::leave);
     }
+  }
+
+  /** Whether this thread is in one of its calls, or is its loop. */
+  boolean wouldWaitForItself() {
+    return Thread.currentThread() == thread || inCall.get() != null || loop.isCurrentThread();
+  }
+
+  /**
+   * A drain begins calls for one timeout, and the last may take another. The core then stops by
+   * itself, so this waits that long only if its loop is not running.
+   */
+  void awaitClose() {
+    long longestNanos = 2 * spec.limits().timeoutNanos() + Limits.LEASE_NANOS;
+    stopped
+        .exceptionally(failure -> null)
+        .completeOnTimeout(null, longestNanos, TimeUnit.NANOSECONDS)
+        .join();
+    abort();
   }
 
   private void onLoop(Runnable task) {

@@ -52,7 +52,6 @@ class ClosingClientIT {
    * Braid.close} stops the loop without failing it. {@code join} ignores interrupts too.
    */
   @Test
-  @KnownBug("close-hangs")
   void anAdminsCallEndsWhenAnotherThreadClosesTheClient() {
     callAnAdminOfADeadCluster(true);
   }
@@ -83,7 +82,6 @@ class ClosingClientIT {
    * ever: the JVM cannot exit.
    */
   @Test
-  @KnownBug("close-hangs")
   void aConcurrentHandlerMayCloseTheClient() {
     WorkerOptions options = WorkerOptions.DEFAULT.withConcurrency(4);
     Worker worker = braid.worker("pay", "ledger", options, _ -> braid.close());
@@ -114,7 +112,6 @@ class ClosingClientIT {
    * other closers. The order of those is random, so it takes several workers to see it every time.
    */
   @Test
-  @KnownBug(value = "close-hangs", sometimes = true)
   void anInterruptedCloseStillStopsTheWorkers() {
     List<Worker> workers =
         Stream.generate(() -> braid.worker("pay", "ledger", _ -> {})).limit(10).toList();
