@@ -1,6 +1,6 @@
 # blocked-worker-thread
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -12,15 +12,15 @@ Trigger: a worker has a concurrency above 1, and a call hangs on the worker's ow
 
 ## Cause
 
-Only that thread begins calls (`ThreadedWorker.run`), so no more can begin, and none can time out. But `Scheduler.isStuck` waits for as many timeouts as the concurrency. So the worker says that it is taking work and nearly idle, and keeps every other slice for ever.
+Only the worker's own thread begins calls. Once it hung in one, no more could begin or time out, and the worker counted as stuck only after as many timeouts as its concurrency.
 
 ## Fix
 
-None yet.
+It is also stuck once a call has timed out and nobody has asked for another for as long (`Inbox.isStuck`).
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

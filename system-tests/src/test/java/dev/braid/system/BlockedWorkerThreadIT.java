@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.client.Handler;
 import dev.braid.client.Producer;
 import dev.braid.client.WorkerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.view.GroupLag;
@@ -71,9 +70,6 @@ class BlockedWorkerThreadIT {
 
   @ParameterizedTest
   @EnumSource
-  @KnownBug(
-      value = "blocked-worker-thread",
-      cases = {"ASYNC_WITH_CONCURRENCY_16", "CALLER_RUNS_WITH_CONCURRENCY_16"})
   void aHealthyWorkerTakesOver(Kind kind) throws InterruptedException {
     cluster.start(1, Map.of());
     cluster.admin.createTopic("payments", 8, TopicSettings.DEFAULT.withSplitting(false));

@@ -53,6 +53,9 @@ public final class Inbox {
   private int creditBytes;
   private boolean closed;
 
+  /** When it was last asked to begin a call, as it is at every tick unless its asker hangs. */
+  private long askedAt;
+
   Inbox(Clock clock, HandlerLimits limits, Reports reports) {
     this.clock = clock;
     this.limits = limits;
@@ -67,8 +70,8 @@ public final class Inbox {
    * caller must end it with {@link #succeed}, {@link #fail} or {@link #cancel}.
    */
   public synchronized HandlerCall begin() {
-    HandlerCall call =
-        scheduler.mayBegin() ? scheduler.begin(clock.nanos(), outcomes.isAllFailing()) : null;
+    askedAt = clock.nanos();
+    HandlerCall call = scheduler.begin(askedAt, outcomes.isAllFailing());
     if (call != null) {
       outcomes.onBegun(call);
     }
@@ -300,7 +303,7 @@ public final class Inbox {
         slice.advanceTo(HeldSlice.State.DRAINING, now);
       }
       // A drain needs calls, and there may never be room for another.
-      if (slice.hasDrainedFor(scheduler.isStuck() ? 0 : limits.timeoutNanos(), now)) {
+      if (slice.hasDrainedFor(isStuck() ? 0 : limits.timeoutNanos(), now)) {
         slice.advanceTo(HeldSlice.State.STOPPING, now);
       }
       scheduler.offer(slice, now);
@@ -355,7 +358,10 @@ public final class Inbox {
     return outcomes.health(clock.nanos());
   }
 
+  /** Whether calls that have timed out take all its room, or the thread that begins calls. */
   synchronized boolean isStuck() {
-    return scheduler.isStuck();
+    int timedOut = scheduler.timedOutCalls();
+    return timedOut == limits.concurrency()
+        || (timedOut > 0 && clock.nanos() - askedAt >= limits.timeoutNanos());
   }
 }

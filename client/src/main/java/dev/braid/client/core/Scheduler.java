@@ -273,9 +273,8 @@ final class Scheduler {
     }
   }
 
-  /** Whether calls that have timed out leave no room for another. */
-  boolean isStuck() {
-    return timedOut == limits.concurrency();
+  int timedOutCalls() {
+    return timedOut;
   }
 
   /** The slice has been returned. */
