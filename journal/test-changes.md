@@ -6,6 +6,15 @@ who did not write the change check it.
 **How.** We read every line removed or altered, in any commit, in `system-tests`, `sim`, `log-tests`, `audit` and the bench's
 checker and chaos run. Pure additions, renames and formatting are not listed.
 
+## Round three: writes
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `RetryAfterUnknownIT`, `ResentAfterFailureIT`, `StartingProducerIT`, `StoppedProducerTest`, `Application`, `check/Api.java` | They retry with `resend`, as the Javadoc now says. `RetryAfterUnknownIT` and `ThreadedScenario` no longer drop equal copies. `Application` forgets a "not written" when it resends that ID | The API changed. The assertions are the same or stricter |
+| `FailedSendsOrderTest` | Retries use `resend`. Its wire now ends the outage and acts as a lane, and `appended` is what that stores. One `isEmpty` became "does not contain `captured`" | A send in doubt is now kept, so it may be stored once the outage ends, and is not put on the wire again before that |
+| `ForgottenFailuresTest` | Goes through `Producer`, with the same counts | It called methods of `PausedSubKeys` that are gone |
+| `Shoppers` | Half of the producers with short deadlines resend for 10 s | So that the seeds judge resends. The other half fail as before |
+
 ## Weaker, and now mended
 
 | Commit | Change | What was lost | Mended by |

@@ -3,7 +3,7 @@
  *
  *        /- 1 -\            One producer pipelines messages to two positions, while their lane is
  *     0 <       > 3 - 4     split, merged and moved. Any append or answer may be late, repeated,
- *        \- 2 -/            overtaken or lost, and a deadline may pass.
+ *        \- 2 -/            overtaken or lost. A deadline may pass, and the application may then resend.
  *
  * Always:     a message is stored at most once, in its position's send order, after no gap that the
  *             application had not been told of. "Saved" and "not written" are true.
@@ -26,6 +26,7 @@ typedef Appends { byte sequence; short floors }
 typedef Message {
   mtype state = UNSENT;
   bit position, stored;
+  bit kept;     /* It failed while in doubt, and is still in its outbox. */
   byte lane, sequence;
   byte excused; /* The messages that had failed before this one was sent. */
   Appends to[LANES]
@@ -64,6 +65,7 @@ inline enqueue(m) {
   :: else
   fi;
   message[m].state = QUEUED; message[m].lane = j; message[m].sequence = nextSequence[j];
+  message[m].to[j].floors = 0;
   printf("message %d is number %d for lane %d\n", m, nextSequence[j], j);
   nextSequence[j]++; sequences++
 }
@@ -79,7 +81,7 @@ inline saveBelow(inLane, limit) {
     :: queued(i, inLane) && message[i].sequence < limit ->
          printf("message %d is reported saved\n", i);
          assert(message[i].stored);
-         message[i].state = SAVED
+         message[i].state = SAVED; message[i].kept = 0
     :: else
     fi
   }
@@ -111,10 +113,18 @@ inline onSealed(epoch0, epoch1) {
     for (lowest : 0 .. MESSAGES * LANES) {
       for (i : 0 .. MESSAGES - 1) {
         if
-        :: queued(i, from) && message[i].sequence == lowest -> enqueue(i)
+        :: queued(i, from) && message[i].sequence == lowest ->
+             if
+             :: message[i].kept ->
+                  assert(!message[i].stored); message[i].kept = 0; message[i].state = NOT_WRITTEN
+             :: else -> enqueue(i)
+             fi
         :: else
         fi
       }
+    }
+    for (i : 0 .. MESSAGES - 1) { /* What was sent to a sealed lane no longer matters. */
+      message[i].to[from].sequence = 0; message[i].to[from].floors = 0
     }
     skip /* A d_step may not end in a loop. */ }
 }
@@ -157,6 +167,49 @@ inline store(l) {
 #define failsToo(m) queued(m, me.lane)
 #endif
 
+#define tried(m)       (message[m].to[me.lane].floors != 0)
+#define triedAfter(k, m) (queued(m, me.lane) && tried(m) && ahead(k, m) && !tried(k))
+#define triedInOrder   (!triedAfter(0, 1) && !triedAfter(0, 2) && !triedAfter(1, 2))
+
+inline expire(keeps) {
+  d_step { isFirst(_pid) && deadlines < DEADLINES && (!keeps || triedInOrder) ->
+    printf("the deadline of message %d passes\n", _pid);
+    for (i : 0 .. MESSAGES - 1) {
+      if
+      :: failsToo(i) ->
+           if
+           :: keeps && tried(i) -> message[i].kept = 1
+           :: else -> message[i].state = (tried(i) -> UNKNOWN : NOT_WRITTEN); message[i].kept = 0
+           fi;
+           failed = failed | only(i)
+      :: else
+      fi
+    }
+    deadlines++ }
+}
+
+/* A paused position takes its failed messages in order. A new message means that it was resumed. */
+#define sharesPosition(k) (k < sent && message[k].position == me.position)
+#define precedes(k)  (k < _pid && sharesPosition(k) && (failed & ~me.excused & only(k)))
+#define gaveMeUp(k)  (sharesPosition(k) && (message[k].excused & only(_pid)))
+#define isNext ((failed & only(_pid)) && !precedes(0) && !precedes(1) && !gaveMeUp(1) && !gaveMeUp(2))
+
+#ifdef BROKEN_RESENDS_WHAT_WAS_NOT_KEPT
+#define isRetriable true
+#else
+#define isRetriable (me.state != UNKNOWN)
+#endif
+
+inline resend() {
+  d_step { isNext && isRetriable ->
+    printf("message %d is resent\n", _pid);
+    failed = failed & ~only(_pid); me.kept = 0;
+    if
+    :: me.state == NOT_WRITTEN || me.state == UNKNOWN -> enqueue(_pid)
+    :: else
+    fi }
+}
+
 active [MESSAGES] proctype OfMessage() {
 end:
   do
@@ -166,17 +219,8 @@ end:
   :: onSealed(1, 1) :: onSealed(1, 2) :: onSealed(1, 3)
   :: onSealed(2, 1) :: onSealed(2, 2) :: onSealed(2, 3)
   :: onSealed(3, 1) :: onSealed(3, 2) :: onSealed(3, 3)
-  :: d_step { isFirst(_pid) && deadlines < DEADLINES ->
-       printf("the deadline of message %d passes\n", _pid);
-       for (i : 0 .. MESSAGES - 1) {
-         if
-         :: failsToo(i) ->
-              message[i].state = (message[i].to[me.lane].floors -> UNKNOWN : NOT_WRITTEN);
-              failed = failed | only(i)
-         :: else
-         fi
-       }
-       deadlines++ }
+  :: expire(false) :: expire(true)
+  :: resend()
   od
 }
 

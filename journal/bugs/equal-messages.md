@@ -1,6 +1,6 @@
 # equal-messages
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -12,16 +12,16 @@ Trigger: a send fails in an outage, the application does not retry it, and a lat
 
 ## Cause
 
-`PausedSubKeys.awaits` knows a retry only by its fingerprint, so `BufferedProducer.send` takes the new message for the failed one. The guarantees admit it.
+`PausedSubKeys` knew a retry only by a fingerprint of its contents.
 
 ## Fix
 
-None yet.
+Contents no longer count. Only `Producer.resend` retries, and it names the failed message; `send` always makes a new one, which a paused sub-key refuses.
 
 ## Cost
 
-None yet.
+The API, as in [retry-after-unknown](retry-after-unknown.md).
 
 ## Test
 
-`EqualMessagesIT`.
+`EqualMessagesIT`, `ResendTest.anEqualMessageIsAnotherPayment`.

@@ -1,6 +1,6 @@
 # forgotten-failures
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -10,15 +10,15 @@ Past 262,144 failed sends, a paused sub-key is silently resumed after a gap.
 
 ## Cause
 
-Past its limit, `PausedSubKeys.put` resumes the idlest sub-key and tells nobody, so that order's next event is admitted after a gap.
+Past its limit, `PausedSubKeys` resumed the idlest sub-key, and told nobody.
 
 ## Fix
 
-None yet.
+Nothing is forgotten. At the limit a producer refuses every new message, from then on, with an `IllegalStateException`. It still takes resends.
 
 ## Cost
 
-None yet.
+Availability: an application that lets 262,144 failures pile up, with neither `resend` nor `resume`, must make a new producer.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # retry-after-unknown
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -12,16 +12,20 @@ Trigger: a node is frozen for longer than a send's deadline, so the outcome is u
 
 ## Cause
 
-`BufferedProducer.send` recognises the retry, but gives it a new ID, and `Outbox.add` a new number. See failed-sends.md.
+`BufferedProducer.send` recognised the retry by its contents, but gave it a new ID, and `Outbox.add` a new number. The outbox that could have learned whether the first was stored had been thrown away.
 
 ## Fix
 
-None yet.
+A retry is now `Producer.resend(failure)`, and keeps its message's ID. A send that is in doubt at its deadline is reported as unknown, but stays in its outbox under its number until its lane
+says that it is saved, or is sealed without it. A resend takes that answer, or waits for it. If the lane has forgotten by then, the resend fails as unknown and is not retriable.
+[failed-sends.md](../failed-sends.md) has the alternatives, and `producer.pml` models it.
 
 ## Cost
 
-None yet.
+API: `resend` and `SendException.isRetriable` are new. A retry with `send`, which the Javadoc used to advise, is now refused with an error that names `resend`.
+Availability: a send in doubt goes on being tried and holds its room in the buffer, until it is settled or given up; later sends to its lane wait behind it, for a round trip once the lane answers.
+One whose lane was running but out of reach for over 2 minutes cannot be resent. No change to the protocol or to any format.
 
 ## Test
 
-`RetryAfterUnknownIT`.
+`RetryAfterUnknownIT`, `ResendTest`, `ThreadedProducerSeedsTest` (which now counts copies by contents), and the seeds, in which some producers resend.

@@ -1,6 +1,6 @@
 # stopped-producer
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -12,15 +12,16 @@ Trigger: a producer's first map does not come within its send deadline. That tak
 
 ## Cause
 
-`ProducerCore.start` calls `stop` on any failed fetch, even a timeout, and nothing fetches again. `ProducerCore.send` then fails each send at once, with an error that looks retryable. So the retry that `Producer` recommends spins on the shared loop, and each turn adds two futures to a chain that is never freed.
+`ProducerCore.start` stopped the producer on any failed fetch, even a timeout. Each send then failed at once, with an error that looked retryable, so the recommended retry spun on the shared loop.
 
 ## Fix
 
-None yet.
+A fetch that times out is begun again, for as long as the producer is open (`FirstMap`), and the sends that wait for it fail at their own deadlines. Any other failure stops the producer.
+A stopped producer's failures, and those for a deleted topic or a denied right, are not retriable, so the documented retry ends. `ready()` also ends when the producer is closed.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

@@ -11,7 +11,9 @@ import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,17 +25,20 @@ import java.util.function.BooleanSupplier;
  *
  * <p>When a send fails, so do all the unanswered sends of its sub-key, and the sub-key is paused.
  * That is decided under the lock, before any of the failures is reported; they are then reported in
- * send order.
+ * send order. A resend is the same {@link Pending} again, with a new future.
  */
 final class BufferedProducer implements Producer {
   /** What a send holds beyond its record. */
   private static final int SEND_OVERHEAD_BYTES = 128;
 
-  /** However small the buffer, this many failed sends are remembered. */
+  /** However small the buffer, this many failed sends may wait to be resent or given up. */
   private static final int MIN_REMEMBERED_FAILURES = 1 << 16;
 
   private static final String PAUSED =
-      "an earlier message of this sub-key failed: send that one again first, or call resume()";
+      "an earlier message of this sub-key failed: pass its failure to resend() first, or call"
+          + " resume()";
+  private static final String FULL = "the producer's buffer is full";
+  private static final String CLOSED = "the producer is closed";
 
   private final Loop loop;
   private final ProducerCore core;
@@ -41,31 +46,47 @@ final class BufferedProducer implements Producer {
   private final long retryNanos;
   private final long maxBlockNanos;
   private final long bufferBytes;
+  private final long maxFailures;
   private final Set<Runnable> closers;
   private final Runnable closer = this::close;
-  private final CompletableFuture<Void> ready = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> ready = new CompletableFuture<>();
 
   // Guarded by this.
   private final UnansweredSends<Pending> unanswered = new UnansweredSends<>();
-  private final PausedSubKeys paused;
+  private final PausedSubKeys paused = new PausedSubKeys();
   private long counter;
+  private long admissions;
   private long bufferedBytes;
 
-  /** The room of the failed sends that are being reported. It is kept for their retries. */
-  private long reservedBytes;
+  /** The failures of one sub-key that are being reported, less some that have been. */
+  private final ArrayDeque<Pending> unreported = new ArrayDeque<>();
 
-  /** The first of those sends; null between reports. */
-  private Pending failing;
+  private boolean reporting;
+
+  /** A send was refused and not remembered, so any new one might follow a gap. */
+  private boolean overflowed;
 
   private boolean closed;
 
-  private final class Pending extends UnansweredSends.Linked<Pending> implements Runnable {
-    final CompletableFuture<MessageId> future = new CompletableFuture<>();
+  /** What a {@link SendException} needs to be resent: its message, and which failure of it. */
+  record Retry(BufferedProducer producer, Pending pending, int failures) {}
+
+  final class Pending extends UnansweredSends.Linked<Pending> implements Runnable {
     final MessageId messageId;
     final int bytes;
 
-    /** Used only on the loop. */
-    boolean hasFailed;
+    // Written under the lock, and by other threads only while the core owes it no answer.
+    CompletableFuture<MessageId> future;
+    long admission;
+    boolean isAdmitted;
+    boolean holdsRoom;
+    int failures;
+
+    /** Null until it has failed. */
+    SubKey subKey;
+
+    /** Whether the core owes it an answer. Used only on the loop. */
+    boolean isInCore;
 
     Pending(MessageId messageId, byte[] record) {
       super(record, loop.nanos() + retryNanos);
@@ -73,32 +94,57 @@ final class BufferedProducer implements Producer {
       this.bytes = record.length + SEND_OVERHEAD_BYTES;
     }
 
-    /** Hands it to the core, on the loop and in order. */
+    /** Hands it to the core, on the loop and in order, unless it has failed on its way. */
     @Override
     public void run() {
-      if (!hasFailed) {
+      if (failures == 0) {
+        isInCore = true;
         core.send(this);
+      }
+    }
+
+    private void runAgain(int afterFailures, long deadlineNanos) {
+      if (failures == afterFailures) {
+        isInCore = true;
+        core.resend(this, deadlineNanos);
       }
     }
 
     @Override
     protected void saved() {
       future.complete(messageId);
-      release(this);
+      onSaved(this);
     }
 
     @Override
     protected void failed(String reason) {
-      if (!hasFailed) {
-        List<Pending> failures = failSubKey(SubKey.of(message()));
-        failures.forEach(failure -> failure.report(reason));
-        releaseFailed(failures);
+      if (isInCore) {
+        List<Pending> failed = failSubKey(SubKey.of(message()));
+        failed.forEach(each -> each.report(reason));
+        onReported(failed);
       }
     }
 
     private void report(String reason) {
       Outcome outcome = mayBeWritten() ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN;
-      future.completeExceptionally(new SendException(messageId, outcome, reason));
+      future.completeExceptionally(
+          new SendException(messageId, outcome, reason, isRetriable() ? retry() : null));
+    }
+
+    private Retry retry() {
+      return new Retry(BufferedProducer.this, this, failures);
+    }
+
+    @Override
+    protected boolean mayBeResent() {
+      synchronized (BufferedProducer.this) {
+        return isAdmitted || paused.awaits(subKey, messageId.counter());
+      }
+    }
+
+    @Override
+    protected void released() {
+      freeRoomIfIdle(this);
     }
   }
 
@@ -116,19 +162,18 @@ final class BufferedProducer implements Producer {
     this.retryNanos = Waits.nanos(options.deadline());
     this.maxBlockNanos = Waits.nanos(options.maxBlock());
     this.bufferBytes = options.bufferBytes();
-    this.paused =
-        new PausedSubKeys(Math.max(MIN_REMEMBERED_FAILURES, bufferBytes / SEND_OVERHEAD_BYTES));
+    this.maxFailures = Math.max(MIN_REMEMBERED_FAILURES, bufferBytes / SEND_OVERHEAD_BYTES);
     this.closers = closers;
     closers.add(closer);
-    loop.execute(
-        () ->
-            core.start(
-                maps,
-                retryNanos,
-                problem ->
-                    problem.ifPresentOrElse(
-                        it -> ready.completeExceptionally(new BraidException(it)),
-                        () -> ready.complete(null))));
+    loop.execute(() -> core.start(maps, retryNanos, this::onStarted));
+  }
+
+  private void onStarted(Optional<Problem> problem) {
+    if (problem.isPresent()) {
+      ready.completeExceptionally(new BraidException(problem.get()));
+    } else if (!ready.complete(null)) {
+      ready = CompletableFuture.completedFuture(null);
+    }
   }
 
   @Override
@@ -143,80 +188,148 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized CompletableFuture<MessageId> send(Message message) {
-    await(() -> closed || isBehindAFailure(message) || hasRoomFor(message), maxBlockNanos);
+    await(() -> closed || overflowed || paused.isPaused(message) || hasRoom(), maxBlockNanos);
     MessageId messageId = new MessageId(id, counter++);
     Pending pending = new Pending(messageId, Records.encode(messageId, message));
+    overflowed |= paused.failures() >= maxFailures;
     if (closed) {
-      throw new SendException(messageId, Outcome.NOT_WRITTEN, "the producer is closed");
-    } else if (isBehindAFailure(message)) {
-      throw refuse(messageId, message, PAUSED);
-    } else if (!hasRoomFor(message)) {
-      throw refuse(messageId, message, "the producer's buffer is full");
-    } else if (paused.awaits(message)) {
-      paused.onResent(message);
-      reservedBytes = Math.max(0, reservedBytes - pending.bytes);
+      throw new SendException(messageId, Outcome.NOT_WRITTEN, CLOSED);
+    } else if (overflowed) {
+      throw new IllegalStateException(
+          "not written: the producer takes no new messages, because "
+              + maxFailures
+              + " failed sends were passed neither to resend() nor to resume()");
+    } else if (paused.isPaused(message)) {
+      throw refuse(pending, PAUSED);
+    } else if (!hasRoom()) {
+      throw refuse(pending, FULL);
     }
+    return admit(pending, pending);
+  }
+
+  private SendException refuse(Pending pending, String reason) {
+    onFailed(pending, SubKey.of(pending.message()));
+    return new SendException(pending.messageId, Outcome.NOT_WRITTEN, reason, pending.retry());
+  }
+
+  @Override
+  public synchronized CompletableFuture<MessageId> resend(SendException failure) {
+    await(() -> closed || !isNext(failure) || hasRoomFor(failure.retry.pending), maxBlockNanos);
+    if (!isAwaited(failure)) {
+      throw new IllegalStateException(
+          failure.getMessage()
+              + (failure.isRetriable()
+                  ? "; it has been resent or given up, or is another producer's"
+                  : "; it cannot be resent"),
+          failure);
+    }
+    Pending pending = failure.retry.pending;
+    if (closed) {
+      throw new SendException(failure.id(), failure.outcome(), CLOSED);
+    } else if (!isNext(failure) || !hasRoomFor(pending)) {
+      String reason = isNext(failure) ? FULL : PAUSED;
+      throw new SendException(failure.id(), failure.outcome(), reason, failure.retry);
+    }
+    paused.onResent(pending.subKey, pending.messageId.counter());
+    forgetReported();
+    long deadlineNanos = loop.nanos() + retryNanos;
+    return admit(pending, () -> pending.runAgain(failure.retry.failures, deadlineNanos));
+  }
+
+  private boolean isAwaited(SendException failure) {
+    Retry retry = failure.retry;
+    return retry != null
+        && retry.producer == this
+        && retry.failures == retry.pending.failures
+        && paused.awaits(retry.pending.subKey, failure.id().counter());
+  }
+
+  private boolean isNext(SendException failure) {
+    return isAwaited(failure)
+        && paused.isNext(failure.retry.pending.subKey, failure.id().counter());
+  }
+
+  private boolean hasRoom() {
+    return bufferedBytes < bufferBytes;
+  }
+
+  private boolean hasRoomFor(Pending failed) {
+    return failed.holdsRoom || hasRoom();
+  }
+
+  private CompletableFuture<MessageId> admit(Pending pending, Runnable handOver) {
+    pending.future = new CompletableFuture<>();
+    pending.admission = admissions++;
+    pending.isAdmitted = true;
+    bufferedBytes += pending.holdsRoom ? 0 : pending.bytes;
+    pending.holdsRoom = true;
     unanswered.add(pending);
-    bufferedBytes += pending.bytes;
-    loop.execute(pending);
+    loop.execute(handOver);
     return pending.future;
-  }
-
-  private boolean isBehindAFailure(Message message) {
-    return paused.isPaused(message) && (!paused.awaits(message) || isUnreported(message));
-  }
-
-  /** Until a failure is reported, an equal message is a new one and not its retry. */
-  private boolean isUnreported(Message message) {
-    return failing != null
-        && !failing.future.isDone()
-        && failing.indexedAs.equals(PausedSubKeys.subKeyOf(message));
-  }
-
-  private boolean hasRoomFor(Message message) {
-    return bufferedBytes + reservedBytes < bufferBytes
-        || (reservedBytes > 0 && paused.awaits(message));
-  }
-
-  private SendException refuse(MessageId messageId, Message message, String reason) {
-    paused.onRefused(message);
-    return new SendException(messageId, Outcome.NOT_WRITTEN, reason);
   }
 
   @Override
   public synchronized void resume(String key, String subKey) {
-    paused.resume(PausedSubKeys.asStored(key, subKey));
+    SubKey stored = PausedSubKeys.asStored(key, subKey);
+    forgetReported();
+    if (!unreported.isEmpty() && unreported.peek().subKey.equals(stored)) {
+      long last = unreported.getLast().messageId.counter();
+      paused.resume(stored, unreported.peek().messageId.counter(), last + 1);
+    } else {
+      paused.resume(stored, 0, 0);
+    }
+  }
+
+  private void forgetReported() {
+    while (!unreported.isEmpty() && unreported.peek().future.isDone()) {
+      unreported.remove();
+    }
   }
 
   /** Returns its unanswered sends: those that the core holds, and those on their way to it. */
   private synchronized List<Pending> failSubKey(SubKey subKey) {
-    List<Pending> failures = unanswered.of(subKey);
-    failing = failures.get(0);
-    paused.onFailed(subKey, failures.stream().map(Pending::message).toList());
-    for (Pending failure : failures) {
-      failure.hasFailed = true;
-      bufferedBytes -= failure.bytes;
-      reservedBytes += failure.bytes;
+    List<Pending> failed = unanswered.of(subKey);
+    for (Pending pending : failed) {
+      unanswered.remove(pending);
+      pending.isInCore = false;
+      onFailed(pending, subKey);
     }
-    return failures;
+    unreported.addAll(failed);
+    reporting = true;
+    return failed;
   }
 
-  private synchronized void releaseFailed(List<Pending> failures) {
-    failures.forEach(unanswered::remove);
-    failing = null;
-    reservedBytes = 0;
-    notifyAll();
+  private void onFailed(Pending pending, SubKey subKey) {
+    pending.isAdmitted = false;
+    pending.failures++;
+    pending.subKey = subKey;
+    paused.onFailed(subKey, pending.messageId.counter());
   }
 
-  private synchronized void release(Pending pending) {
+  /** Until now they have kept their room, for resends in their callbacks. */
+  private synchronized void onReported(List<Pending> failed) {
+    unreported.clear();
+    reporting = false;
+    failed.forEach(this::freeRoomIfIdle);
+  }
+
+  private synchronized void onSaved(Pending pending) {
     unanswered.remove(pending);
-    bufferedBytes -= pending.bytes;
+    pending.isAdmitted = false;
+    freeRoomIfIdle(pending);
+  }
+
+  private synchronized void freeRoomIfIdle(Pending pending) {
+    if (pending.holdsRoom && !pending.isAdmitted && !pending.isKept()) {
+      pending.holdsRoom = false;
+      bufferedBytes -= pending.bytes;
+    }
     notifyAll();
   }
 
   @Override
   public synchronized void flush() {
-    long next = counter;
+    long next = admissions;
     if (!await(() -> areAnsweredBefore(next), Long.MAX_VALUE)) {
       Waits.requireOff(loop, "flush() or close()");
       throw new BraidException(
@@ -225,7 +338,7 @@ final class BufferedProducer implements Producer {
   }
 
   private boolean areAnsweredBefore(long next) {
-    return unanswered.oldest() == null || unanswered.oldest().messageId.counter() >= next;
+    return !reporting && (unanswered.oldest() == null || unanswered.oldest().admission >= next);
   }
 
   /** False if the time ran out, the thread was interrupted, or it is the one being waited for. */
@@ -265,8 +378,13 @@ final class BufferedProducer implements Producer {
     closed = true;
     notifyAll();
     if (closers.remove(closer)) {
-      loop.execute(() -> core.stop("the producer was stopped"));
+      loop.execute(this::stop);
     }
+  }
+
+  private void stop() {
+    core.stop("the producer was stopped");
+    ready.completeExceptionally(new BraidException(new Problem(Problem.Code.UNAVAILABLE, CLOSED)));
   }
 
   @Override

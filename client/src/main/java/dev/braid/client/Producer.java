@@ -11,19 +11,22 @@ import java.util.concurrent.CompletableFuture;
  * once each and with no gaps.
  *
  * <p>If a send fails, so do the later ones of its sub-key, and that sub-key is <b>paused</b>: it
- * admits nothing but its failed messages, in their original order, until all have been sent again
- * or {@link #resume} gives them up. Failures are reported in that order, so this is safe:
+ * admits no new message until each failed one has been passed to {@link #resend}, in their original
+ * order, or {@link #resume} has given them up. Failures are reported in that order, so {@code
+ * untilSaved(producer.send(message))} is safe:
  *
  * <pre>{@code
- * CompletableFuture<MessageId> sendUntilSaved(Message message) {
- *   return producer.send(message).exceptionallyCompose(failure -> sendUntilSaved(message));
+ * CompletableFuture<MessageId> untilSaved(CompletableFuture<MessageId> sent) {
+ *   return sent.exceptionallyCompose(
+ *       failure ->
+ *           failure instanceof SendException it && it.isRetriable()
+ *               ? untilSaved(producer.resend(it))
+ *               : CompletableFuture.failedFuture(failure));
  * }
  * }</pre>
  *
- * <p>A message counts as sent again if its key, sub-key, headers and value are the same. It gets a
- * new ID, so after an {@linkplain SendException.Outcome#UNKNOWN unknown} outcome it may be stored
- * twice. A new message that equals a failed one cannot be told from its retry, so put something
- * unique in each, or send the failed ones again in order before any new one.
+ * <p>Never retry with {@link #send}. That makes a new message, whatever its contents, and the
+ * paused sub-key refuses it.
  */
 public interface Producer extends AutoCloseable {
   /**
@@ -39,7 +42,8 @@ public interface Producer extends AutoCloseable {
 
   /**
    * Completes once the producer has its map, or fails with a {@link BraidException}. Sends need not
-   * wait for it.
+   * wait for it. If it fails because no node answered within the deadline, the producer goes on
+   * trying; after any other failure it has stopped.
    */
   CompletableFuture<Void> ready();
 
@@ -54,10 +58,28 @@ public interface Producer extends AutoCloseable {
    * @throws SendException if the buffer stayed full for {@link ProducerOptions#maxBlock}, the
    *     sub-key is paused, or the producer is closed. That is a failed send like any other.
    * @throws IllegalArgumentException if the message is over a limit
+   * @throws IllegalStateException once too many failed sends have been neither resent nor given up:
+   *     262,144 with the default buffer. From then on this producer takes only resends.
    */
   CompletableFuture<MessageId> send(Message message);
 
-  /** Gives up the failed messages of a sub-key, and admits later ones after the gap. */
+  /**
+   * Tries a failed send again, with a new deadline. The message keeps its ID and is stored once,
+   * even after an {@linkplain SendException.Outcome#UNKNOWN unknown} outcome. If its lane has been
+   * out of reach for so long that it cannot tell whether it has the message, the resend fails as
+   * unknown, and is not {@linkplain SendException#isRetriable retriable}.
+   *
+   * @throws SendException as {@link #send} does, or if an earlier failed message of its sub-key has
+   *     yet to be resent
+   * @throws IllegalStateException if the failure is not retriable, is another producer's, or has
+   *     been resent or given up
+   */
+  CompletableFuture<MessageId> resend(SendException failure);
+
+  /**
+   * Gives up the failed messages of a sub-key, and admits later ones after the gap. A failure that
+   * has yet to be reported is not given up, and keeps the sub-key paused.
+   */
   void resume(String key, String subKey);
 
   /** Waits until every earlier send has completed or failed. */

@@ -6,7 +6,7 @@ import java.time.Duration;
  * How a producer behaves.
  *
  * @param deadline how long a send is retried before it fails
- * @param bufferBytes the most that unanswered sends may hold
+ * @param bufferBytes the most that unanswered sends may hold, with failed ones that are in doubt
  * @param maxBlock how long {@link Producer#send} waits for room in that buffer
  * @param directConnections the most that it holds; in a cluster with more nodes, those relay to the
  *     rest

@@ -69,6 +69,7 @@ final class UnansweredSends<S extends UnansweredSends.Linked<S>> {
       if (alike.isEmpty()) {
         index.remove(send.indexedAs);
       }
+      send.indexedAs = null;
     }
     lastIndexed = send == lastIndexed ? send.previous : lastIndexed;
     if (send.previous == null) {

@@ -2,7 +2,9 @@ package dev.braid.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
@@ -30,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,7 +56,7 @@ class FailedSendsOrderTest {
     runTasks();
 
     timeOut(first);
-    runTasks();
+    endOutage();
 
     assertThat(wire.appended).containsExactlyElementsOf(events);
   }
@@ -77,28 +80,28 @@ class FailedSendsOrderTest {
 
     timeOut(first);
     application.join();
-    runTasks();
+    endOutage();
 
     assertThat(first).isCompletedExceptionally();
-    assertThat(wire.appended).as("sent on, though 'authorised' failed").isEmpty();
+    assertThat(wire.appended).as("sent on, though 'authorised' failed").doesNotContain("captured");
   }
 
   @Test
   void aFailedSubKeyAdmitsOnlyItsFailedMessagesInOrder() {
     Producer producer = connect(ProducerOptions.DEFAULT);
     var first = producer.send(event("authorised"));
-    sendQuietly(producer, "captured");
+    var second = producer.send(event("captured"));
     runTasks();
     timeOut(first);
 
-    for (String event : List.of("refunded", "captured")) {
-      assertThatThrownBy(() -> producer.send(event(event))).hasMessageContaining("resume()");
-    }
-    sendQuietly(producer, "authorised");
-    sendQuietly(producer, "refunded");
-    sendQuietly(producer, "captured");
-    sendQuietly(producer, "refunded");
-    runTasks();
+    SendException refunded = refusalOf(() -> producer.send(event("refunded")));
+    assertThat(refunded).hasMessageContaining("resume()");
+    assertThatThrownBy(() -> producer.resend(failureOf(second))).hasMessageContaining("resume()");
+    assertThat(producer.resend(failureOf(first))).isNotDone();
+    assertThatThrownBy(() -> producer.resend(refunded)).hasMessageContaining("resume()");
+    assertThat(producer.resend(failureOf(second))).isNotDone();
+    assertThat(producer.resend(refunded)).isNotDone();
+    endOutage();
 
     assertThat(wire.appended).containsExactlyElementsOf(EVENTS);
   }
@@ -110,7 +113,7 @@ class FailedSendsOrderTest {
     var first = events.stream().map(event -> sendUntilSaved(producer, event)).toList().get(0);
     runTasks();
     timeOut(first);
-    runTasks();
+    endOutage();
 
     assertThat(wire.appended).containsExactlyElementsOf(events);
   }
@@ -124,10 +127,12 @@ class FailedSendsOrderTest {
     var first = producer.send(event("installed"));
     runTasks();
     timeOut(first);
-    events.stream().skip(1).forEach(event -> sendQuietly(producer, event));
+    var refused =
+        events.stream().skip(1).map(event -> refusalOf(() -> producer.send(event(event)))).toList();
 
-    events.forEach(event -> sendQuietly(producer, event));
-    runTasks();
+    assertThat(producer.resend(failureOf(first))).isNotDone();
+    refused.forEach(failure -> assertThat(producer.resend(failure)).isNotDone());
+    endOutage();
 
     assertThat(wire.appended).containsExactlyElementsOf(events);
   }
@@ -141,7 +146,7 @@ class FailedSendsOrderTest {
 
     producer.resume("merchant", "order");
     sendQuietly(producer, "captured");
-    runTasks();
+    endOutage();
 
     assertThat(wire.appended).containsExactly("captured");
   }
@@ -171,16 +176,89 @@ class FailedSendsOrderTest {
     timeOut(first);
 
     assertThatThrownBy(() -> producer.send(refunded)).hasMessageContaining("resume()");
-    assertThat(producer.send(captured)).isNotDone();
+    assertThat(producer.resend(failureOf(first))).isNotDone();
     producer.resume("merchant", subKey);
     assertThat(producer.send(captured)).isNotDone();
+  }
+
+  /** The last two fail with the first, and the application hears of them only afterwards. */
+  @Test
+  void resumingGivesUpOnlyTheFailuresThatHaveBeenReported() {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var sends = EVENTS.stream().map(event -> producer.send(event(event))).toList();
+    var unused =
+        sends
+            .get(0)
+            .whenComplete(
+                (id, failure) -> {
+                  producer.resume("merchant", "order");
+                  sendQuietly(producer, "closed");
+                });
+    runTasks();
+    timeOut(sends.get(0));
+    endOutage();
+
+    assertThat(wire.appended).doesNotContain("closed");
+  }
+
+  @Test
+  void aFailureIsResentOnceAndOnlyByItsOwnProducer() {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var first = producer.send(event("authorised"));
+    runTasks();
+    timeOut(first);
+    SendException failure = failureOf(first);
+    Producer other = FakeProducers.on(new FakeHost(), ProducerOptions.DEFAULT);
+
+    assertThatIllegalStateException().isThrownBy(() -> other.resend(failure));
+    var second = producer.resend(failure);
+    assertThatIllegalStateException().isThrownBy(() -> producer.resend(failure));
+    runTasks();
+    timeOut(second);
+    assertThatIllegalStateException().isThrownBy(() -> producer.resend(failure));
+    producer.resume("merchant", "order");
+    assertThatIllegalStateException().isThrownBy(() -> producer.resend(failureOf(second)));
+  }
+
+  /** What the Javadoc advised before there was a {@code resend}. */
+  @Test
+  void aRetryWithSendFailsAtOnceAndSaysWhatToDo() {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var first = producer.send(event("authorised"));
+    var retried = first.exceptionallyCompose(failure -> producer.send(event("authorised")));
+    runTasks();
+    timeOut(first);
+
+    assertThatThrownBy(retried::join).hasMessageContaining("resend()");
+  }
+
+  @Test
+  void aSendInDoubtHoldsItsRoomUntilItIsSettled() {
+    Producer producer =
+        connect(ProducerOptions.DEFAULT.withBufferBytes(1).withMaxBlock(Duration.ZERO));
+    var first = producer.send(event("authorised"));
+    runTasks();
+    timeOut(first);
+
+    SendException full = refusalOf(() -> producer.send(Message.of("other", "", new byte[0])));
+    assertThat(full).hasMessageContaining("buffer is full");
+    endOutage();
+    assertThat(producer.resend(full)).isNotDone();
   }
 
   /** Returns the first attempt. */
   private CompletableFuture<MessageId> sendUntilSaved(Producer producer, String event) {
     CompletableFuture<MessageId> attempt = producer.send(event(event));
-    var unused = attempt.exceptionallyCompose(failure -> sendUntilSaved(producer, event));
+    var unused = FakeProducers.untilSaved(producer, attempt, () -> {});
     return attempt;
+  }
+
+  private static SendException failureOf(CompletableFuture<MessageId> sent) {
+    return (SendException) sent.handle((id, failure) -> failure).join();
+  }
+
+  private static SendException refusalOf(ThrowingCallable send) {
+    return catchThrowableOfType(SendException.class, send);
   }
 
   private static void sendQuietly(Producer producer, String event) {
@@ -204,10 +282,23 @@ class FailedSendsOrderTest {
 
   /** What was appended until now is lost in the outage. */
   private void timeOut(CompletableFuture<MessageId> sent) {
-    wire.appended.clear();
     fake.now += 61 * Clock.SECOND;
     while (!sent.isDone()) {
       fake.timers.remove().run();
+    }
+  }
+
+  /** The producer finds its connection gone, and the lane answers on the next. */
+  private void endOutage() {
+    runTasks();
+    wire.listener.onClosed(wire);
+    wire.isUp = true;
+    for (int i = 0; i < 10; i++) {
+      fake.now += 200 * Clock.MILLISECOND;
+      for (int due = fake.timers.size(); due > 0; due--) {
+        fake.timers.remove().run();
+        runTasks();
+      }
     }
   }
 
@@ -234,10 +325,12 @@ class FailedSendsOrderTest {
     }
   }
 
-  /** Notes the value of each append, in the order in which the lane would store them. */
-  private static final class Wire implements Connection {
+  /** Loses every append until it is up. Then it is a lane, and notes the values that it stores. */
+  private final class Wire implements Connection {
     final List<String> appended = new ArrayList<>();
     private Listener listener;
+    private boolean isUp;
+    private long next;
 
     Connection dial(Address address, Listener dialler) {
       listener = dialler;
@@ -250,9 +343,14 @@ class FailedSendsOrderTest {
 
     @Override
     public void send(byte[] frame) {
-      if (Request.CODEC.decode(frame) instanceof Request.Append append) {
+      if (isUp
+          && Request.CODEC.decode(frame) instanceof Request.Append append
+          && append.sequence() == Math.max(next, append.floor())) {
         byte[] record = append.record();
         appended.add(new String(Records.message(record, 0, record.length).value(), UTF_8));
+        next = append.sequence() + 1;
+        fake.execute(
+            () -> answer(new Reply.Saved(LANE, append.sequence(), append.digest(), false)));
       }
     }
 

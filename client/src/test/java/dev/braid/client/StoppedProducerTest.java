@@ -2,7 +2,6 @@ package dev.braid.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import java.io.IOException;
@@ -18,12 +17,8 @@ import org.junit.jupiter.api.Timeout;
 /**
  * A producer starts while no node answers, and the outage outlasts its deadline.
  *
- * <p>{@code ProducerCore.start} then stops it for good, and {@code ProducerCore.send} fails each
- * later send at once, with an error that looks like any other outage's. The retry that {@link
- * Producer} documents as safe therefore spins on the shared thread, and each turn adds a future to
- * a chain that stays reachable, until the heap is full.
- *
- * <p>Also: nothing completes {@link Producer#ready} once the producer and its threads are closed.
+ * <p>The retry that {@link Producer} documents must not spin on the shared thread, and {@link
+ * Producer#ready} must end.
  */
 @Timeout(60)
 class StoppedProducerTest {
@@ -44,7 +39,6 @@ class StoppedProducerTest {
   }
 
   @Test
-  @KnownBug("stopped-producer")
   void theDocumentedRetryDoesNotSpinWhenAnOutageOutlastsTheDeadline() throws Exception {
     assertThat(attemptsInThreeSeconds(Duration.ofSeconds(1))).isLessThan(1_000);
   }
@@ -55,7 +49,6 @@ class StoppedProducerTest {
   }
 
   @Test
-  @KnownBug("stopped-producer")
   void readyEndsWhenTheClientIsClosed() throws Exception {
     Producer producer =
         braid.producer("payments", ProducerOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)));
@@ -86,8 +79,9 @@ class StoppedProducerTest {
 
   /** As in the Javadoc of {@link Producer}, but for a bound that spares this test's heap. */
   private CompletableFuture<MessageId> sendUntilSaved(Producer producer) {
-    return attempts.incrementAndGet() >= MOST_ATTEMPTS
-        ? new CompletableFuture<>()
-        : producer.send(MESSAGE).exceptionallyCompose(failure -> sendUntilSaved(producer));
+    return FakeProducers.untilSaved(
+        producer,
+        producer.send(MESSAGE),
+        () -> assertThat(attempts.incrementAndGet()).isLessThan(MOST_ATTEMPTS));
   }
 }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
+import dev.braid.client.SendException;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Payments {
   private static final int MERCHANTS = 20;
+  private static final int RESENDS = 2;
 
   /** Each event is the cents that it adds to the merchant's balance, and a word. */
   private static final List<String> STEPS = List.of("0 authorized", "1250 captured", "-36 settled");
@@ -33,13 +36,27 @@ public final class Payments {
       for (int order = 0; order < orders; order++) {
         String merchant = "merchant-" + order % MERCHANTS;
         for (String step : STEPS) {
-          // There is no need to wait between steps, and none to retry: the producer does both.
-          sends.add(producer.send(Message.of(merchant, "order-" + order, step.getBytes(UTF_8))));
+          // There is no need to wait between steps: the producer keeps their order.
+          Message event = Message.of(merchant, "order-" + order, step.getBytes(UTF_8));
+          sends.add(withResends(producer, producer.send(event), RESENDS));
         }
       }
       // A failure is a SendException, whose outcome says "not written" or "unknown".
       sends.forEach(CompletableFuture::join);
       System.out.println("Saved " + sends.size() + " events.");
     }
+  }
+
+  /**
+   * The producer retries for a minute by itself. After that, only {@link Producer#resend} is safe:
+   * sending it anew would be another payment.
+   */
+  private static CompletableFuture<MessageId> withResends(
+      Producer producer, CompletableFuture<MessageId> sent, int resends) {
+    return sent.exceptionallyCompose(
+        failure ->
+            resends > 0 && failure instanceof SendException it && it.isRetriable()
+                ? withResends(producer, producer.resend(it), resends - 1)
+                : CompletableFuture.failedFuture(failure));
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** A real thread that sends numbered events of a few orders, one for each turn it is given. */
 final class Application {
@@ -34,7 +35,7 @@ final class Application {
 
   private final Producer producer;
   private final Dice dice;
-  private final Queue<Message> toResend = new ConcurrentLinkedQueue<>();
+  private final Queue<SendException> toResend = new ConcurrentLinkedQueue<>();
   private final Semaphore turns = new Semaphore(0);
   private final AtomicInteger sent = new AtomicInteger();
   private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::run);
@@ -79,49 +80,55 @@ final class Application {
       if (sent.get() < ORDERS * EVENTS && dice.chance(0.2)) {
         int number = sent.get();
         byte[] event = Integer.toString(number / ORDERS).getBytes(UTF_8);
-        send(Message.of(key, "order-" + number % ORDERS, event), dice.chance(0.2));
+        Message message = Message.of(key, "order-" + number % ORDERS, event);
+        attempt(() -> producer.send(message), dice.chance(0.2));
         sent.incrementAndGet();
       }
       for (int retries = toResend.size(); retries > 0; retries--) {
-        Message message = toResend.remove();
+        SendException failure = toResend.remove();
         if (dice.chance(0.5)) {
-          send(message, false);
+          resend(failure);
         } else {
-          toResend.add(message);
+          toResend.add(failure);
         }
       }
     }
   }
 
-  private void send(Message message, boolean cancel) {
+  private void resend(SendException failure) {
+    notWritten.remove(failure.id());
+    attempt(() -> producer.resend(failure), false);
+  }
+
+  private void attempt(Supplier<CompletableFuture<MessageId>> send, boolean cancel) {
     try {
-      CompletableFuture<MessageId> future = producer.send(message);
+      CompletableFuture<MessageId> future = send.get();
       futures.add(future);
       if (cancel && reaction == Reaction.CANCEL_OR_IGNORE) {
         future.cancel(true);
       }
-      var _ = future.whenComplete((id, failure) -> onAnswer(message, id, failure));
+      var _ = future.whenComplete(this::onAnswer);
     } catch (SendException refused) {
-      onFailure(message, refused, false);
+      onFailure(refused, false);
     }
   }
 
-  private void onAnswer(Message message, MessageId id, Throwable failure) {
+  private void onAnswer(MessageId id, Throwable failure) {
     if (failure == null) {
       saved.add(id);
     } else if (failure instanceof SendException failed) {
-      onFailure(message, failed, reaction == Reaction.RESEND_IN_CALLBACK);
+      onFailure(failed, reaction == Reaction.RESEND_IN_CALLBACK);
     }
   }
 
-  private void onFailure(Message message, SendException failure, boolean resendAtOnce) {
+  private void onFailure(SendException failure, boolean resendAtOnce) {
     if (failure.outcome() == SendException.Outcome.NOT_WRITTEN) {
       notWritten.add(failure.id());
     }
-    if (resendAtOnce) {
-      send(message, false);
-    } else if (reaction != Reaction.CANCEL_OR_IGNORE) {
-      toResend.add(message);
+    if (failure.isRetriable() && resendAtOnce) {
+      resend(failure);
+    } else if (failure.isRetriable() && reaction != Reaction.CANCEL_OR_IGNORE) {
+      toResend.add(failure);
     }
   }
 }

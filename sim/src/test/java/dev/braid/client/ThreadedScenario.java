@@ -134,14 +134,13 @@ public final class ThreadedScenario implements Callable<Void> {
     }
   }
 
-  /** A message whose outcome was unknown may be stored again, so only first copies count. */
+  /** It goes by contents, so that a second copy shows under any ID. */
   private static void checkOrder(List<Delivery> stored, Application application, String order) {
     List<Integer> events =
         stored.stream()
             .map(Delivery::message)
             .filter(it -> it.key().equals(application.key) && it.subKey().equals(order))
             .map(it -> Integer.parseInt(new String(it.value(), UTF_8)))
-            .distinct()
             .toList();
     assertThat(events)
         .as("ORDERED: an order of an application that does %s", application.reaction)

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.SendException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
@@ -27,11 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * <p>Trigger: a send fails in an outage, the application does not retry it, and a later message of
  * that sub-key has the same contents, as two instalments of one amount do.
  *
- * <p>Effect: the second instalment is acknowledged, the sub-key is no longer paused, and the order
- * is closed with one instalment missing. Nobody called {@link Producer#resume}.
- *
- * <p>Cause: {@code PausedSubKeys.awaits} knows a retry only by its fingerprint, so {@code
- * BufferedProducer.send} takes the new message for the failed one. The guarantees admit it.
+ * <p>It must not pass for a retry of the first, or the order is closed with one missing.
  */
 @Tag("slow")
 class EqualMessagesIT {
@@ -40,7 +35,6 @@ class EqualMessagesIT {
   /** The instalment that differs is the control. */
   @ParameterizedTest(name = "the second instalment is \"{0}\"")
   @ValueSource(strings = {"paid 6.00", "paid 5.00"})
-  @KnownBug(value = "equal-messages", cases = "paid 5.00")
   void nothingIsStoredAfterAFailedMessageThatWasNotSentAgain(String second) {
     cluster.start(1, Map.of());
     cluster.admin.createTopic("payments", 1, TopicSettings.DEFAULT);

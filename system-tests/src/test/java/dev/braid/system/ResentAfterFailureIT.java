@@ -51,8 +51,6 @@ class ResentAfterFailureIT {
   }
 
   private static CompletableFuture<MessageId> sendUntilSaved(Producer producer, String event) {
-    return producer
-        .send(Message.of("merchant", "order", event.getBytes(UTF_8)))
-        .exceptionallyCompose(_ -> sendUntilSaved(producer, event));
+    return Resends.untilSaved(producer, Message.of("merchant", "order", event.getBytes(UTF_8)));
   }
 }

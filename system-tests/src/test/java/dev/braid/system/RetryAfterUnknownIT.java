@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
@@ -24,11 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * <p>Trigger: a node is frozen for longer than a send's deadline, so the outcome is unknown, and
  * the application retries as {@link Producer} says is safe.
  *
- * <p>Effect: the payment is stored twice, under two IDs, so a ledger that drops duplicates by ID
- * books both.
- *
- * <p>Cause: {@code BufferedProducer.send} recognises the retry, but gives it a new ID, and {@code
- * Outbox.add} a new number. See failed-sends.md.
+ * <p>Under a second ID, a ledger that drops duplicates by ID would book it twice.
  */
 @Tag("slow")
 class RetryAfterUnknownIT {
@@ -37,7 +32,6 @@ class RetryAfterUnknownIT {
   /** The longer deadline outlasts the outage, and is the control. */
   @ParameterizedTest(name = "a deadline of {0} s")
   @ValueSource(ints = {60, 5})
-  @KnownBug(value = "retry-after-unknown", cases = "5")
   void aRetryStoresNoSecondCopyUnderAnotherId(int deadlineSeconds) {
     cluster.start(1, Map.of());
     cluster.admin.createTopic("payments", 1, TopicSettings.DEFAULT);
@@ -54,16 +48,12 @@ class RetryAfterUnknownIT {
     }
     assertThat(
             cluster.admin.readLane(lane, Range.ALL, 0).deliveries().stream()
-                .map(it -> it.id().counter() + " " + new String(it.message().value(), UTF_8))
-                .distinct())
+                .map(it -> it.id().counter() + " " + new String(it.message().value(), UTF_8)))
         .as("the stored messages, each with the counter of its ID")
         .hasSize(2);
   }
 
-  /** As in the Javadoc of {@link Producer}. */
   private static CompletableFuture<MessageId> sendUntilSaved(Producer producer, String event) {
-    return producer
-        .send(Message.of("merchant", "order", event.getBytes(UTF_8)))
-        .exceptionallyCompose(_ -> sendUntilSaved(producer, event));
+    return Resends.untilSaved(producer, Message.of("merchant", "order", event.getBytes(UTF_8)));
   }
 }

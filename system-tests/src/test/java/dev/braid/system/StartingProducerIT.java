@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.TopicSettings;
@@ -26,11 +25,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  *
  * <p>Trigger: a producer's first map does not come within its send deadline. That takes an outage
  * as long as the deadline; or, with a deadline of 2 s or less, just one silent node of three.
- *
- * <p>Cause: {@code ProducerCore.start} calls {@code stop} on any failed fetch, even a timeout, and
- * nothing fetches again. {@code ProducerCore.send} then fails each send at once, with an error that
- * looks retryable. So the retry that {@link Producer} recommends spins on the shared loop, and each
- * turn adds two futures to a chain that is never freed.
  */
 @Tag("slow")
 class StartingProducerIT {
@@ -58,7 +52,6 @@ class StartingProducerIT {
 
   /** Each picks a seed at random, so the chance that none of 24 picks node 3 is 1 in 17,000. */
   @Test
-  @KnownBug("stopped-producer")
   void producersThatStartedWhileOneNodeWasFrozenGoOn() {
     start(3);
     cluster.processes.node(3).pause();
@@ -98,7 +91,6 @@ class StartingProducerIT {
   }
 
   @Test
-  @KnownBug("stopped-producer")
   void theRecommendedRetryOutlastsAnOutageInWhichTheProducerStarted() {
     start(1);
     cluster.processes.kill();
@@ -120,7 +112,6 @@ class StartingProducerIT {
 
   /** The mistake is the application's, but it should cost an error or a slow retry. */
   @Test
-  @KnownBug("stopped-producer")
   void theRecommendedRetryDoesNotSpinWhenTheTopicIsMissing() {
     cluster.start(1, Map.of());
     var _ = sendUntilSaved(newProducer(), Message.of("merchant", "order", new byte[1]));
@@ -128,10 +119,8 @@ class StartingProducerIT {
     assertThat(attempts.get()).as("attempts in 5 s").isLessThan(1_000);
   }
 
-  /** As in the Javadoc of {@link Producer}. */
   private CompletableFuture<MessageId> sendUntilSaved(Producer producer, Message message) {
-    attempts.incrementAndGet();
-    return producer.send(message).exceptionallyCompose(_ -> sendUntilSaved(producer, message));
+    return Resends.untilSaved(producer, producer.send(message), attempts::incrementAndGet);
   }
 
   private void start(int nodes) {

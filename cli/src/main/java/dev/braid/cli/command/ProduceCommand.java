@@ -26,7 +26,8 @@ import picocli.CommandLine.Parameters;
       "With --json, a line is like this, and only its value is required:",
       "  {\"key\": \"merchant-1\", \"sub_key\": \"order-7\", \"headers\": {\"a\": \"b\"},"
           + " \"value\": \"paid\"}",
-      "It stops reading at the first failure, and names every line that it read and did not save."
+      "It stops reading at the first failure, and names every line that it read and did not save.",
+      "A line that ends as \"unknown\" may be stored: read the topic before you produce it again."
     })
 final class ProduceCommand implements Callable<Integer> {
   private static final int UNANSWERED = 20_000;

@@ -4,15 +4,21 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A producer's unanswered sends to one lane, numbered densely. It exists only while it has some.
  *
  * <p>After any trouble it goes back to its first send and starts a new round, with that send alone
  * in flight until the lane answers: a lane that is down is probed, not flooded.
+ *
+ * <p>Sends that are in doubt at their deadline fail, but are <i>kept</i> under their numbers, and
+ * tried until the lane settles them. Nothing else can tell a resend whether it would be a second
+ * copy. Later sends wait until then, since their floor would overwrite the lane's answer.
  */
 final class Outbox {
   private static final int WINDOW_BYTES = 2 << 20;
@@ -27,6 +33,9 @@ final class Outbox {
   private long nextSequence;
   private int lastDigest;
   private long flyingBytes;
+
+  /** The sends with lower numbers have been kept, though some may have been resent since. */
+  private long keptBelow;
 
   /** Where this round is going; null until its first send leaves. */
   Link link;
@@ -72,6 +81,7 @@ final class Outbox {
     lastDigest = Records.digest(lastDigest, send.record, 0, send.record.length);
     send.digest = lastDigest;
     send.doubts = 0;
+    send.state = Send.State.QUEUED;
     send.resent |= isHeldUp(); // It will arrive in a burst that is not heat.
     waiting.add(send);
   }
@@ -97,7 +107,9 @@ final class Outbox {
   /** The next send that the window lets out, now counted as in flight; or null. */
   Send launch() {
     boolean full = flying.size() >= window.sends() || flyingBytes >= WINDOW_BYTES;
-    if (waiting.isEmpty() || (full && !flying.isEmpty())) {
+    if (waiting.isEmpty()
+        || (full && !flying.isEmpty())
+        || (hasKept() && waiting.peek().sequence >= keptBelow)) {
       return null;
     }
     Send send = waiting.poll();
@@ -133,7 +145,9 @@ final class Outbox {
     while (first() != null && first().sequence < next) {
       Send send = flying.isEmpty() ? waiting.poll() : flying.poll();
       flyingBytes = flying.isEmpty() ? 0 : flyingBytes - send.record.length;
-      send.saved();
+      if (send.leave(Send.State.SAVED)) {
+        send.saved();
+      }
       setbacks = 0;
       hedges = 0;
       deniedBy = Set.of();
@@ -198,13 +212,92 @@ final class Outbox {
     return sends;
   }
 
+  /** The lane has ended without any of its sends. Returns those that are owed an answer. */
+  List<Send> drainUnwritten() {
+    List<Send> owed = new ArrayList<>(drain());
+    owed.removeIf(send -> !send.leave(Send.State.UNWRITTEN));
+    return owed;
+  }
+
+  private Stream<Send> sends() {
+    return Stream.concat(flying.stream(), waiting.stream());
+  }
+
+  private boolean hasKept() {
+    return first() != null && first().sequence < keptBelow;
+  }
+
+  private Stream<Send> kept() {
+    return sends().takeWhile(send -> send.sequence < keptBelow);
+  }
+
+  /** Whether the first send that is owed an answer has run out of time. */
+  boolean isExpired(long now) {
+    Send owed =
+        hasKept() ? sends().filter(send -> !send.isKept()).findFirst().orElse(null) : first();
+    return owed != null && now >= owed.deadlineNanos;
+  }
+
+  /** Numbers are dense, so none is written that follows one which is known not to be. */
+  private List<Send> inDoubt() {
+    return sends().takeWhile(send -> send.doubts > 0).toList();
+  }
+
+  /** Fails every send, and keeps those in doubt if one of them may be resent. */
+  void expire(String reason) {
+    List<Send> doubted = inDoubt();
+    if (doubted.stream().noneMatch(Send::mayBeResent)) {
+      fail(reason);
+      return;
+    }
+    List<Send> owed = sends().filter(send -> !send.isKept()).toList();
+    while (flying.size() + waiting.size() > doubted.size()) {
+      flyingBytes -= waiting.isEmpty() ? flying.peekLast().record.length : 0;
+      (waiting.isEmpty() ? flying : waiting).pollLast().leave(Send.State.UNWRITTEN);
+    }
+    doubted.forEach(send -> send.state = Send.State.KEPT);
+    keptBelow = nextSequence;
+    owed.forEach(send -> send.failed(reason));
+  }
+
+  /** Whether it keeps sends of which none will be resent. */
+  boolean keepsInVain() {
+    return hasKept() && kept().allMatch(send -> send.isKept() && !send.mayBeResent());
+  }
+
+  /**
+   * Drops the kept sends, unless one is owed an answer. It is all or none, or one could be stored
+   * after a gap.
+   */
+  boolean forgetKept() {
+    if (!hasKept() || !kept().allMatch(Send::isKept)) {
+      return false;
+    }
+    rewind(true);
+    while (hasKept()) {
+      waiting.poll().leave(Send.State.FORGOTTEN);
+    }
+    return true;
+  }
+
+  /** Fails every send, for a reason that a resend would meet again. */
+  void reject(String reason) {
+    sends().forEach(send -> send.rejected = true);
+    fail(reason);
+  }
+
   /**
    * Fails every send, since a later one must not be stored after a gap. The floor of the producer's
    * next append to this lane voids their numbers.
    */
   void fail(String reason) {
+    int doubted = inDoubt().size();
+    List<Send> owed = new ArrayList<>();
     for (Send send : drain()) {
-      send.failed(reason);
+      if (send.leave(doubted-- > 0 ? Send.State.FORGOTTEN : Send.State.UNWRITTEN)) {
+        owed.add(send);
+      }
     }
+    owed.forEach(send -> send.failed(reason));
   }
 }

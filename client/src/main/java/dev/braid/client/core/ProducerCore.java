@@ -7,9 +7,7 @@ import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
-import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +23,8 @@ import java.util.function.Consumer;
 public final class ProducerCore implements Link.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long RELAY_TICK_NANOS = 5 * Clock.MILLISECOND;
-  private static final long OVERDUE_NANOS = 12 * Clock.MILLISECOND;
-  private static final long FIRST_PAUSE_NANOS = Clock.MILLISECOND;
-  private static final int MAX_DOUBLINGS = 6;
 
-  /** A node that says it is busy is left alone for longer than one that is being looked for. */
-  private static final int BUSY_DOUBLINGS = 9;
+  private static final String FORGOTTEN = "its lane can no longer tell whether it is stored";
 
   private final Host host;
   private final Loop loop;
@@ -38,26 +32,22 @@ public final class ProducerCore implements Link.Listener {
   private final String topic;
   private final Links links;
   private final NodeRouter router;
+  private final Transmitter transmitter;
   private final Hedges hedges;
   private final Stamps stamps;
   private final Leaders leaders = new Leaders();
   private final RoundTrips trips = new RoundTrips();
   private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
-  private final List<Send> unrouted = new ArrayList<>();
+  private final FirstMap firstMap;
   private LaneMap map;
-  private int topicId;
 
   /** Above every sequence number used so far, so that any lane can be started afresh. */
   private long sequences;
-
-  /** Split keys linger until then, because a leader has said that it is busy. */
-  private long lingerUntil;
 
   private boolean ticking;
   private String stoppedBecause;
   private long mapFetches;
   private long redirects;
-  private long resends;
 
   public ProducerCore(Host host, Contact contact, String topic, int directConnections) {
     this.host = host;
@@ -65,13 +55,16 @@ public final class ProducerCore implements Link.Listener {
     this.contact = contact;
     this.stamps = new Stamps(loop);
     this.topic = topic;
+    this.firstMap = new FirstMap(topic);
     this.links = new Links(host, contact, this);
     this.router = new NodeRouter(host, links, directConnections);
-    this.hedges = new Hedges(loop, router, leaders, trips, this::pump);
+    this.transmitter = new Transmitter(host, router, leaders, stamps, trips);
+    this.hedges = new Hedges(loop, router, leaders, trips, transmitter::pump);
   }
 
   /**
    * Fetches the only map that this producer will ever ask for. Calls back with the problem, if any.
+   * A timeout does not stop it: it goes on fetching, and calls back again.
    */
   public void start(long timeoutNanos, Consumer<Optional<Problem>> done) {
     start(new MapFetcher(host, contact), timeoutNanos, done);
@@ -79,15 +72,17 @@ public final class ProducerCore implements Link.Listener {
 
   /** The same, sharing the fetch with the other producers of its loop. */
   public void start(MapFetcher maps, long timeoutNanos, Consumer<Optional<Problem>> done) {
-    maps.fetch(
-        topic,
+    firstMap.fetch(
+        maps,
         timeoutNanos,
         result -> {
           if (result instanceof Result.TopicMap fetched && adopt(fetched)) {
             done.accept(Optional.empty());
           } else {
             Problem problem = Result.problemOf(result);
-            stop(problem.message());
+            if (!FirstMap.isTimeout(result)) {
+              stop(problem.message());
+            }
             done.accept(Optional.of(problem));
           }
         });
@@ -95,58 +90,47 @@ public final class ProducerCore implements Link.Listener {
 
   /** False if the map has a gap. */
   private boolean adopt(Result.TopicMap fetched) {
-    topicId = fetched.topic();
     links.bindTo(topic, fetched, this::onLocated);
     map = LaneMap.of(fetched.routes().lanes()).orElse(null);
     if (map != null && stoppedBecause == null) {
+      transmitter.bindTo(fetched.topic(), map);
       learn(fetched.routes());
       router.start();
-      unrouted.forEach(this::send);
-      unrouted.clear();
+      firstMap.drain().forEach(this::send);
     }
     return map != null;
   }
 
   public void send(Send send) {
     if (stoppedBecause != null) {
-      send.failed(stoppedBecause);
+      send.reject(stoppedBecause);
     } else if (map == null) {
-      unrouted.add(send);
+      firstMap.add(send);
+      keepTicking();
     } else {
-      Outbox outbox = enqueue(send);
-      if (!isOverdue(outbox, send) || !send.sharesKeyWith(outbox.first())) {
-        pump(outbox);
-      }
+      transmitter.onEnqueued(enqueue(send), send);
     }
   }
 
-  /**
-   * Then more would only pile up at a lane that is being sealed, or a node that is behind. It waits
-   * for the next answer, and goes in one packet. But another key does not wait: a sealed lane
-   * answers its lane-mates first.
-   */
-  private boolean isOverdue(Outbox outbox, Send send) {
-    long silence = loop.nanos() - outbox.progressAt;
-    // Time spent lingering is not the lane's. A send that waited for it would then linger again.
-    return outbox.link != null
-        && silence > Math.max(OVERDUE_NANOS, 2 * trips.typicalNanos())
-        && (silence > OVERDUE_NANOS + Linger.NANOS || !mayLinger(send));
-  }
-
-  private boolean mayLinger(Send send) {
-    return loop.nanos() < lingerUntil
-        && !send.resent
-        && !router.relays()
-        && map.isSplit(send.position);
+  /** Gives a failed send more time. The failed sends of a sub-key must come in their order. */
+  public void resend(Send send, long deadlineNanos) {
+    send.deadlineNanos = deadlineNanos;
+    send.rejected = false;
+    switch (send.state) {
+      case UNWRITTEN -> send(send);
+      case KEPT -> send.state = Send.State.QUEUED;
+      case SAVED -> send.saved();
+      case FORGOTTEN -> send.failed(FORGOTTEN);
+      case QUEUED -> throw new IllegalStateException("a send is resent only once it has failed");
+    }
   }
 
   /** Fails whatever is unanswered, and every later send. */
   public void stop(String reason) {
     stoppedBecause = stoppedBecause == null ? reason : stoppedBecause;
     links.close();
-    List.copyOf(outboxes.values()).forEach(outbox -> fail(outbox, reason));
-    unrouted.forEach(send -> send.failed(reason));
-    unrouted.clear();
+    List.copyOf(outboxes.values()).forEach(outbox -> reject(outbox, reason));
+    firstMap.stop(reason);
   }
 
   /**
@@ -161,7 +145,7 @@ public final class ProducerCore implements Link.Listener {
   }
 
   public long resends() {
-    return resends;
+    return transmitter.resends();
   }
 
   public int connections() {
@@ -175,55 +159,6 @@ public final class ProducerCore implements Link.Listener {
     sequences++;
     keepTicking();
     return outbox;
-  }
-
-  private void pump(Outbox outbox) {
-    if (outbox.paused
-        || outbox.first() == null
-        || (outbox.link == null && !aim(outbox))
-        || !stamps.areSet()) {
-      return;
-    }
-    for (Send send = outbox.launch(); send != null; send = outbox.launch()) {
-      if (send.doubts++ == 0) {
-        send.stampMillis = stamps.nowIn(outbox.log());
-      }
-      send.sentAt = loop.nanos();
-      Request append =
-          new Request.Append(
-              topicId,
-              outbox.lane,
-              send.sequence,
-              outbox.first().sequence,
-              send.digest,
-              send.stampMillis,
-              outbox.round,
-              send.resent,
-              leaders.delayMillis(outbox.log(), send.sentAt),
-              send.record);
-      if (mayLinger(send)) {
-        outbox.link.sendSoon(append);
-      } else {
-        NodeRouter.send(outbox.link, outbox.node, append);
-      }
-      resends += send.resent ? 1 : 0;
-      send.resent = true;
-    }
-  }
-
-  private boolean aim(Outbox outbox) {
-    if (outbox.node != leaders.of(outbox.log())) {
-      outbox.node = leaders.of(outbox.log());
-      outbox.unansweredSince = loop.nanos();
-    }
-    outbox.hedges = 0;
-    outbox.link = router.linkFor(outbox.node);
-    outbox.progressAt = loop.nanos();
-    if (outbox.link == null) {
-      router.locate(outbox.log(), leaders);
-      retryLater(outbox, "cannot reach node " + outbox.node);
-    }
-    return outbox.link != null;
   }
 
   @Override
@@ -251,7 +186,7 @@ public final class ProducerCore implements Link.Listener {
     router.onWelcome(link);
     if (!stamps.areSet()) {
       stamps.set(welcome.wallMillis());
-      List.copyOf(outboxes.values()).forEach(this::pump);
+      List.copyOf(outboxes.values()).forEach(transmitter::pump);
     }
   }
 
@@ -271,9 +206,9 @@ public final class ProducerCore implements Link.Listener {
     links.onRefused(link.node());
     router.replace(link);
     if (outbox.onDenied(link.node()) >= Math.min(Call.REFUSALS_TO_BELIEVE, links.majority())) {
-      fail(outbox, problem.message());
+      reject(outbox, problem.message());
     } else {
-      retryLater(outbox, problem.message());
+      transmitter.retryLater(outbox, problem.message());
     }
   }
 
@@ -296,15 +231,15 @@ public final class ProducerCore implements Link.Listener {
     if (!map.isSplit(outbox.first().position)) { // Or it may have lingered on purpose.
       leaders.onDelay(outbox.log(), trips.queuedNanos(now - outbox.first().sentAt), now);
     }
-    lingerUntil = saved.busy() ? now + Clock.SECOND : lingerUntil;
+    if (saved.busy()) {
+      transmitter.onLeaderBusy();
+    }
     outbox.saveBelow(next);
     trips.onAnswer(now - outbox.progressAt);
     outbox.progressAt = now;
     outbox.unansweredSince = now;
-    if (outbox.first() == null) {
-      outboxes.remove(outbox.lane);
-    } else {
-      pump(outbox);
+    if (!removeIfEmpty(outbox)) {
+      transmitter.pump(outbox);
     }
   }
 
@@ -339,11 +274,11 @@ public final class ProducerCore implements Link.Listener {
         && rejected.problem().code() == Problem.Code.DENIED) {
       onDenied(link, outbox, rejected.problem());
     } else if (refusal instanceof Refusal.Rejected rejected) {
-      fail(outbox, rejected.problem().message());
+      reject(outbox, rejected.problem().message());
     } else if (refusal instanceof Refusal.Busy busy) {
-      retryLater(outbox, busy.reason(), BUSY_DOUBLINGS);
+      transmitter.retryMuchLater(outbox, busy.reason());
     } else {
-      retryLater(outbox, "an earlier send was lost");
+      transmitter.retryLater(outbox, "an earlier send was lost");
     }
   }
 
@@ -351,16 +286,16 @@ public final class ProducerCore implements Link.Listener {
     if (stopIfCloned(outbox, sealed.next(), sealed.digest())) {
       return;
     } else if (!map.replace(outbox.lane, sealed.successors().lanes())) {
-      retryLater(outbox, "a node named successors that do not cover lane " + outbox.lane);
+      transmitter.retryLater(
+          outbox, "a node named successors that do not cover lane " + outbox.lane);
       return;
     }
     outbox.saveBelow(sealed.next());
     redirects++;
     mapFetches += sealed.next() == Refusal.Sealed.RETIRED ? 1 : 0;
     learn(sealed.successors());
-    if (outbox.isInDoubtBefore(sealed.forgottenBeforeMillis())) {
-      fail(outbox, "its lane was sealed, and no longer remembers it");
-      return;
+    if (outbox.isInDoubtBefore(sealed.forgottenBeforeMillis()) && !outbox.forgetKept()) {
+      outbox.fail("its lane was sealed, and no longer remembers it");
     }
     if (sealed.successors().lanes().size() == 1) {
       // A key's next sale begins with every producer being turned away from the last one's lanes.
@@ -371,8 +306,8 @@ public final class ProducerCore implements Link.Listener {
 
   private void reroute(Outbox outbox) {
     outboxes.remove(outbox.lane);
-    for (Send send : outbox.drain()) {
-      pump(enqueue(send));
+    for (Send send : outbox.drainUnwritten()) {
+      transmitter.pump(enqueue(send));
     }
   }
 
@@ -396,15 +331,16 @@ public final class ProducerCore implements Link.Listener {
   private void onNotLeader(Outbox outbox, Routes routes) {
     links.learn(routes.nodes());
     leaders.correct(outbox.node, routes.logs());
-    retryLater(outbox, "log " + outbox.log() + " has no leader");
+    transmitter.retryLater(outbox, "log " + outbox.log() + " has no leader");
   }
 
   private void onBadStamp(Outbox outbox, long sequence, Refusal.BadStamp badStamp) {
     stamps.correct(outbox.log(), badStamp.logMillis());
-    if (outbox.first().sequence == sequence && outbox.first().doubts > 0) {
-      fail(outbox, "its lane no longer remembers it");
-    } else {
-      retryLater(outbox, "its lane's clock differs");
+    if (outbox.first().sequence == sequence && outbox.first().doubts > 0 && !outbox.forgetKept()) {
+      outbox.fail("its lane no longer remembers it");
+    }
+    if (!removeIfEmpty(outbox)) {
+      transmitter.retryLater(outbox, "its lane's clock differs");
     }
   }
 
@@ -412,7 +348,7 @@ public final class ProducerCore implements Link.Listener {
   public void onLost(Link link) {
     router.onLost(link);
     for (Outbox outbox : outboxesOn(link)) {
-      retryLater(outbox, "lost the connection to node " + link.node());
+      transmitter.retryLater(outbox, "lost the connection to node " + link.node());
     }
   }
 
@@ -432,34 +368,18 @@ public final class ProducerCore implements Link.Listener {
         outbox.rewind(true);
         outbox.setbacks = 0; // A new route is owed no more patience than any other.
         outbox.paused = false;
-        pump(outbox);
+        transmitter.pump(outbox);
       }
     }
   }
 
-  private void retryLater(Outbox outbox, String trouble) {
-    retryLater(outbox, trouble, MAX_DOUBLINGS);
-  }
-
-  private void retryLater(Outbox outbox, String trouble, int maxDoublings) {
-    outbox.trouble = trouble;
-    outbox.rewind(true);
-    outbox.paused = true;
-    int round = outbox.round;
-    long pause = FIRST_PAUSE_NANOS << Math.min(outbox.setbacks++, maxDoublings);
-    loop.schedule(
-        pause / 2 + host.random().nextLong(pause),
-        () -> {
-          if (outbox.round == round) {
-            outbox.paused = false;
-            pump(outbox);
-          }
-        });
-  }
-
-  private void fail(Outbox outbox, String reason) {
+  private void reject(Outbox outbox, String reason) {
     outboxes.remove(outbox.lane);
-    outbox.fail(reason);
+    outbox.reject(reason);
+  }
+
+  private boolean removeIfEmpty(Outbox outbox) {
+    return outbox.first() == null && outboxes.remove(outbox.lane, outbox);
   }
 
   private void keepTicking() {
@@ -471,16 +391,20 @@ public final class ProducerCore implements Link.Listener {
 
   private void tick() {
     ticking = false;
+    firstMap.expire(loop.nanos());
     for (Outbox outbox : List.copyOf(outboxes.values())) {
-      if (outbox.first() != null && loop.nanos() >= outbox.first().deadlineNanos) {
-        fail(outbox, "the deadline passed: " + outbox.trouble);
+      if (outbox.isExpired(loop.nanos())) {
+        outbox.expire("the deadline passed: " + outbox.trouble);
+      } else if (outbox.keepsInVain() && outbox.forgetKept()) {
+        transmitter.retryLater(outbox, outbox.trouble);
       } else if (outbox.link != null && hedges.isLost(outbox)) {
-        retryLater(outbox, "no answer from node " + outbox.node);
+        transmitter.retryLater(outbox, "no answer from node " + outbox.node);
       } else if (outbox.link != null) {
         hedges.onTick(outbox);
       }
+      removeIfEmpty(outbox);
     }
-    if (!outboxes.isEmpty()) {
+    if (!outboxes.isEmpty() || firstMap.hasSends()) {
       keepTicking();
     }
   }

@@ -34,7 +34,7 @@ public final class History {
     this.majority = majority;
   }
 
-  /** Makes up a message whose value can be recognised on any disk. */
+  /** Makes up a message whose value is unique, so that a copy shows on any disk, under any ID. */
   public Sent send(String topic, MessageId id, String key, String subKey, int valueBytes) {
     Message message = Message.of(key, subKey, Marker.value(sends.size(), valueBytes));
     Stream stream = new Stream(id.producer(), key, subKey);

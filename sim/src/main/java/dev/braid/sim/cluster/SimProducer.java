@@ -11,6 +11,7 @@ import dev.braid.sim.check.History;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.check.Sent.Answer;
 import dev.braid.sim.world.Machine;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,6 +27,8 @@ public final class SimProducer {
   private final ProducerCore core;
   private final long id;
   private final List<Sent> sends = new ArrayList<>();
+  private final ArrayDeque<Attempts> failed = new ArrayDeque<>();
+  private long resendNanos;
   private int pending;
   private boolean ready;
   private boolean stopped;
@@ -59,22 +62,12 @@ public final class SimProducer {
     Sent sent = history.send(topic, new MessageId(id, sends.size()), key, subKey, valueBytes);
     sends.add(sent);
     pending++;
-    Send send =
-        new Send(Records.encode(sent.id(), sent.message()), host.loop().nanos() + deadlineNanos) {
-          @Override
-          protected void saved() {
-            answer(sent, Answer.SAVED);
-          }
-
-          @Override
-          protected void failed(String reason) {
-            answer(sent, mayBeWritten() ? Answer.UNKNOWN : Answer.NOT_WRITTEN);
-          }
-        };
+    Attempts send = new Attempts(sent);
     // As in the threaded producer, a send fails with the one ahead even on its way to the loop.
     host.loop()
         .execute(
             () -> {
+              resendFailed();
               if (sent.isDoomed()) {
                 answer(sent, Answer.NOT_WRITTEN);
               } else {
@@ -82,6 +75,55 @@ public final class SimProducer {
               }
             });
     return sent;
+  }
+
+  /** From now on it resends failed messages, until they are this old. Only then is one answered. */
+  public void resendFor(long nanos) {
+    resendNanos = nanos;
+  }
+
+  /** In order, and ahead of any new send. Once one is given up, so are those queued behind it. */
+  private void resendFailed() {
+    for (Attempts send = failed.poll(); send != null; send = failed.poll()) {
+      if (send.isRetriable() && send.mayBeResent() && !send.sent.isDoomed()) {
+        core.resend(send, host.loop().nanos() + deadlineNanos);
+      } else {
+        send.giveUp();
+      }
+    }
+  }
+
+  private final class Attempts extends Send {
+    final Sent sent;
+    final long resendUntil = host.loop().nanos() + resendNanos;
+
+    Attempts(Sent sent) {
+      super(Records.encode(sent.id(), sent.message()), host.loop().nanos() + deadlineNanos);
+      this.sent = sent;
+    }
+
+    @Override
+    protected void saved() {
+      answer(sent, Answer.SAVED);
+    }
+
+    @Override
+    protected void failed(String reason) {
+      if (resendNanos == 0) {
+        giveUp();
+      } else if (failed.add(this) && failed.size() == 1) {
+        host.loop().execute(SimProducer.this::resendFailed);
+      }
+    }
+
+    @Override
+    protected boolean mayBeResent() {
+      return sent.answer() == Answer.PENDING && host.loop().nanos() < resendUntil;
+    }
+
+    void giveUp() {
+      answer(sent, mayBeWritten() ? Answer.UNKNOWN : Answer.NOT_WRITTEN);
+    }
   }
 
   private void answer(Sent sent, Answer answer) {
@@ -105,6 +147,10 @@ public final class SimProducer {
         .filter(sent -> sent.answer() == Answer.PENDING)
         .forEach(sent -> history.onAnswer(sent, Answer.UNKNOWN));
     pending = 0;
+  }
+
+  public long id() {
+    return id;
   }
 
   public boolean isReady() {

@@ -50,7 +50,11 @@ final class Shoppers {
         ProducerOptions.DEFAULT
             .withDeadline(Duration.ofMillis(dice.chance(0.3) ? dice.scale(100, 3_000) : 40_000))
             .withDirectConnections(dice.chance(0.25) ? 2 : 32);
-    return cluster.startProducer(Orders.TOPIC, options);
+    SimProducer producer = cluster.startProducer(Orders.TOPIC, options);
+    if (options.deadline().toSeconds() <= 3 && producer.id() % 2 == 0) {
+      producer.resendFor(10 * SECOND);
+    }
+    return producer;
   }
 
   void shopUntil(long end, long stretch) {
