@@ -1,6 +1,6 @@
 # false-not-written
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ Trigger: with TLS, a producer dials a node again, and a bit is flipped in the fi
 
 ## Fix
 
-None yet.
+Only a denial in place of a welcome, which comes from the node itself, proves that it read nothing. After any other goodbye the sends stay in doubt.
 
 ## Cost
 
-None yet.
+A send that reaches its deadline at a node which is unavailable to it (TLS fails, or it is of another cluster) ends as "unknown", not as "not written".
 
 ## Test
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.SendException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
@@ -33,12 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * <p>Trigger: with TLS, a producer dials a node again, and a bit is flipped in the first thing that
  * the node sends after the handshake. That goes on until a send's deadline.
  *
- * <p>Effect: the send fails as "not written", and is stored. An application that believes the error
- * and sends it again stores it twice.
- *
- * <p>Cause: {@code Handshake.exceptionCaught} turns any TLS error before the node's first frame
- * into a goodbye, even after {@code attach} has let the appends out. {@code ProducerCore.onGoodbye}
- * takes a goodbye before the welcome as proof that the node read nothing.
+ * <p>The node has read the send, so it must not fail as "not written".
  */
 @Tag("slow")
 class DamagedWelcomeIT {
@@ -56,7 +50,6 @@ class DamagedWelcomeIT {
   /** The controls are no fault, and a connection that ends at the same point. */
   @ParameterizedTest
   @EnumSource
-  @KnownBug(value = "false-not-written", cases = "FLIPPED_BIT")
   void whatIsNotWrittenIsNotStored(Fault injected) throws IOException {
     try (ServerSocket proxy = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       Thread.startVirtualThread(() -> accept(proxy));

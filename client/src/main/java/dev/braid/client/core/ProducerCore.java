@@ -190,12 +190,16 @@ public final class ProducerCore implements Link.Listener {
     }
   }
 
+  /**
+   * A denial in place of a welcome proves that the node read nothing. An {@code UNAVAILABLE} does
+   * not, since TLS reports its own failures that way, even after appends have left.
+   */
   private void onGoodbye(Link link, Problem problem) {
-    for (Outbox outbox : outboxesOn(link)) {
-      if (!link.wasWelcomed()) {
-        outbox.acquitRound();
-      }
-      if (problem.code() != Problem.Code.UNAVAILABLE) {
+    if (problem.code() != Problem.Code.UNAVAILABLE) {
+      for (Outbox outbox : outboxesOn(link)) {
+        if (!link.wasWelcomed()) {
+          outbox.acquitRound();
+        }
         onDenied(link, outbox, problem);
       }
     }
