@@ -47,7 +47,7 @@ A node served maps from its copy of the directory, so a producer that started ju
 
 | option | verdict |
 | --- | --- |
-| The delete waits for every log, or every node | One cut-off log would block it, and deleting is how a full cluster recovers. |
+| The delete waits for every log, or every node | One cut-off log would block it, and deleting is how a full cluster recovers. (Its [answer now waits](bugs/send-after-delete.md), but not its effect.) |
 | The controller serves maps | 20,000 producers would each fetch 2,000 lanes from one loop. |
 | Nodes hold leases, and a delete waits them out | A lease is safe only if its grantor has just proved that it leads, so an idle controller would commit for ever. |
 | Raft's ReadIndex | Built, and it passed the tests. But it costs a commit, and a new producer waits out the controller's election, 0.7 s or more. The history has it, as "execute commands once". |

@@ -14,6 +14,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `FailedSendsOrderTest` | Retries use `resend`. Its wire now ends the outage and acts as a lane, and `appended` is what that stores. One `isEmpty` became "does not contain `captured`" | A send in doubt is now kept, so it may be stored once the outage ends, and is not put on the wire again before that |
 | `ForgottenFailuresTest` | Goes through `Producer`, with the same counts | It called methods of `PausedSubKeys` that are gone |
 | `Shoppers` | Half of the producers with short deadlines resend for 10 s | So that the seeds judge resends. The other half fail as before |
+| `DeletedTopicTest.aNewProducerOfARecreatedTopic…` | It goes on once the directory has dropped the topic, not once the delete is answered | That answer, while a log was cut off, was [send-after-delete](bugs/send-after-delete.md). The faults, their times and the assertion are the same |
 
 ## Weaker, and now mended
 

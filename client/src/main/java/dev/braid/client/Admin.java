@@ -46,6 +46,10 @@ public interface Admin extends AutoCloseable {
     alterTopic(topic, TopicChanges.to(settings));
   }
 
+  /**
+   * Once it returns, no later send to the topic is acknowledged. That takes every log's word: with
+   * one down it fails as unavailable, and the delete still takes effect in each log as it can.
+   */
   void deleteTopic(String topic);
 
   /** Creates the group, unless it exists. */

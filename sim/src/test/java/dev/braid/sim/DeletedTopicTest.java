@@ -78,7 +78,10 @@ class DeletedTopicTest {
       world.network().partition(nodes.subList(0, 3), List.of(application));
     }
     world.runFor(5 * SECOND);
-    cluster.admin().call(new Operation.DeleteTopic("orders"), Result.Done.class);
+    // Its answer would wait for the log that is cut off, but the name is free at once.
+    cluster.admin().start(new Operation.DeleteTopic("orders"), _ -> {});
+    cluster.await(
+        "it is deleted", () -> cluster.nodes().getFirst().broker().view().topics().isEmpty());
     cluster.admin().createTopic("orders", 5, UNSPLIT);
     world.runFor(5 * SECOND);
 
@@ -96,6 +99,28 @@ class DeletedTopicTest {
     assertThat(stored)
         .as("messages stored, against those acknowledged")
         .isGreaterThanOrEqualTo(sends.stream().filter(Sent::isSaved).count());
+  }
+
+  /** The log is on nodes that the controller cannot reach. With none cut off, it still lags. */
+  @ParameterizedTest(name = "partitioned: {0}")
+  @ValueSource(booleans = {false, true})
+  void noSendIsAcknowledgedAfterADeleteHasBeenAnswered(boolean partitioned) {
+    SimCluster cluster = SimCluster.start(5);
+    World world = cluster.world();
+    cluster.admin().createTopic("orders", 20, UNSPLIT);
+    SimProducer producer = cluster.producer("orders");
+    save(cluster, producer, 100);
+    List<Machine> nodes = cluster.nodes().stream().map(SimNode::machine).toList();
+    if (partitioned) {
+      world.network().partition(nodes.subList(0, 3), nodes.subList(3, 5));
+      world.runFor(5 * SECOND);
+      world.after(10 * SECOND, world.network()::heal);
+    }
+    cluster.admin().call(new Operation.DeleteTopic("orders"), Result.Done.class);
+
+    List<Sent> sends = IntStream.range(0, 100).mapToObj(i -> producer.send("m" + i, "")).toList();
+    world.runFor(20 * SECOND);
+    assertThat(sends).noneMatch(Sent::isSaved);
   }
 
   private static void save(SimCluster cluster, SimProducer producer, int count) {

@@ -57,7 +57,7 @@ final class Adoptions {
         .findFirst();
   }
 
-  private OptionalInt firstLogBehind(long version) {
+  OptionalInt firstLogBehind(long version) {
     return firstLogBehind(versions, version);
   }
 

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The controller's leader, for one term. It decides against committed state, one entry at a time.
@@ -41,9 +42,13 @@ final class ControllerLeader {
 
   private record Asked(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {}
 
-  /** An answer that waits until the topic's logs have adopted the change. */
+  /**
+   * An answer that waits until logs have adopted a change.
+   *
+   * @param obstacle the answer if it can wait no longer; empty once they have
+   */
   private record Held(
-      Directory.Unconfirmed change, long until, Result result, Consumer<Result> done) {}
+      Supplier<Optional<Result>> obstacle, long until, Result result, Consumer<Result> done) {}
 
   private final NodeContext node;
   private final Replica replica;
@@ -210,14 +215,25 @@ final class ControllerLeader {
       asked.done.accept(interrupted());
       return;
     }
-    Optional<Directory.Unconfirmed> change =
-        result instanceof Result.Done ? unconfirmed(asked.operation) : Optional.empty();
-    change.ifPresentOrElse(
-        it -> held.add(new Held(it, node.nanos() + HOLD_NANOS, result, asked.done)),
-        () -> asked.done.accept(result));
+    Supplier<Optional<Result>> obstacle =
+        result instanceof Result.Done ? obstacleTo(asked.operation) : Optional::empty;
+    Held answer = new Held(obstacle, node.nanos() + HOLD_NANOS, result, asked.done);
+    if (!tryToAnswer(answer)) {
+      held.add(answer);
+    }
   }
 
   /** What the operation's answer must wait for, be it of this attempt or of an earlier one. */
+  private Supplier<Optional<Result>> obstacleTo(Operation operation) {
+    if (operation instanceof Operation.DeleteTopic) {
+      long version = directory.catalogVersion();
+      return () -> notDeleted(version);
+    }
+    Optional<Directory.Unconfirmed> change = unconfirmed(operation);
+    return () ->
+        change.flatMap(it -> directory.unconfirmed(it.topic(), it.group())).map(this::notAdopted);
+  }
+
   private Optional<Directory.Unconfirmed> unconfirmed(Operation operation) {
     return switch (operation) {
       case Operation.EnsureGroup ensure -> unconfirmedGroup(ensure.topic(), ensure.group());
@@ -242,14 +258,25 @@ final class ControllerLeader {
   }
 
   private boolean tryToAnswer(Held it) {
-    if (directory.unconfirmed(it.change.topic(), it.change.group()).isEmpty()) {
-      it.done.accept(it.result);
-    } else if (deposed || node.nanos() >= it.until) {
-      it.done.accept(notAdopted(it.change));
-    } else {
-      return false;
+    Optional<Result> obstacle = it.obstacle.get();
+    boolean due = obstacle.isEmpty() || deposed || node.nanos() >= it.until;
+    if (due) {
+      it.done.accept(obstacle.orElse(it.result));
     }
-    return true;
+    return due;
+  }
+
+  /** Any log may have a lane of the topic, from a seal that the directory never heard of. */
+  private Optional<Result> notDeleted(long version) {
+    return adoptions.firstLogBehind(version).stream()
+        .<Result>mapToObj(
+            log ->
+                Result.Failed.of(
+                    Problem.Code.UNAVAILABLE,
+                    "the topic is being deleted, but log "
+                        + log
+                        + " has yet to hear of it, and may acknowledge sends to it until it has"))
+        .findFirst();
   }
 
   private Result notAdopted(Directory.Unconfirmed change) {
