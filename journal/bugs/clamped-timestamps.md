@@ -1,6 +1,6 @@
 # clamped-timestamps
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ So every later message of that run gets a timestamp that is too early, and `Scan
 
 ## Fix
 
-None yet.
+The leader closes the segment with the first entry whose time an index item cannot hold (`OpenSegment.isOutrunBy`). An item at the limit is read as having its run's last time, which is then exact. In a run that an earlier version wrote, that is up to five minutes late, and so skips nothing.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
@@ -23,12 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A cluster is switched off for 25 days or more, or its clocks step that far ahead, while a lane
- * has an open run. The run stays open, since it closes by uptime. {@code Run.add} keeps each
- * message's time as an int of milliseconds since the run's first, and clamps it at 24.8 days.
- *
- * <p>So every later message of that run gets a timestamp that is too early, and {@code Scan.select}
- * hides it from a group that starts at a time, though it was sent after the group was created. The
- * group's progress moves past it. The control is a pause of 24 days.
+ * has an open run. The run stays open, since it closes by uptime, and an index item has only an int
+ * of milliseconds since the run's first, which is 24.8 days. Later messages must get the right time
+ * all the same, and not be hidden from a group that starts at a time. The control is 24 days.
  */
 class LongPauseStampsTest {
   private static final String TOPIC = "orders";
@@ -38,7 +34,6 @@ class LongPauseStampsTest {
 
   @ParameterizedTest(name = "off for {0} days")
   @ValueSource(ints = {24, 26})
-  @KnownBug(value = "clamped-timestamps", cases = "26")
   void aNewGroupGetsAllThatIsSentOnceItIsAnswered(int days) {
     saveOneAndSwitchOffFor(days);
     long anHourAgo = nowAfter(days) - Duration.ofHours(1).toMillis();
@@ -54,7 +49,6 @@ class LongPauseStampsTest {
 
   @ParameterizedTest(name = "off for {0} days")
   @ValueSource(ints = {24, 26})
-  @KnownBug(value = "clamped-timestamps", cases = "26")
   void timestampsFollowTheClocks(int days) {
     LaneInfo lane = saveOneAndSwitchOffFor(days);
 

@@ -44,6 +44,25 @@ class WrongClocksTest {
   }
 
   /** Seed 6058. */
+  /** A log's time never goes back. */
+  @Test
+  @KnownBug("timestamps-stay-ahead")
+  void timestampsRecoverOnceClocksThatWereYearsAheadAreRight() {
+    SimCluster years = SimCluster.start(3);
+    years.admin().createTopic("orders", 1, TopicSettings.DEFAULT.withSplitting(false));
+    SimProducer producer = years.producer("orders");
+    for (long skew : new long[] {Duration.ofDays(70 * 365).toMillis(), 0}) {
+      years.nodes().forEach(node -> node.machine().skewWallClock(skew));
+      years.world().runFor(300 * SECOND);
+      Sent sent = producer.send("merchant", "order");
+      years.await("it is saved", sent::isSaved);
+    }
+
+    long lane = years.admin().openLanes("orders").getFirst().id();
+    assertThat(years.admin().read(lane).getLast().timeMillis())
+        .isCloseTo(years.world().wallMillis(), within(2_000L));
+  }
+
   @Test
   void aSlowProducerThatSendsBeforeItIsWelcomed() {
     cluster.world().runFor(TWO_WINDOWS);

@@ -271,7 +271,7 @@ public final class LaneIndex {
   public long millisAt(long offset) {
     Run run = recentRun(offset);
     if (run != null) {
-      return run.summary().firstMillis() + run.field(offset, Run.MILLIS);
+      return run.summary().millisOf(run.field(offset, Run.MILLIS));
     }
     Run.Summary before = oldest;
     for (Run.Summary root : roots) {

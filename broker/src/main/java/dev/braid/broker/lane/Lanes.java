@@ -86,6 +86,7 @@ public final class Lanes {
   private final Set<Long> changedLanes = new TreeSet<>();
 
   private Command.Adopt catalog;
+  private OpenSegment openSegment = new OpenSegment();
   private LogClock clock;
   private long shape;
 
@@ -119,6 +120,7 @@ public final class Lanes {
     List<IndexFile.Content> runs = new ArrayList<>();
     lanes.values().forEach(lane -> lane.index().close().ifPresent(runs::add));
     freed.onSegmentClosed();
+    openSegment = new OpenSegment();
     List<Lane.Image> images = lanes.values().stream().map(Lane::image).toList();
     Image image =
         new Image(
@@ -187,6 +189,7 @@ public final class Lanes {
                     window.startMillis());
             if (verdict == Verdict.SAVED) {
               lane.add(entry, frame, at, length, clock);
+              openSegment.onSaved(clock);
             }
             outcomes.onAppend(verdict);
           }
@@ -392,6 +395,10 @@ public final class Lanes {
 
   int log() {
     return log;
+  }
+
+  public OpenSegment openSegment() {
+    return openSegment;
   }
 
   public FreedSegments freed() {

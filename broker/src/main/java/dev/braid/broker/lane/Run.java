@@ -19,6 +19,12 @@ public final class Run {
   static final int ITEM_BYTES = 24;
   static final int BLOCK_BYTES = 4 + BLOCK_ITEMS * ITEM_BYTES;
 
+  /**
+   * An item this long after the first, or longer, has the time of the run's last. A leader closes
+   * the segment with the first such entry, so that is exact.
+   */
+  static final int MOST_MILLIS = Integer.MAX_VALUE;
+
   /** Where an item's fields are. */
   static final int AT = 8;
 
@@ -43,6 +49,11 @@ public final class Run {
       long bytes) {
     public long endOffset() {
       return firstOffset + count;
+    }
+
+    /** The time of an item, from its {@link #MILLIS}. */
+    long millisOf(int sinceFirst) {
+      return sinceFirst == MOST_MILLIS ? lastMillis : firstMillis + sinceFirst;
     }
 
     /** About when one of its messages was stored. */
@@ -115,7 +126,7 @@ public final class Run {
     } else if (itemAt == blocks.getLast().length) {
       blocks.set(blocks.size() - 1, Arrays.copyOf(blocks.getLast(), 2 * itemAt - 4));
     }
-    int sinceFirst = (int) Math.min(Integer.MAX_VALUE, clock.timeMillis() - first.timeMillis());
+    int sinceFirst = (int) Math.min(MOST_MILLIS, clock.timeMillis() - first.timeMillis());
     ByteBuffer.wrap(blocks.getLast())
         .putLong(itemAt, position)
         .putInt(itemAt + AT, at)

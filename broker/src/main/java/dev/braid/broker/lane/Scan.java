@@ -127,7 +127,7 @@ final class Scan {
     for (int high = to; low < high; ) {
       int middle = (low + high) >>> 1;
       ByteBuffer block = block(middle / Run.BLOCK_ITEMS);
-      if (run.firstMillis() + block.getInt(Run.itemAt(middle) + Run.MILLIS) < millis) {
+      if (run.millisOf(block.getInt(Run.itemAt(middle) + Run.MILLIS)) < millis) {
         low = middle + 1;
       } else {
         high = middle;
@@ -147,7 +147,7 @@ final class Scan {
       }
       int at = Run.itemAt(item);
       int range = indexOf(request.ranges(), block.getLong(at));
-      long millis = run.firstMillis() + block.getInt(at + Run.MILLIS);
+      long millis = run.millisOf(block.getInt(at + Run.MILLIS));
       if (range >= 0 && millis >= request.sinceMillis()) {
         long offset = run.firstOffset() + item;
         int length = block.getInt(at + Run.LENGTH);

@@ -6,6 +6,7 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.lane.Batch;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lanes;
+import dev.braid.broker.lane.LogClock;
 import dev.braid.broker.lane.Verdict;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.wire.Request;
@@ -47,6 +48,7 @@ public final class Proposals implements Lanes.Outcomes {
 
   private final NodeContext node;
   private final Replica replica;
+  private final Lanes lanes;
   private final LeaderClock clock;
 
   /** Each is a {@link Pending} or a {@link PendingCommand}. */
@@ -69,7 +71,8 @@ public final class Proposals implements Lanes.Outcomes {
   private long confirmedAt;
   private boolean closed;
 
-  public Proposals(NodeContext node, Replica replica, LeaderClock clock) {
+  public Proposals(NodeContext node, Replica replica, Lanes lanes, LeaderClock clock) {
+    this.lanes = lanes;
     this.node = node;
     this.replica = replica;
     this.clock = clock;
@@ -136,7 +139,11 @@ public final class Proposals implements Lanes.Outcomes {
     }
     check(proposed.isEmpty(), "one entry is in flight at a time");
     queueDeferredShare();
-    Batch batch = new Batch(clock.now());
+    LogClock now = clock.now();
+    if (lanes.openSegment().isOutrunBy(now)) {
+      replica.closeSegment();
+    }
+    Batch batch = new Batch(now);
     while (isAnyQueued() && batch.size() < ENTRY_BYTES) {
       proposed.add(queued.isEmpty() ? deferred.poll() : queued.poll());
       if (proposed.getLast() instanceof Pending pending) {

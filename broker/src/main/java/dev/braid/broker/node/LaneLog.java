@@ -161,7 +161,13 @@ final class LaneLog implements StateMachine {
     LeaderClock clock = new LeaderClock(node, lanes, appliedAt);
     Term term =
         new Term(
-            node, id, replica.term(), replica, lanes, clock, new Proposals(node, replica, clock));
+            node,
+            id,
+            replica.term(),
+            replica,
+            lanes,
+            clock,
+            new Proposals(node, replica, lanes, clock));
     leader =
         new Leader(
             term, roster, directoryCopy, () -> Replicas.routeTo(node, id, Optional.of(replica)));

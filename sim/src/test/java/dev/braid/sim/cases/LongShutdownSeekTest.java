@@ -2,7 +2,6 @@ package dev.braid.sim.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -19,18 +18,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * run: the cluster was switched off for that long, or its clocks were that far behind and are put
  * right. Within the next five minutes a message is stored. A group is created at, or sought to, a
  * time after the jump.
- *
- * <p>Cause: {@code Run.add} caps a message's time at the run's first plus {@code
- * Integer.MAX_VALUE}, and nothing closes the run. {@code Scan.select} then takes new messages to be
- * older than the cursor's {@code sinceMillis}, leaves them out, and progress is committed past
- * them.
  */
 class LongShutdownSeekTest {
   private final Shop shop = Shop.byHand(3, 3);
 
   @ParameterizedTest(name = "the cluster was off for {0} days")
   @ValueSource(ints = {24, 26})
-  @KnownBug(value = "clamped-timestamps", cases = "26")
   void aGroupThatIsSoughtToAMinuteAgoGetsAllThatIsSentAfterwards(int days) {
     Crew ledger = shop.ledger(2, 20_000);
     shop.everyone().burst(50);
@@ -44,7 +37,6 @@ class LongShutdownSeekTest {
 
   @ParameterizedTest(name = "the cluster was off for {0} days")
   @ValueSource(ints = {24, 26})
-  @KnownBug(value = "clamped-timestamps", cases = "26")
   void aNewGroupThatStartsAMinuteAgoGetsAllThatIsSentAfterwards(int days) {
     shop.everyone().burst(50);
     shop.run(1);
