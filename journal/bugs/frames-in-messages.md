@@ -1,6 +1,6 @@
 # frames-in-messages
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -14,12 +14,12 @@ A single node is killed while it writes a message whose value looks like entries
 
 ## Fix
 
-None yet.
+Each entry carries its log's secret: 63 random bits that its first leader drew, and that no client is sent. Only a frame with that secret proves damage. A log has none until this version has written an entry to it, so a power cut that tears that very entry is judged as before.
 
 ## Cost
 
-None yet.
+Format: the secret takes the place of the leader's time of day in an entry's header, which nothing read, and the checkpoint ends with it. Earlier folders open as they are.
 
 ## Test
 
-`FramesInMessagesIT`, `FramesInMessagesTest`.
+`FramesInMessagesTest`, `FramesInMessagesIT`, `StoreTest.aCheckpointOfTheVersionBeforeIsRead`.

@@ -86,6 +86,15 @@ class StoreTest {
     assertThat(recovery.isDamaged()).isTrue();
   }
 
+  /** It had no secret, which comes last. */
+  @Test
+  void aCheckpointOfTheVersionBeforeIsRead() {
+    byte[] now = Checkpoint.genesis(List.of()).encode();
+
+    assertThat(Checkpoint.decode(Checksum.stamp(Arrays.copyOf(now, now.length - 1))))
+        .hasValueSatisfying(it -> assertThat(it.encode()).isEqualTo(now));
+  }
+
   /** An earlier version could commit one. */
   @Test
   void anEntryOverTheLimitIsRecovered() {

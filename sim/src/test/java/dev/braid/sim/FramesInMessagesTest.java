@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.core.Send;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.ByteWriter;
@@ -29,10 +28,9 @@ import org.junit.jupiter.params.provider.CsvSource;
  * A producer sends a message whose value holds bytes that look like entries of the log, and the
  * power fails while that is being written. No disk is damaged, and nothing that was synced is lost.
  *
- * <p>{@code Recovery.provesSynced} searches every byte of the torn entry for a frame that says that
- * this node had synced it. A frame has only a CRC, and the log and node numbers are small, so it
- * finds the producer's. The replica then calls its disk damaged, and nobody may vouch for it. With
- * two such replicas, or a single node, the log stays stopped for every topic in it.
+ * <p>Recovery searches what follows a torn entry's start for a frame that says that this node had
+ * synced it. If it took the producer's for one, it would call the disk damaged, and the log would
+ * stay stopped for every topic in it.
  *
  * <p>The control sends the same bytes with a wrong checksum in each frame.
  */
@@ -41,9 +39,6 @@ class FramesInMessagesTest {
 
   @ParameterizedTest(name = "{0} nodes; the frames have right checksums: {1}")
   @CsvSource({"1, false", "1, true", "3, false", "3, true"})
-  @KnownBug(
-      value = "frames-in-messages",
-      cases = {"1, true", "3, true"})
   void aPowerCutAloneStopsNoLog(int nodes, boolean stamped) {
     List<Integer> stopped =
         IntStream.rangeClosed(1, POWER_CUTS)

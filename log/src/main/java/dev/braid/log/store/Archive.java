@@ -160,7 +160,8 @@ public final class Archive {
             (int) indexChecksum.getValue()));
     openChecksum.reset();
     Checkpoint checkpoint =
-        new Checkpoint(last.point(), number + 1, members, segments, snapshot.state());
+        new Checkpoint(
+            last.point(), number + 1, members, segments, snapshot.state(), last.secret());
     tail.whenDurable(
         () -> {
           long at = 0;

@@ -17,11 +17,12 @@ import java.util.Optional;
  * A small handle on one entry of the log, whose bytes may be in memory or only on disk.
  *
  * <pre>
- * checksum:4  length:4  log:4  index:8  term:4  uncommitted:4  timeMillis:8  kind:1  closes:1
+ * checksum:4  length:4  log:4  index:8  term:4  uncommitted:4  secret:8  kind:1  closes:1
  * (node:4  unsynced:4) x 3  body
  * </pre>
  */
 public final class Entry {
+  static final int SECRET_AT = 28;
   private static final int SLOTS_AT = 38;
   public static final int HEADER_BYTES = SLOTS_AT + Commit.SLOTS_BYTES;
 
@@ -29,6 +30,8 @@ public final class Entry {
   static final int MAX_BYTES = 16 << 20;
 
   public static final int MAX_BODY_BYTES = MAX_BYTES - HEADER_BYTES;
+
+  static final long NO_SECRET = 0;
 
   public enum Kind {
     /** Its body is the state machine's. */
@@ -43,7 +46,7 @@ public final class Entry {
 
   private final Point point;
   private final long commitIndex;
-  private final long timeMillis;
+  private final long secret;
   private final Kind kind;
   private final boolean closes;
   private final int length;
@@ -61,7 +64,7 @@ public final class Entry {
     long index = in.int64();
     point = new Point(in.int32(), index);
     commitIndex = index - in.int32();
-    timeMillis = in.int64();
+    secret = Math.min(in.int64(), NO_SECRET); // An earlier version had the time of day here.
     int kindNumber = in.int8();
     closes = in.int8() != 0;
     in.skip(Commit.SLOTS_BYTES);
@@ -83,13 +86,7 @@ public final class Entry {
   }
 
   static Entry create(
-      int log,
-      Point point,
-      Commit commit,
-      long timeMillis,
-      Kind kind,
-      boolean closes,
-      byte[] body) {
+      int log, Point point, Commit commit, long secret, Kind kind, boolean closes, byte[] body) {
     check(body.length <= MAX_BODY_BYTES, "an entry can be replicated", body.length, MAX_BODY_BYTES);
     ByteWriter out = new ByteWriter(HEADER_BYTES + body.length);
     out.int32(0)
@@ -98,7 +95,7 @@ public final class Entry {
         .int64(point.index())
         .int32(point.term());
     out.int32((int) (point.index() - commit.index()))
-        .int64(timeMillis)
+        .int64(secret)
         .int8(KINDS.indexOf(kind))
         .int8(closes ? 1 : 0);
     commit.writeSlots(out, point.index());
@@ -136,9 +133,12 @@ public final class Entry {
     return Commit.readSynced(new ByteReader(frame, SLOTS_AT, Commit.SLOTS_BYTES), index(), node);
   }
 
-  /** On its leader's clock. */
-  public long timeMillis() {
-    return timeMillis;
+  /**
+   * A random negative number that each entry takes from the one before, and that no client sees. It
+   * tells an entry from a message that looks like one.
+   */
+  long secret() {
+    return secret;
   }
 
   public Kind kind() {

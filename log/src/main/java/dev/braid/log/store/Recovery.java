@@ -168,9 +168,12 @@ public final class Recovery {
 
   /**
    * Searches the rest of a file for a whole frame that says this node had synced the missing one.
+   * The torn entry's own messages are there too, so the frame must have the log's secret.
    */
   private boolean provesSynced(Files files, String file, int from) {
     long size = files.size(file);
+    long secret =
+        entries.isEmpty() ? checkpoint.orElseThrow().secret() : entries.getLast().secret();
     for (long base = from; base + Entry.HEADER_BYTES <= size; base += SEARCH_BYTES) {
       // Windows overlap by a header, so that each header is whole in one of them.
       int length = (int) Math.min(size - base, SEARCH_BYTES + Entry.HEADER_BYTES);
@@ -181,6 +184,7 @@ public final class Recovery {
       for (int start = 0; start + Entry.HEADER_BYTES <= length; start++) {
         long ahead = window.getLong(start + 12) - last().index();
         if (window.getInt(start + 8) == log
+            && (secret == Entry.NO_SECRET || window.getLong(start + Entry.SECRET_AT) == secret)
             && ahead > 1
             && ahead < size
             && frameAt(files, file, size, base + start)

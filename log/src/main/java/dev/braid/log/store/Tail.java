@@ -43,6 +43,7 @@ public final class Tail {
   private boolean closeSoon;
   private boolean leading;
   private int term;
+  private final long checkpointSecret;
   private long writes;
   private long writesAsked;
   private long writesSynced;
@@ -59,6 +60,7 @@ public final class Tail {
     this.base = checkpoint.point();
     this.segment = checkpoint.nextSegment();
     this.term = recovery.term();
+    this.checkpointSecret = checkpoint.secret();
     this.durableIndex = last().index();
     this.firstCached = durableIndex + 1;
     if (!entries.isEmpty()) {
@@ -116,9 +118,12 @@ public final class Tail {
         closeSoon
             || at + body.length >= settings.segmentBytes()
             || point.index() % settings.tailEntries() == 0;
-    append(
-        Entry.create(
-            context.log(), point, commit, context.loop().wallMillis(), kind, closes, body));
+    append(Entry.create(context.log(), point, commit, secret(), kind, closes, body));
+  }
+
+  private long secret() {
+    long last = entries.isEmpty() ? checkpointSecret : entries.getLast().secret();
+    return last == Entry.NO_SECRET ? context.host().random().nextLong() | Long.MIN_VALUE : last;
   }
 
   public void append(Entry entry) {
