@@ -1,6 +1,6 @@
 # small-messages-fill-the-heap
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -16,12 +16,12 @@ One producer sends small messages to every log, on nodes that each have nine rep
 
 ## Fix
 
-None yet.
+A leader also closes a segment once it has 262,144 messages, or fewer if `logs-per-node` is over 3 (`OpenSegment.isFull`). So a node's indexes take about 113 MB at most, whatever the messages' size and `segment-bytes` are, while it has its usual share of replicas.
 
 ## Cost
 
-None yet.
+With messages under about 240 bytes, segments are smaller and checkpoints more frequent: six times, for empty ones. Not timed.
 
 ## Test
 
-`SmallMessagesIT`.
+`SmallMessagesTest`, `SmallMessagesIT`.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.Launch;
@@ -26,9 +25,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * One producer sends small messages to every log, on nodes that each have nine replicas.
  *
  * <p>{@code LaneIndex.recent} keeps the index of the open segment and of the one before on the
- * heap, at 24 bytes a message. A segment closes by its bytes and its entries ({@code Tail.create}),
- * and not by its messages, so with 39 bytes a message that is up to 82 MB for each replica, on
- * every node alike. The control has values of 300 bytes. It writes 6 GB.
+ * heap, at 24 bytes a message. If a segment closed only by its bytes, then with 39 bytes a message
+ * that would be 82 MB for each replica. The control has values of 300 bytes. It writes 6 GB.
  */
 @Tag("slow")
 class SmallMessagesIT {
@@ -40,7 +38,6 @@ class SmallMessagesIT {
   @ParameterizedTest(name = "logs-per-node {0}, values of {1} bytes")
   @CsvSource({"3, 0", "3, 300"})
   @Timeout(value = 15, unit = TimeUnit.MINUTES)
-  @KnownBug(value = "small-messages-fill-the-heap", cases = "3, 0")
   void noNodeRunsOutOfHeap(int logsPerNode, int valueBytes) throws Exception {
     Map<String, String> settings = Map.of("logs-per-node", "" + logsPerNode, "http", "off");
     try (LocalCluster cluster =

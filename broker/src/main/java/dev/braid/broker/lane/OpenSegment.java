@@ -5,11 +5,26 @@ package dev.braid.broker.lane;
  * that segment's entries, so no checkpoint holds it.
  */
 public final class OpenSegment {
+  /**
+   * A replica keeps the index of this segment and of the one before on the heap, at 24 bytes a
+   * message. With this many in each segment of a node's share of the logs, that is 113 MB for the
+   * node's three replicas of each.
+   */
+  private static final int MESSAGES_PER_NODE = 3 << 18;
+
+  /** Fewer logs on a node get no more each, since it may have to take on another's. */
+  private static final int FEW_LOGS = 3;
+
   private long firstMillis;
   private int messages;
 
   void onSaved(LogClock clock) {
     firstMillis = messages++ == 0 ? clock.timeMillis() : firstMillis;
+  }
+
+  /** Whether its index takes all the heap that it may. */
+  public boolean isFull(int logsPerNode) {
+    return messages >= MESSAGES_PER_NODE / Math.max(FEW_LOGS, logsPerNode);
   }
 
   /**

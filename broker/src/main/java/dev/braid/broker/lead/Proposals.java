@@ -140,7 +140,8 @@ public final class Proposals implements Lanes.Outcomes {
     check(proposed.isEmpty(), "one entry is in flight at a time");
     queueDeferredShare();
     LogClock now = clock.now();
-    if (lanes.openSegment().isOutrunBy(now)) {
+    if (lanes.openSegment().isOutrunBy(now)
+        || lanes.openSegment().isFull(node.tuning().logsPerNode())) {
       replica.closeSegment();
     }
     Batch batch = new Batch(now);
