@@ -1,6 +1,6 @@
 # deleted-in-an-open-segment
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ A topic is deleted while it has messages in the open segment, which another topi
 
 ## Fix
 
-None yet.
+The index lists a deleted lane's bytes too, so the compactor sees them. See [refused-appends-fill-disks](refused-appends-fill-disks.md).
 
 ## Cost
 
-None yet.
+None of its own.
 
 ## Test
 

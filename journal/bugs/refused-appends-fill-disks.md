@@ -1,6 +1,6 @@
 # refused-appends-fill-disks
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ A client that may write to one topic, which has a quota, sends appends whose seq
 
 ## Fix
 
-None yet.
+A segment's index lists, for each lane, the bytes that are in no run (`OpenSegment`). The compactor counts them as garbage if they are over an eighth of the segment, and otherwise once their lane's messages go or its topic is deleted. The leader counts them against the topic's quota for 90 to 180 s (`RefusedBytes`).
 
 ## Cost
 
-None yet.
+Format: an index file may have rows for segment number 0, which the version before takes for garbage too. Segments that it closed have no such rows, and keep their refused appends until they are next rewritten. A topic near its quota is held back for up to three minutes by its own duplicates. A new leader forgets that count. Deleting a topic rereads the table of every index.
 
 ## Test
 

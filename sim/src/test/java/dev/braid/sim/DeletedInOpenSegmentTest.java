@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.disk.Files;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -23,10 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A topic is deleted while it has messages in the open segment, which another topic shares. All
  * settings are the defaults.
  *
- * <p>{@code Lanes.adopt} removes its lanes, so when the segment closes, their runs are left out of
- * the index file. {@code Compactor.measure} counts garbage from that file's rows, finds none, and
- * never rewrites the segment. The deleted messages stay on every disk for as long as the other
- * topic's do, up to a segment of them in each log. Promise 8 says about a minute.
+ * <p>Its lanes are gone when the segment closes, so the index has no run for those messages. They
+ * must leave every disk all the same.
  *
  * <p>The control waits until the segment has closed, and then deletes.
  */
@@ -39,7 +36,6 @@ class DeletedInOpenSegmentTest {
 
   @ParameterizedTest(name = "deleted {0} s after its last message")
   @ValueSource(ints = {1, 310})
-  @KnownBug(value = "deleted-in-an-open-segment", cases = "1")
   void aDeletedTopicLeavesEveryDisk(int seconds) {
     cluster.admin().createTopic("secrets", 3, FIXED);
     cluster.admin().createTopic("orders", 3, FIXED);

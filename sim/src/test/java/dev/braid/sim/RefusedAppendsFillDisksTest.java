@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.LaneInfo;
@@ -30,11 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A client that may write to one topic, which has a quota, sends appends whose sequence numbers are
  * out of order. Another topic has a trickle in the same log.
  *
- * <p>{@code Intake.admit} proposes them, so they are written on every replica, and only {@code
- * Lanes.apply} refuses them. They are in no run. So {@code TopicQuotas.count} forgets them each
- * second, and {@code Compactor.measure}, which counts garbage by the rows of the index, sees none.
- * They fill the disks, every topic's writes are refused, and deleting the client's topic frees
- * nothing: they stay for as long as the other topic's messages do.
+ * <p>They are written on every replica, and only {@code Lanes.apply} refuses them. So they are in
+ * no run, and must still count against the quota, and leave the disks.
  *
  * <p>The control sends the same appends in order, and is stopped by the quota.
  */
@@ -52,7 +48,6 @@ class RefusedAppendsFillDisksTest {
 
   @ParameterizedTest(name = "in order: {0}")
   @ValueSource(booleans = {true, false})
-  @KnownBug(value = "refused-appends-fill-disks", cases = "false")
   void aTopicTakesNoMoreThanItsQuota(boolean inOrder) {
     flood(inOrder);
     world.runFor(120 * SECOND);
@@ -62,7 +57,6 @@ class RefusedAppendsFillDisksTest {
 
   @ParameterizedTest(name = "in order: {0}")
   @ValueSource(booleans = {true, false})
-  @KnownBug(value = "refused-appends-fill-disks", cases = "false")
   void deletingThatTopicLetsOthersWrite(boolean inOrder) {
     flood(inOrder);
     cluster.admin().call(new Operation.DeleteTopic("guest"), Result.Done.class);

@@ -310,6 +310,9 @@ public final class Intake {
         queue.deferred -= deferred ? 1 : 0;
         queue.messages--;
         queue.bytes -= append.record().length;
+        if (verdict != Verdict.SAVED) {
+          quotas.onRefused(append.topic(), append.record().length);
+        }
       }
       switch (verdict) {
         case SAVED -> {

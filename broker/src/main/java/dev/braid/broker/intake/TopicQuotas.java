@@ -42,6 +42,7 @@ final class TopicQuotas {
 
   private final Term term;
   private final Int2ObjectHashMap<Usage> byTopic = new Int2ObjectHashMap<>();
+  private final RefusedBytes refused = new RefusedBytes();
   private long recountAt;
   private long catalogVersion;
 
@@ -86,13 +87,20 @@ final class TopicQuotas {
     }
   }
 
+  /** It was admitted, and so is on the disks, though in no lane. */
+  void onRefused(int topic, int bytes) {
+    refused.add(topic, bytes);
+  }
+
   void tick() {
+    refused.tick(term.nanos());
     if (term.nanos() >= recountAt || catalogVersion != term.lanes().catalog().version()) {
       recountAt = term.nanos() + RECOUNT_NANOS;
       catalogVersion = term.lanes().catalog().version();
       byTopic.clear();
       long now = term.clock().now().uptimeMillis();
       term.lanes().all().forEach(lane -> count(lane, now));
+      byTopic.values().forEach(usage -> usage.storedBytes += refused.of(usage.topic.id()));
       byTopic.values().forEach(usage -> usage.quotaBytes = quotaOf(usage));
     }
   }

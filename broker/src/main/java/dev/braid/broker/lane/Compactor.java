@@ -46,6 +46,12 @@ public final class Compactor {
   /** A merged segment is rewritten as each of its runs expires, so it is kept small. */
   private static final int MERGED_SIZE_DIVISOR = 8;
 
+  /**
+   * Every failover and seal leaves a few refused appends. Up to this fraction of a segment, they
+   * are not worth a rewrite, and go with their lanes' messages.
+   */
+  private static final int REFUSED_DIVISOR = 8;
+
   /** What is known of one segment's runs. */
   private static final class Usage {
     final long seenAt;
@@ -183,7 +189,7 @@ public final class Compactor {
             onUnreadable(segment, usage);
             return;
           } else if (usage != null) {
-            measure(usage, rows.get());
+            measure(segment, usage, rows.get());
           }
           examineNext();
         });
@@ -194,22 +200,32 @@ public final class Compactor {
     if (lanes.all().stream().anyMatch(lane -> retains(lane, segment.end() - 1))) {
       toExamine.add(segment);
     } else {
-      measure(usage, List.of());
+      measure(segment, usage, List.of());
     }
   }
 
-  private void measure(Usage usage, List<IndexFile.Row> rows) {
+  private void measure(Segment segment, Usage usage, List<IndexFile.Row> rows) {
     usage.stale = false;
     usage.garbageSince = usage.garbageBytes == 0 ? loop.nanos() : usage.garbageSince;
     usage.retainedBytes =
         rows.stream().filter(this::isRetained).mapToLong(IndexFile.Row::recordBytes).sum();
     usage.garbageBytes =
         rows.stream().mapToLong(IndexFile.Row::recordBytes).sum() - usage.retainedBytes;
+    long refusedBytes =
+        rows.stream()
+            .filter(row -> row.isUnused() && isRetained(row.lane(), segment.number()))
+            .mapToLong(IndexFile.Row::recordBytes)
+            .sum();
+    usage.garbageBytes -= refusedBytes > segment.logBytes() / REFUSED_DIVISOR ? 0 : refusedBytes;
   }
 
   private boolean isRetained(IndexFile.Row row) {
-    Lane lane = lanes.get(row.lane());
-    return lane != null && retains(lane, row.segment());
+    return isRetained(row.lane(), row.segment());
+  }
+
+  private boolean isRetained(long id, int segment) {
+    Lane lane = lanes.get(id);
+    return lane != null && retains(lane, segment);
   }
 
   private boolean retains(Lane lane, int segment) {

@@ -9,25 +9,8 @@ public final class FreedSegments {
   /** From each first number to the end of its range. */
   private final Map<Integer, Integer> ranges = new TreeMap<>();
 
-  private boolean inOpenSegment;
-
   void add(int from, int end) {
     ranges.merge(from, end, Math::max);
-  }
-
-  /** A lane has been deleted with all its messages. */
-  void addAllOf(LaneIndex index) {
-    index.oldestClosed().ifPresent(run -> add(run.segment(), Integer.MAX_VALUE));
-    inOpenSegment |= index.openRun().isPresent();
-  }
-
-  /** Whether deleted messages will stay on disk until the open segment is closed. */
-  public boolean inOpenSegment() {
-    return inOpenSegment;
-  }
-
-  void onSegmentClosed() {
-    inOpenSegment = false;
   }
 
   boolean isEmpty() {

@@ -27,14 +27,27 @@ final class IndexFile {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final Codec<Node> NODE = Codec.of(Node.class);
 
+  /** As a row's segment number, it comes before every real one, and so is never retained. */
+  private static final int UNUSED = 0;
+
   /** A run, and the earlier runs of its lane that it links to. See {@link LaneIndex}. */
   record Node(Run.Summary run, List<Run.Summary> children) {}
 
   /** A run to be written. */
-  record Content(long lane, Node node, List<byte[]> blocks) {}
+  record Content(long lane, Node node, List<byte[]> blocks) {
+    /** Records that were sent to a lane, and are in none of its runs. */
+    static Content unused(long lane, long bytes) {
+      Run.Summary empty = new Run.Summary(UNUSED, 0, 0, 0, 0, 0, 0, 0, bytes);
+      return new Content(lane, new Node(empty, List.of()), List.of());
+    }
+  }
 
   /** A compacted segment may hold several runs of a lane, each under its original number. */
-  record Row(long lane, int segment, int nodeAt, int nodeBytes, int recordBytes) {}
+  record Row(long lane, int segment, int nodeAt, int nodeBytes, int recordBytes) {
+    boolean isUnused() {
+      return segment == UNUSED;
+    }
+  }
 
   private final Files files;
   private final Segment segment;

@@ -117,9 +117,8 @@ public final class Lanes {
   }
 
   public Archive.Snapshot snapshot(int segment) {
-    List<IndexFile.Content> runs = new ArrayList<>();
+    List<IndexFile.Content> runs = new ArrayList<>(openSegment.unused());
     lanes.values().forEach(lane -> lane.index().close().ifPresent(runs::add));
-    freed.onSegmentClosed();
     openSegment = new OpenSegment();
     List<Lane.Image> images = lanes.values().stream().map(Lane::image).toList();
     Image image =
@@ -169,27 +168,23 @@ public final class Lanes {
               int at,
               int length) {
             Lane lane = lanes.get(id);
-            if (!isWritable(lane)) {
-              outcomes.onAppend(lane != null && lane.isFrozen() ? Verdict.FROZEN : Verdict.ENDED);
-              return;
-            }
             long producer = Records.producer(frame, at);
-            if (lane.isFork(producer, sequence, floor, digest, frame, at, length)) {
-              outcomes.onAppend(Verdict.OUT_OF_ORDER);
-              return;
+            Verdict verdict;
+            if (!isWritable(lane)) {
+              verdict = lane != null && lane.isFrozen() ? Verdict.FROZEN : Verdict.ENDED;
+            } else if (lane.isFork(producer, sequence, floor, digest, frame, at, length)) {
+              verdict = Verdict.OUT_OF_ORDER;
+            } else {
+              long now = clock.timeMillis();
+              verdict =
+                  lane.admit(
+                      producer, sequence, floor, digest, stampMillis, now, window.startMillis());
             }
-            Verdict verdict =
-                lane.admit(
-                    producer,
-                    sequence,
-                    floor,
-                    digest,
-                    stampMillis,
-                    clock.timeMillis(),
-                    window.startMillis());
             if (verdict == Verdict.SAVED) {
               lane.add(entry, frame, at, length, clock);
               openSegment.onSaved(clock);
+            } else {
+              openSegment.onRefused(id, length);
             }
             outcomes.onAppend(verdict);
           }
@@ -288,9 +283,7 @@ public final class Lanes {
             adopt.version(), adopt.lastId(), adopt.topics(), adopt.groups(), List.of());
     adoptions.adopt(adopt.groups(), knownId, clock.uptimeMillis());
     changedLanes.addAll(lanes.keySet());
-    lanes.values().stream()
-        .filter(lane -> isDeleted(lane.info().topic()))
-        .forEach(lane -> freed.addAllOf(lane.index()));
+    lanes.values().stream().filter(lane -> isDeleted(lane.info().topic())).forEach(this::onDeleted);
     lanes.values().removeIf(lane -> isDeleted(lane.info().topic()));
     sequences.keySet().removeIf(this::isDeleted);
     for (Lane lane : lanes.values()) {
@@ -305,6 +298,11 @@ public final class Lanes {
             new Lane.Birth(Optional.empty(), clock.timeMillis(), 0, 0));
       }
     }
+  }
+
+  private void onDeleted(Lane lane) {
+    openSegment.onDeleted(lane);
+    freed.add(0, Integer.MAX_VALUE); // Its refused appends may be older than any of its runs.
   }
 
   private static boolean isWritable(Lane lane) {

@@ -1,5 +1,9 @@
 package dev.braid.broker.lane;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * What the lanes have put in the segment that is being written. Every replica works it out from
  * that segment's entries, so no checkpoint holds it.
@@ -18,8 +22,34 @@ public final class OpenSegment {
   private long firstMillis;
   private int messages;
 
+  /** By lane, the bytes that are in no run: refused appends, and all of a deleted lane's. */
+  private final Map<Long, Long> unusedBytes = new TreeMap<>();
+
+  private boolean holdsDeleted;
+
   void onSaved(LogClock clock) {
     firstMillis = messages++ == 0 ? clock.timeMillis() : firstMillis;
+  }
+
+  void onRefused(long lane, int bytes) {
+    unusedBytes.merge(lane, (long) bytes, Long::sum);
+  }
+
+  void onDeleted(Lane lane) {
+    lane.index().openRun().ifPresent(run -> unusedBytes.merge(lane.id(), run.bytes(), Long::sum));
+    holdsDeleted |= unusedBytes.containsKey(lane.id());
+  }
+
+  /** Whether a deleted topic's messages will stay on disk until it is closed. */
+  public boolean holdsDeleted() {
+    return holdsDeleted;
+  }
+
+  /** What its index file must list besides the runs, so that the compactor knows of it. */
+  List<IndexFile.Content> unused() {
+    return unusedBytes.entrySet().stream()
+        .map(it -> IndexFile.Content.unused(it.getKey(), it.getValue()))
+        .toList();
   }
 
   /** Whether its index takes all the heap that it may. */

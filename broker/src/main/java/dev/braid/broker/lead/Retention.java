@@ -42,7 +42,7 @@ final class Retention {
 
   void tick() {
     expiry.prune();
-    if (term.lanes().freed().inOpenSegment()) {
+    if (term.lanes().openSegment().holdsDeleted()) {
       closeSegment();
     }
     review();

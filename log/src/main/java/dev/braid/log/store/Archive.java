@@ -93,11 +93,7 @@ public final class Archive {
   }
 
   public boolean holds(Segment segment) {
-    return isIn(latest, segment);
-  }
-
-  private static boolean isIn(Checkpoint checkpoint, Segment segment) {
-    return Segment.find(checkpoint.segments(), segment.number()).equals(Optional.of(segment));
+    return Segment.find(latest.segments(), segment.number()).equals(Optional.of(segment));
   }
 
   /** Whether a segment is here as it was written, and so its entries can still be read. */
@@ -288,9 +284,17 @@ public final class Archive {
   private void delete(List<Segment> segments, Checkpoint saved) {
     segments.stream()
         .filter(it -> it.end() <= saved.nextSegment()) // Or else its name may be the tail's.
-        .filter(it -> !isIn(saved, it) && !holds(it) && !claimed.contains(it))
         .flatMap(it -> it.parts().stream())
+        .filter(part -> !isNamed(part, saved.segments()) && !isNamed(part, latest.segments()))
+        .filter(part -> claimed.stream().noneMatch(it -> isNamed(part, List.of(it))))
         .forEach(part -> folder.delete(part.name()));
+  }
+
+  /** By name, since two versions may have written other indexes for one segment. */
+  private static boolean isNamed(Segment.Part part, List<Segment> segments) {
+    return Segment.find(segments, part.segment()).stream()
+        .flatMap(it -> it.parts().stream())
+        .anyMatch(it -> it.name().equals(part.name()));
   }
 
   private void save(Checkpoint checkpoint, List<Segment> unneeded, Runnable onDurable) {
