@@ -3,6 +3,7 @@ package dev.braid.server;
 import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.access.Rules;
 import dev.braid.broker.node.Broker;
+import dev.braid.log.store.OtherFormatException;
 import dev.braid.net.NodeThreads;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.port.Clock;
@@ -131,7 +132,7 @@ public final class Server implements AutoCloseable {
   }
 
   static void halt(Throwable failure) {
-    if (failure instanceof WrongFolderException) {
+    if (failure instanceof WrongFolderException || failure instanceof OtherFormatException) {
       System.err.println("braid: " + failure.getMessage());
       Runtime.getRuntime().halt(CANNOT_START_STATUS);
     }

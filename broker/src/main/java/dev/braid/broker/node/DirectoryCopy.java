@@ -66,7 +66,7 @@ public final class DirectoryCopy {
 
   public void start(Replicas hosted, Runnable started) {
     folder.read(
-        files -> files.readAll(FILE).flatMap(bytes -> SmallFile.decode(Saved.CODEC, bytes)),
+        files -> SmallFile.read(files, FILE, bytes -> SmallFile.decode(Saved.CODEC, bytes)),
         saved -> {
           replicas = hosted;
           saved.ifPresent(

@@ -81,7 +81,7 @@ public final class Recovery {
       return Optional.empty();
     }
     files.settle(name);
-    Optional<T> value = files.readAll(name).flatMap(decoder);
+    Optional<T> value = SmallFile.read(files, name, decoder);
     damaged |= value.isEmpty();
     return value;
   }
