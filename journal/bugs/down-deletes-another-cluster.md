@@ -14,7 +14,7 @@
 
 ## Fix
 
-`cluster down` forgets only the seeds and credentials, and only if it stopped the latest cluster. The folder stays the default until the next `cluster up`, which records it before it starts anything. So a second `down --delete`, or one after a start that failed, says that there is no cluster.
+`cluster down` forgets only the seeds and credentials, and only if it stopped the latest cluster. The folder stays the default until the next `cluster up`, so a second `down --delete` says that there is no cluster. After a start that failed, it asks for `--dir` ([why](down-after-a-failed-restart.md)).
 
 ## Cost
 

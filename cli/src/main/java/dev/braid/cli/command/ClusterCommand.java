@@ -54,7 +54,7 @@ final class ClusterCommand {
     Address first = port == null ? usual : new Address(usual.host(), port);
     Launch launch =
         LAUNCH.withFirstPort(first.port()).withSettings(settings == null ? Map.of() : settings);
-    Latest.FOLDER.write(folder.toString()); // First, since a start that fails is cleaned up too.
+    Latest.FOLDER.forget(); // If this start fails, either cluster might be taken for the latest.
     LocalCluster cluster =
         LocalCluster.exists(folder)
             ? grow(LocalCluster.find(folder, launch), nodes, secure)
@@ -63,6 +63,7 @@ final class ClusterCommand {
     Optional<Path> admin = cluster.authority().map(it -> it.client(Authority.ADMIN));
     Latest.SEEDS.write(seeds);
     Latest.CREDENTIALS.write(admin.map(Path::toString).orElse(""));
+    Latest.FOLDER.write(folder.toString());
     int count = cluster.nodes().size();
     String text = (count == 1 ? "1 node serves" : count + " nodes serve") + " at " + seeds + ".";
     if (cluster.founders() == 1) {
@@ -89,7 +90,7 @@ final class ClusterCommand {
           Path given,
       @Mixin Output output)
       throws IOException {
-    Path folder = given != null ? given : Latest.folder();
+    Path folder = given != null ? given : delete ? Latest.certainFolder() : Latest.folder();
     LocalCluster cluster = LocalCluster.find(folder, LAUNCH);
     cluster.stop();
     if (delete) {

@@ -24,14 +24,30 @@ enum Latest {
     return Path.of(FOLDER.read().orElse(USUAL_FOLDER));
   }
 
+  /** For deleting, which must not guess. */
+  static Path certainFolder() {
+    return Path.of(
+        FOLDER
+            .read()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "the last 'cluster up' here did not succeed, so say with --dir which"
+                            + " cluster to delete")));
+  }
+
   static boolean isIn(Path folder) {
     return folder().toAbsolutePath().normalize().equals(folder.toAbsolutePath().normalize());
   }
 
   /** Its folder is kept, or else the next command would mean the cluster in the usual one. */
   static void forgetNodes() throws IOException {
-    Files.deleteIfExists(SEEDS.file());
-    Files.deleteIfExists(CREDENTIALS.file());
+    SEEDS.forget();
+    CREDENTIALS.forget();
+  }
+
+  void forget() throws IOException {
+    Files.deleteIfExists(file());
   }
 
   Optional<String> read() {
