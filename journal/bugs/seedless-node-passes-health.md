@@ -14,11 +14,11 @@ Each new node founded a cluster of one at its seed's address. Health judged the 
 
 ## Fix
 
-Only node 1 founds a cluster for lack of seeds. A report names its cluster, and one from another cluster counts as no answer. Health also asks the seeds that are not members, and fails if one is in another cluster.
+A node that was given an `id` founds no cluster without `--format`. (At first node 1 still did, and a tester who attacked that fix lost all 5,000 again, by giving health only that seed.) A report names its cluster, and one from another cluster counts as no answer. Health also asks the seeds that are not members, and fails if one is in another cluster.
 
 ## Cost
 
-`NodeReport` has a new field. A lone node with another ID than 1 needs `--format 1`. Health takes a second more if a seed that is no longer a member is down.
+`NodeReport` has a new field. A lone node that is given an `id` needs `--format 1`. Health takes a second more if a seed that is no longer a member is down.
 
 ## Test
 

@@ -4,7 +4,7 @@
 #
 #   seedless-node-passes-health.sh CHECKOUT [control|first]
 #
-# The control gives the seeds. 'first' begins with node 1, which does found a cluster of one.
+# The control gives the seeds. 'first' begins with node 1, and gives health only that seed.
 # Ends with 1 if messages are lost, 0 if not, and 2 if it could not tell.
 # It uses 3 ports after PORT (22270).
 set -u
@@ -34,6 +34,8 @@ found 3
 send 1 5000 >/dev/null || give_up "nothing was saved"
 [[ $case == control ]] && given=(--seeds "$seeds") || given=()
 [[ $case == first ]] && order=(1 2 3) || order=(3 2 1)
+all=$seeds
+[[ $case != first ]] || seeds=${all%%,*}
 for n in "${order[@]}"; do
   stop $n; rm -rf "${work:?}/$n"
   "$braid" server --id $n --listen "127.0.0.1:$((port + n))" --http off --machine "new$n" --data "$work/$n" \
@@ -43,6 +45,7 @@ for n in "${order[@]}"; do
   healthy 25 || { say "health stops the script at node $n"; stop $n; break; }
   say "machine $n is replaced, and health ends with 0: $(sed '/^$/,$d' "$work/health" | tr '\n' ' ')"
 done
+seeds=$all
 read=$(ask consume payments --group check --idle 5s | sort -u | wc -l)
 say "a new group reads $read of 5000 messages"
 ((read == 5000))

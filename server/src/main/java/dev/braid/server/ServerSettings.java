@@ -45,8 +45,11 @@ public record ServerSettings(
     Path data = given.get("data", Path::of).orElse(Path.of(".braid", "data"));
     Optional<List<Address>> seeds = given.get("seeds", Address::parseAll);
 
-    // Node 1 with no seeds is a cluster of one, and needs no --format. Any other has peers.
-    boolean aloneAndNew = self.id() == 1 && seeds.isEmpty() && FileDisk.foldersIn(data).isEmpty();
+    // A node that was given an ID or seeds has peers, whose trust a new cluster would betray.
+    boolean aloneAndNew =
+        given.get("id", id -> id).isEmpty()
+            && seeds.isEmpty()
+            && FileDisk.foldersIn(data).isEmpty();
     int format = given.integer("format", 0, Ids.LOGS - 1).orElse(aloneAndNew ? 1 : 0);
     if (format > 1 && seeds.map(List::size).orElse(0) < Math.min(format, 3)) {
       throw new IllegalArgumentException(

@@ -84,6 +84,7 @@ class ServerSettingsTest {
     assertThat(formatNodes("--data=" + folder)).isEqualTo(1);
     assertThat(formatNodes("--data=" + folder, "--seeds=a:1")).isZero();
     assertThat(formatNodes("--data=" + folder, "--id=3")).isZero();
+    assertThat(formatNodes("--data=" + folder, "--id=1")).isZero();
     Files.createDirectory(folder.resolve("log-0"));
     assertThat(formatNodes("--data=" + folder)).isZero();
   }
