@@ -14,12 +14,12 @@ The address came from a node's copy of the directory, which is stale just when a
 
 ## Fix
 
-`Vouch` names its node, and any other refuses it. The operator can then give the address.
+`Vouch` names its node and its cluster, and any other node refuses it. (The cluster was added after a tester had attacked the fix with a stranger of the same ID.) The operator can then give the address.
 
 ## Cost
 
-`Vouch` has a new field, and `Admin.vouch` also takes an ID.
+`Vouch` has two new fields, and `Admin.vouch` also takes an ID.
 
 ## Test
 
-`VouchAfterSwapIT`.
+`VouchAfterSwapIT` and `VouchForAStrangerIT`.

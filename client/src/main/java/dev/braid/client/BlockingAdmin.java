@@ -190,13 +190,14 @@ final class BlockingAdmin implements Admin {
 
   @Override
   public void vouch(Address node, String reason) {
-    vouchAt(node, new Operation.Vouch(Ids.NO_NODE, reason));
+    vouchAt(node, new Operation.Vouch(0, Ids.NO_NODE, reason));
   }
 
   @Override
   public void vouch(int node, String reason) {
+    ClusterView view = cachedCluster();
     Address address =
-        cachedCluster().nodes().stream()
+        view.nodes().stream()
             .filter(status -> status.id() == node)
             .map(status -> status.info().address())
             .findFirst()
@@ -204,7 +205,7 @@ final class BlockingAdmin implements Admin {
                 () ->
                     new IllegalArgumentException(
                         "node " + node + " is not known; give its address"));
-    vouchAt(address, new Operation.Vouch(node, reason));
+    vouchAt(address, new Operation.Vouch(view.clusterId(), node, reason));
   }
 
   private void vouchAt(Address address, Operation.Vouch vouch) {

@@ -173,7 +173,7 @@ class AccessIT {
             new Operation.FetchMap("vault"),
             new Operation.FetchMap("payroll"),
             new Operation.Inspect(),
-            new Operation.Vouch(0, "trust me\nAUDIT: forged"),
+            new Operation.Vouch(0, 0, "trust me\nAUDIT: forged"),
             new Operation.DrainNode(1, true),
             new Operation.CreateTopic("mine", 1, TopicSettings.DEFAULT),
             new Operation.AlterTopic("pay", TopicSettings.DEFAULT),

@@ -76,11 +76,14 @@ final class Operations {
   }
 
   private Result vouch(Operation.Vouch vouch) {
-    if (vouch.node() != Ids.NO_NODE && vouch.node() != node.id()) {
+    boolean isMeant =
+        vouch.node() == node.id() && vouch.clusterId() == node.directory().clusterId();
+    if (vouch.node() != Ids.NO_NODE && !isMeant) {
       return Result.Failed.of(
           Problem.Code.INVALID,
-          "node %d is now at node %d's last known address; give the new one"
-              .formatted(node.id(), vouch.node()));
+          "the node at node "
+              + vouch.node()
+              + "'s last known address is not known to be it; give its address");
     }
     LOG.warn(
         "AUDIT: an operator vouched for the disk of node {}: {}",

@@ -49,10 +49,11 @@ public sealed interface Operation {
   /**
    * Tells the node that is asked that its disk is not an old copy, so its replicas need not wait.
    *
-   * @param node the one that is meant, since another may have its address now; or 0 for any
+   * @param clusterId with {@code node}, who is meant, since another may have its address now. Both
+   *     are 0 for whoever is asked
    */
   @Tag(4)
-  record Vouch(int node, String reason) implements Command {}
+  record Vouch(long clusterId, int node, String reason) implements Command {}
 
   @Tag(10)
   record CreateTopic(String topic, int lanes, TopicSettings settings) implements OnController {}

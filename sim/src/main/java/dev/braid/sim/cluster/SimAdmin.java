@@ -50,7 +50,8 @@ public final class SimAdmin {
   public void vouch(SimNode node) {
     Contact only = new Contact(List.of(node.machine().address()), "");
     host.loop()
-        .execute(() -> Call.start(host, only, new Operation.Vouch(0, "a test"), SECOND, _ -> {}));
+        .execute(
+            () -> Call.start(host, only, new Operation.Vouch(0, 0, "a test"), SECOND, _ -> {}));
   }
 
   public Result call(Operation operation) {
