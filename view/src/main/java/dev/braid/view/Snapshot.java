@@ -28,6 +28,9 @@ public final class Snapshot {
   public static final String STALE =
       "the controller does not answer, so this is one node's copy, and may be out of date";
 
+  public static final String UNREPORTED =
+      "some lanes' leaders did not answer, or you may not see their reports";
+
   /** The replica that leads a log, and its node. */
   record Leader(int node, OfReplica replica) {}
 

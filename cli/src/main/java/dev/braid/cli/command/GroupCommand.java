@@ -46,6 +46,10 @@ final class GroupCommand {
     Snapshot now = cluster.snapshot();
     GroupLag lag = GroupLag.of(now, now.topic(topic), now.group(topic, group));
     cluster.show(now, lag, lag.text());
+    if (now.lacksReportsOf(now.topic(topic))) {
+      System.err.println(
+          "braid: there may be more workers and stuck messages: " + Snapshot.UNREPORTED);
+    }
   }
 
   @Command(description = "Makes a group read again, or skip, across all of its lanes.")
@@ -209,7 +213,7 @@ final class GroupCommand {
     GroupInfo group = now.group(topic, name);
     String absence =
         now.lacksReportsOf(now.topic(topic))
-            ? "nothing was done: not all of topic " + topic + "'s lanes were reported, so try again"
+            ? "nothing was done: " + Snapshot.UNREPORTED
             : "group " + name + " " + otherwise;
     return rows.apply(GroupLag.of(now, now.topic(topic), group))
         .map(row -> new Found<>(group.id(), row))

@@ -49,9 +49,10 @@ final class JsonMessages {
    * written.
    */
   static Message read(byte[] line, String key, String subKey) throws IOException {
+    String text = decode(line);
     JsonNode fields;
     try {
-      fields = Json.MAPPER.readTree(line);
+      fields = Json.MAPPER.readTree(text);
     } catch (JacksonException e) {
       throw new IllegalArgumentException("it is not JSON: " + e.getOriginalMessage(), e);
     }
@@ -65,13 +66,21 @@ final class JsonMessages {
     Map<String, byte[]> headers = new LinkedHashMap<>();
     for (var header : fields.path("headers").properties()) {
       headers.put(
-          header.getKey(), bytes(line, header.getValue(), HEADERS.appendProperty(header.getKey())));
+          unicode(header.getKey()),
+          bytes(text, header.getValue(), HEADERS.appendProperty(header.getKey())));
     }
     return new Message(
         text(fields, "key", key),
         text(fields, "sub_key", subKey),
         headers,
-        bytes(line, fields.get("value"), VALUE));
+        bytes(text, fields.get("value"), VALUE));
+  }
+
+  /** Without the byte order mark that a file may begin with. */
+  private static String decode(byte[] line) {
+    String text = new String(line, UTF_8);
+    require(Arrays.equals(text.getBytes(UTF_8), line), "it is not UTF-8");
+    return text.startsWith("\ufeff") ? text.substring(1) : text;
   }
 
   private static void putBytes(ObjectNode object, String name, byte[] bytes) {
@@ -83,13 +92,17 @@ final class JsonMessages {
     }
   }
 
-  private static byte[] bytes(byte[] line, JsonNode value, JsonPointer at) throws IOException {
+  private static byte[] bytes(String line, JsonNode value, JsonPointer at) throws IOException {
     if (value.size() == 1 && value.path(BASE64).isTextual()) {
       return Base64.getDecoder().decode(value.get(BASE64).textValue());
     }
-    String text = value.isTextual() ? value.textValue() : asWritten(new String(line, UTF_8), at);
+    String text = value.isTextual() ? value.textValue() : asWritten(line, at);
+    return unicode(text).getBytes(UTF_8);
+  }
+
+  private static String unicode(String text) {
     require(UTF_8.newEncoder().canEncode(text), "it has half of a surrogate pair");
-    return text.getBytes(UTF_8);
+    return text;
   }
 
   /** Writing the parsed value again would turn 0.00000010 into 1.0E-7. */
@@ -115,7 +128,7 @@ final class JsonMessages {
       return fallback;
     }
     require(value.isTextual() || value.isIntegralNumber(), "\"" + name + "\" is not a string");
-    return value.asText();
+    return unicode(value.asText());
   }
 
   private static void require(boolean holds, String complaint) {

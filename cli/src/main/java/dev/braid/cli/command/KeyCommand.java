@@ -23,5 +23,8 @@ final class KeyCommand {
     Snapshot now = cluster.snapshot();
     List<HotKey> keys = HotKey.hottest(now, now.topics(topic), limit);
     cluster.show(now, keys, HotKey.table(keys));
+    if (now.topics(topic).stream().anyMatch(now::lacksReportsOf)) {
+      throw new IllegalStateException("other keys may be hot: " + Snapshot.UNREPORTED);
+    }
   }
 }

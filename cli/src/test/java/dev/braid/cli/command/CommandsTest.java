@@ -63,7 +63,7 @@ class CommandsTest {
   @ValueSource(
       strings = {"{\"btc\":0.00000010}", "[1e3, {\"value\": \"é\"}]", "-0.0", "[]", "null"})
   void aJsonValueIsSentAsItIsWritten(String value) throws IOException {
-    String line = "{\"headers\": {\"a/b\": %s}, \"value\": %s }".formatted(value, value);
+    String line = "\ufeff{\"headers\": {\"a/b\": %s}, \"value\": %s }".formatted(value, value);
     Message message = JsonMessages.read(line.getBytes(UTF_8), "k", "");
     assertThat(message.value()).asString(UTF_8).isEqualTo(value);
     assertThat(message.headers().get("a/b")).asString(UTF_8).isEqualTo(value);
@@ -80,6 +80,8 @@ class CommandsTest {
         "{'value':1,'subkey':'a'}",
         "{'value':1,'key':null}",
         "{'value':1,'value':2}",
+        "{'value':1,'key':'\\ud83d'}",
+        "{'value':1,'headers':{'\\ud83d':1}}",
         "{'value':'cut \\ud83d'}",
         "{'value':1,'headers':[]}"
       })
