@@ -1,14 +1,15 @@
 #!/usr/bin/env bash
-# Three commands that once answered wrongly.
+# Commands that once answered wrongly.
 #
-#   more-small-false-answers.sh CHECKOUT key|mark|hot|control
+#   more-small-false-answers.sh CHECKOUT key|mark|hot|copy|control
 #
 #   key   produce --json stores half a surrogate pair in a key or sub-key as '?', and ends with 0
 #   mark  a file that begins with a byte order mark is saved if its values are text; if they are objects,
 #         the command ends with an exception
 #   hot   one who is denied the reports is told that no key is hot, and the command ends with 0
+#   copy  'cluster down --dir COPY', of a copy made with hard links, stops the original
 #
-# The control does all three without their triggers. Ends with 1 if the answer is wrong, 0 if not, and 2 if
+# The control does all four without their triggers. Ends with 1 if the answer is wrong, 0 if not, and 2 if
 # it could not tell. It uses the port PORT (24500).
 set -u
 braid=$(readlink -f "${1:?give the checkout}")/braid case=${2:?give the case} port=${PORT:-24500} load=
@@ -32,9 +33,11 @@ hot() {
   "$braid" key hot pay | grep -q busy || exit 2
   cat answer && grep -q busy answer
 }
+copy() { cp "$1" .braid/cluster backup && "$braid" cluster down --dir backup || exit 2; "$braid" topic list --timeout 5s; }
 case $case in
   key) key '\ud83d' ;;
   mark) mark $'\xef\xbb\xbf' ;;
   hot) hot "observe pay" ;;
-  *) key '\ud83d\ude00' && mark '' && hot "observe *" ;;
+  copy) copy -al ;;
+  *) key '\ud83d\ude00' && mark '' && hot "observe *" && copy -a ;;
 esac || exit 1

@@ -38,7 +38,8 @@ class FullDiskLogIT {
       int earlier = Files.readString(node.log()).length();
 
       run("dd", "if=/dev/zero", "bs=1M", "of=" + data + "/ballast");
-      var sent = producer.send(Message.of("merchant", "order", new byte[500_000]));
+      // Small enough to be buffered, so that the wait comes just before the sync.
+      var sent = producer.send(Message.of("merchant", "order", new byte[20_000]));
       Wait.until(() -> assertThat(node.log()).content().contains("No space left"));
       Wait.millis(10_000);
       Files.delete(node.data().resolve("ballast"));
@@ -46,7 +47,7 @@ class FullDiskLogIT {
 
       Wait.millis(500);
       assertThat(Files.readString(node.log()).substring(earlier))
-          .doesNotContainPattern("a sync of .* took \\d{5,} ms");
+          .doesNotContainPattern("a sync of .* took ([5-9]\\d{3}|\\d{5,}) ms");
     } finally {
       node.kill();
       run("umount", "--lazy", data);

@@ -210,13 +210,12 @@ public final class LocalNode {
     }
   }
 
-  /** By whatever path: the folder may have been reached through a link. */
+  /** The folder may have been reached through a link, and a copy of it may share the file. */
   private boolean namesItsConfig(String argument) {
     try {
       return argument.startsWith(CONFIG_FLAG)
           && Files.isSameFile(
-              Path.of(argument.substring(CONFIG_FLAG.length())),
-              folder.resolve(LocalCluster.CONFIG));
+              Path.of(argument.substring(CONFIG_FLAG.length())).resolveSibling(""), folder);
     } catch (IOException missing) {
       return false;
     }
