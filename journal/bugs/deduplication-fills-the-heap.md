@@ -1,6 +1,6 @@
 # deduplication-fills-the-heap
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -16,12 +16,12 @@ Trigger: three topics with the default limit on deduplication state, on a node w
 
 ## Fix
 
-None yet.
+`HeapBudget` gives deduplication a third of the heap. Followers cannot refuse replicated state, so each log's leader admits against a part of that: the third, divided by the most replicas on any of the log's nodes, and by three at least. `DeduplicationShares` divides that part among the log's topics. A quarter is set aside in equal shares, so that greedy topics cannot shut out a modest one. Beyond its share a topic may hold four times what is free, so the largest is refused first. A topic that is new to a log is held to this at once.
 
 ## Cost
 
-None yet.
+Defaults: on the default heap, a topic alone in a log holds 57 MiB there, and not 64; less beside other topics, or with `logs-per-node` above 1. Raising `--deduplication-memory` does nothing without a larger heap. The leader takes its followers' heaps to be as large as its own. Protocol: a node's report gives the limit in force, and the alert goes by that. Whoever creates hundreds of topics dilutes the equal shares: see [no-quota-by-principal](no-quota-by-principal.md).
 
 ## Test
 
-`ManyTopicsOfProducersIT`.
+`ManyTopicsOfProducersIT`, on real processes; `DeduplicationSharesTest`.

@@ -13,4 +13,15 @@ import java.util.List;
  *     0
  */
 public record BrokerSettings(
-    NodeInfo self, List<Address> seeds, int formatNodes, LogSettings log, Tuning tuning) {}
+    NodeInfo self,
+    List<Address> seeds,
+    int formatNodes,
+    LogSettings log,
+    Tuning tuning,
+    HeapBudget heap) {
+  /** With the default heap. */
+  public BrokerSettings(
+      NodeInfo self, List<Address> seeds, int formatNodes, LogSettings log, Tuning tuning) {
+    this(self, seeds, formatNodes, log, tuning, HeapBudget.DEFAULT);
+  }
+}

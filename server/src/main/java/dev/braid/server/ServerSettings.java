@@ -1,6 +1,7 @@
 package dev.braid.server;
 
 import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.HeapBudget;
 import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Address;
@@ -61,7 +62,8 @@ public record ServerSettings(
             seeds.orElse(List.of(self.address())),
             format,
             given.fill(LogSettings.class, LogSettings.DEFAULT),
-            given.fill(Tuning.class, Tuning.DEFAULT));
+            given.fill(Tuning.class, Tuning.DEFAULT),
+            new HeapBudget(Runtime.getRuntime().maxMemory()));
     int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2);
     int ioThreads = given.integer("io-threads", 1, MOST_IO_THREADS).orElse(byCores);
     Optional<Address> http = http(given, listen);

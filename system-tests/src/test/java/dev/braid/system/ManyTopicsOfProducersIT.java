@@ -2,7 +2,6 @@ package dev.braid.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
@@ -29,17 +28,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /**
  * However many producers its topics have, a node refuses some of them, and lives (promise 9).
  *
- * <p>Trigger: three topics with the default limit on deduplication state, on a node with three logs
- * and the default heap. Each gets a stream of new producer IDs, which send three messages each. The
- * appends are well formed, and come over one plain socket only because that is quicker than a
- * million clients.
- *
- * <p>Effect: after about three million saved sends, none of them refused, the node ends for lack of
- * heap. With one topic it refuses new producers and goes on.
- *
- * <p>Cause: {@code TopicQuotas.mayRemember} bounds the state of one topic in one log, and nothing
- * bounds their sum: nine times 64 MiB is all of the heap. The operator's guide says to raise the
- * heap for several such topics, but whoever may create a topic decides how many there are.
+ * <p>Three topics with the default limit on deduplication state, on a node with three logs and the
+ * default heap, each get a stream of new producer IDs. The appends are well formed, and come over
+ * one plain socket only because that is quicker than a million clients.
  */
 @Tag("slow")
 class ManyTopicsOfProducersIT {
@@ -53,7 +44,6 @@ class ManyTopicsOfProducersIT {
   private final Map<String, Integer> replies = new TreeMap<>();
 
   @Test
-  @KnownBug("deduplication-fills-the-heap")
   void threeTopicsStopNoNode() {
     run(3);
   }

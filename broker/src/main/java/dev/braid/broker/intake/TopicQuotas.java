@@ -2,12 +2,14 @@ package dev.braid.broker.intake;
 
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Limits what each topic takes of one log's disk and heap, so that it can stop only itself. */
@@ -45,6 +47,10 @@ final class TopicQuotas {
   private final RefusedBytes refused = new RefusedBytes();
   private long recountAt;
   private long catalogVersion;
+  private long deduplicationRoom;
+
+  /** What the log's room allows any one topic, whatever its own setting. */
+  private long deduplicationLimit;
 
   TopicQuotas(Term term) {
     this.term = term;
@@ -53,16 +59,22 @@ final class TopicQuotas {
   /** Why an append to this lane must wait; or null if it need not. */
   String objection(Lane lane, long producer) {
     Usage usage = byTopic.get(lane.info().topic());
-    if (usage == null) {
-      return null;
-    } else if (usage.storedBytes >= usage.quotaBytes) {
+    if (usage != null && usage.storedBytes >= usage.quotaBytes) {
       term.mark("intake.over_quota");
       return "topic " + usage.topic.name() + " is at its quota of bytes in log " + term.log();
-    } else if (!mayRemember(lane, producer, usage.topic.settings().deduplicationBytes())) {
+    } else if (!mayRemember(lane, producer, deduplicationLimitOf(usage))) {
       term.mark("intake.too_many_producers");
-      return "topic " + usage.topic.name() + " has too many producers in log " + term.log();
+      String name = usage == null ? "#" + lane.info().topic() : usage.topic.name();
+      return "topic " + name + " has too many producers in log " + term.log();
     }
     return null;
+  }
+
+  /** A topic that is new to the log has yet to be counted. */
+  private long deduplicationLimitOf(Usage usage) {
+    return usage == null
+        ? deduplicationLimit
+        : Math.min(usage.topic.settings().deduplicationBytes(), deduplicationLimit);
   }
 
   private boolean mayRemember(Lane lane, long producer, long limitBytes) {
@@ -102,7 +114,26 @@ final class TopicQuotas {
       term.lanes().all().forEach(lane -> count(lane, now));
       byTopic.values().forEach(usage -> usage.storedBytes += refused.of(usage.topic.id()));
       byTopic.values().forEach(usage -> usage.quotaBytes = quotaOf(usage));
+      deduplicationRoom = term.node().settings().heap().deduplicationBytes(mostReplicas());
     }
+    deduplicationLimit =
+        DeduplicationShares.limit(
+            deduplicationRoom,
+            term.lanes().deduplicationBytes(),
+            byTopic.values().stream().mapToLong(it -> it.anyLane.sequences().bytes()).toArray());
+  }
+
+  /** On any node of this log. Followers cannot refuse, and hold other logs' state too. */
+  private int mostReplicas() {
+    Int2IntCounterMap replicas = new Int2IntCounterMap(0);
+    for (LogInfo log : term.directory().logsOfLanes()) {
+      log.replicas().forEach(replica -> replicas.incrementAndGet(replica.node()));
+    }
+    return term.directory().log(term.log()).stream()
+        .flatMap(log -> log.replicas().stream())
+        .mapToInt(replica -> replicas.get(replica.node()))
+        .max()
+        .orElse(0);
   }
 
   private long quotaOf(Usage usage) {
@@ -133,7 +164,8 @@ final class TopicQuotas {
                     term.log(),
                     usage.storedBytes,
                     usage.quotaBytes,
-                    usage.anyLane.sequences().bytes()))
+                    usage.anyLane.sequences().bytes(),
+                    deduplicationLimitOf(usage)))
         .sorted(Comparator.comparingInt(NodeReport.OfQuota::topic));
   }
 }

@@ -454,6 +454,11 @@ public final class Lanes {
     return clock;
   }
 
+  /** Of all topics, including those whose lanes have left. */
+  public long deduplicationBytes() {
+    return sequences.values().stream().mapToLong(Sequences::bytes).sum();
+  }
+
   public ProducerWindow window() {
     return window;
   }

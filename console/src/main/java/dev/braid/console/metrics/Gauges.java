@@ -148,8 +148,11 @@ final class Gauges {
             .max()
             .orElse(0);
     double heap =
-        logs.stream().mapToDouble(OfQuota::deduplicationBytes).max().orElse(0)
-            / topic.settings().deduplicationBytes();
+        logs.stream()
+            .mapToDouble(
+                it -> (double) it.deduplicationBytes() / Math.max(1, it.deduplicationLimit()))
+            .max()
+            .orElse(0);
     gauge("topic.stored.bytes", tags, stored, "Its messages, in the logs that this node leads.");
     gauge("topic.quota.ratio", tags, disk, "The share of its quota used, in the fullest of them.");
     gauge(

@@ -97,9 +97,15 @@ public record NodeReport(
    * What a topic takes of one log.
    *
    * @param quotaBytes the {@code storedBytes} at which the log refuses its writes
+   * @param deduplicationLimit the {@code deduplicationBytes} at which it refuses new producers
    */
   public record OfQuota(
-      int topic, int log, long storedBytes, long quotaBytes, long deduplicationBytes) {}
+      int topic,
+      int log,
+      long storedBytes,
+      long quotaBytes,
+      long deduplicationBytes,
+      long deduplicationLimit) {}
 
   public record HotKey(String key, double messagesPerSecond) {}
 

@@ -55,7 +55,8 @@ public final class SimNode {
                 List.copyOf(settings.seeds()),
                 formatNodes,
                 log,
-                settings.tuning()));
+                settings.tuning(),
+                settings.heap()));
     machine.listen(broker);
     host.loop().execute(broker::start);
   }

@@ -1,0 +1,46 @@
+package dev.braid.broker.intake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.HeapBudget;
+import java.util.Arrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeduplicationSharesTest {
+  private static final long ROOM = HeapBudget.DEFAULT.deduplicationBytes(3);
+  private static final long STEP = 4 << 10;
+
+  /** Of 20,000 producers that each write to seven lanes of the log, as at the brief's size. */
+  private static final long HONEST_BYTES = 20_000 * (64 + 7 * 20);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 100})
+  void greedyTopicsTogetherStayWithinTheRoom(int count) {
+    long[] topics = new long[count];
+    for (int topic = 0; topic < count; topic++) {
+      fill(topics, topic, Long.MAX_VALUE);
+    }
+
+    assertThat(Arrays.stream(topics).sum()).isBetween(ROOM * 3 / 4, ROOM + STEP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theyLeaveRoomForAModestOneThatComesLast(int greedy) {
+    long[] topics = new long[greedy + 1];
+    for (int topic = 0; topic < greedy; topic++) {
+      fill(topics, topic, Long.MAX_VALUE);
+    }
+    fill(topics, greedy, HONEST_BYTES);
+
+    assertThat(topics[greedy]).isGreaterThanOrEqualTo(HONEST_BYTES);
+  }
+
+  private static void fill(long[] topics, int topic, long wanted) {
+    while (topics[topic] < wanted
+        && topics[topic] < DeduplicationShares.limit(ROOM, Arrays.stream(topics).sum(), topics)) {
+      topics[topic] += STEP;
+    }
+  }
+}
