@@ -1,6 +1,6 @@
 # topic-churn
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -16,12 +16,12 @@ One topic is created and deleted again and again, within every limit and with no
 
 ## Fix
 
-None yet.
+`RecentChanges` also drops its oldest changes while they list more than 32,768 lanes. A node that is further behind is sent the directory, whose size follows what exists and not what did.
 
 ## Cost
 
-None yet.
+A node that has missed two large topics is sent the whole directory.
 
 ## Test
 
-`TopicChurnIT`, `RecreatedLanesIT`, `OversizedUpdateTest`.
+`OversizedUpdateTest`; `TopicChurnIT` and `RecreatedLanesIT` on real processes.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Braid;
 import dev.braid.client.BraidException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.security.Authority;
 import java.time.Duration;
@@ -14,13 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Creating and deleting one large topic again and again runs every node out of heap, though the
- * cluster never holds more than that one topic. It takes only {@code administer} on one name, and
- * needs no malice: a test suite would do it.
- *
- * <p>Cause: {@code Directory.apply} keeps the last 4,096 changes, however large. A {@code
- * TopicChanged} holds all the topic's starting lanes, and outlives the topic. A replica of the
- * controller has two directories.
+ * Creating and deleting one large topic again and again stops no node. It takes only {@code
+ * administer} on one name, and needs no malice: a test suite would do it.
  */
 @Tag("slow")
 class RecreatedLanesIT {
@@ -33,7 +27,6 @@ class RecreatedLanesIT {
   }
 
   @Test
-  @KnownBug("topic-churn")
   void aLargeTopicMayBeCreatedAHundredTimes() {
     assertNoNodeStops(20_000, 100);
   }

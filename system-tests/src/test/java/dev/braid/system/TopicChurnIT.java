@@ -3,7 +3,6 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.BraidException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.LocalNode;
 import java.time.Duration;
@@ -15,21 +14,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * One topic is created and deleted again and again, within every limit and with no message.
- *
- * <p>{@code Directory.recent} keeps the last 4,096 changes, whatever their size, and a topic's
- * creation lists all its lanes. So every node keeps the lanes of deleted topics on its heap. And
- * {@code Update.from} sends a node that is behind all those changes in one frame, which the
- * receiver refuses past 32 MiB. It asks again at each heartbeat, and never gets the directory.
- */
+/** One topic is created and deleted again and again, within every limit and with no message. */
 @Tag("slow")
 class TopicChurnIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
   @ParameterizedTest(name = "{0} times, with {1} lanes")
   @CsvSource({"300, 20", "300, 20000"})
-  @KnownBug(value = "topic-churn", cases = "300, 20000")
   void deletedTopicsStopNoNode(int times, int lanes) {
     cluster.start(3, Map.of());
     long began = System.nanoTime();
@@ -49,7 +40,6 @@ class TopicChurnIT {
 
   @ParameterizedTest(name = "after {0} topics of 20,000 lanes")
   @ValueSource(ints = {5, 40})
-  @KnownBug(value = "topic-churn", cases = "40")
   void aNewNodeJoins(int times) {
     cluster.start(3, Map.of());
     assertThat(churn(times, 20_000)).isEqualTo(times);

@@ -10,7 +10,6 @@ import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.TopicInfo;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -26,9 +25,6 @@ import java.util.stream.Stream;
  * that follows behind.
  */
 public final class Directory {
-  /** A copy that is further behind than this many changes is sent the whole directory. */
-  private static final int REMEMBERED_CHANGES = 4096;
-
   /** A group that was deleted at this version, and whose workers may still hold leases. */
   public record Departure(int topic, String group, long version) {
     boolean isOf(GroupInfo other) {
@@ -72,7 +68,7 @@ public final class Directory {
   private final Routing routing = new Routing(this);
   private final List<Departure> departures = new ArrayList<>();
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
-  private final ArrayDeque<Change> recent = new ArrayDeque<>();
+  private final RecentChanges recent = new RecentChanges();
   private Change.Founded founding = new Change.Founded(0, 0, 0);
   private long version;
   private long catalogVersion;
@@ -165,9 +161,6 @@ public final class Directory {
   public void apply(Change change) {
     version++;
     recent.add(change);
-    if (recent.size() > REMEMBERED_CHANGES) {
-      recent.poll();
-    }
     switch (change) {
       case Change.Founded founded -> founding = founded;
       case Change.NodeChanged changed -> {
@@ -270,10 +263,7 @@ public final class Directory {
 
   /** The changes since an earlier version, if they are still remembered. */
   public Optional<List<Change>> changesSince(long earlier) {
-    long count = version - earlier;
-    return count > recent.size()
-        ? Optional.empty()
-        : Optional.of(recent.reversed().stream().limit(count).toList().reversed());
+    return recent.last(version - earlier);
   }
 
   public long version() {

@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -15,13 +14,8 @@ import dev.braid.sim.world.World;
 import org.junit.jupiter.api.Test;
 
 /**
- * A node that is down while a large topic is created and deleted 45 times cannot catch up. It is
- * sent all the changes in one frame, which is over {@link Limits#FRAME_BYTES}, closes the
- * connection, and asks again.
- *
- * <p>Cause: {@code Directory.changesSince} and {@code PeerMessage.Update.from} choose between
- * changes and an image by the number of changes, and not by their size. This is the cause of {@code
- * RecreatedLanesIT} too.
+ * A node that is down while a large topic is created and deleted 45 times catches up, though the
+ * changes that it has missed would not fit in {@link Limits#FRAME_BYTES}.
  */
 class OversizedUpdateTest {
   /** The control. */
@@ -31,7 +25,6 @@ class OversizedUpdateTest {
   }
 
   @Test
-  @KnownBug("topic-churn")
   void aNodeThatMissedFortyFiveTopicsCatchesUp() {
     assertCatchesUpAfter(45);
   }
