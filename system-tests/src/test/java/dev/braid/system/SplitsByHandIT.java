@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Braid;
 import dev.braid.client.BraidException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.LocalNode;
@@ -19,14 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/**
- * The owner of one topic splits its lanes by hand until nodes run out of heap. The lanes are
- * committed, so a node that is started again runs out again.
- *
- * <p>Cause: {@code Decisions} limits only starting lanes, and {@code Splits.isAllowed} only
- * automatic splits. {@code ManualSeals.planFor} and {@code Splits.byHand} check neither. A leader
- * keeps a {@code Meter} of about 20 KB for each open lane.
- */
+/** The owner of one topic splits its lanes by hand, far past what the nodes' heaps could hold. */
 @Tag("slow")
 class SplitsByHandIT {
   private static final int WAYS = 32;
@@ -41,7 +33,6 @@ class SplitsByHandIT {
 
   /** 128,000 lanes, unless some are refused. */
   @Test
-  @KnownBug("splits-by-hand")
   void fourThousandSplitsStopNoNode() {
     assertNoNodeStops(4_000);
   }

@@ -26,10 +26,13 @@ public final class Lineage {
   /** By topic, then by the start of their ranges. */
   private final Map<Integer, TreeMap<Long, LaneInfo>> open = new TreeMap<>();
 
+  /** How many lanes each topic has, sealed ones included. */
+  private final Map<Integer, Integer> counts = new TreeMap<>();
+
   Lineage() {}
 
   void restore(ClusterView view) {
-    Stream.of(lanes, seals, open).forEach(Map::clear);
+    Stream.of(lanes, seals, open, counts).forEach(Map::clear);
     Set<Long> listed = view.lanes().stream().map(LaneInfo::id).collect(Collectors.toSet());
     for (Seal seal : view.seals()) {
       seal.parents().stream().filter(listed::contains).forEach(parent -> seals.put(parent, seal));
@@ -39,6 +42,7 @@ public final class Lineage {
 
   void add(LaneInfo lane) {
     lanes.put(lane.id(), lane);
+    counts.merge(lane.topic(), 1, Integer::sum);
     if (!seals.containsKey(lane.id())) {
       check(
           open.computeIfAbsent(lane.topic(), topic -> new TreeMap<>())
@@ -59,11 +63,12 @@ public final class Lineage {
 
   void retire(long lane) {
     seals.remove(lane);
-    lanes.remove(lane);
+    counts.merge(lanes.remove(lane).topic(), -1, Integer::sum);
   }
 
   void deleteTopic(int topic) {
     open.remove(topic);
+    counts.remove(topic);
     lanes.values().removeIf(lane -> lane.topic() == topic);
     seals.keySet().retainAll(lanes.keySet());
   }
@@ -94,6 +99,11 @@ public final class Lineage {
 
   public Collection<Long> sealedLanes() {
     return seals.keySet();
+  }
+
+  /** Of a topic's lanes, sealed ones included. */
+  int count(int topic) {
+    return counts.getOrDefault(topic, 0);
   }
 
   /** In range order. */

@@ -1,5 +1,6 @@
 package dev.braid.broker.controller;
 
+import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.protocol.model.DeadLetterPolicy;
@@ -30,12 +31,6 @@ final class Decisions {
   private static final int MAX_LANES = 20_000;
   private static final int MAX_TOPICS = 1_000;
   private static final int MAX_GROUPS = 1_000;
-
-  /** What a node's default heap can hold: see docs/security.md. Every node knows of every lane. */
-  private static final int CLUSTER_LANES = 60_000;
-
-  private static final int LANES_PER_LOG = 8_000;
-  private static final int CURSORS_PER_LOG = 16_000;
 
   private static final String NAME = "[A-Za-z0-9_][A-Za-z0-9._-]{0,199}";
 
@@ -117,9 +112,7 @@ final class Decisions {
               + directory.founding().replicas()
               + " machines");
     }
-    long room =
-        Math.min(CLUSTER_LANES, (long) LANES_PER_LOG * homes.size())
-            - directory.topics().stream().mapToLong(TopicInfo::startingLanes).sum();
+    long room = room().lanes();
     if (create.lanes() > room) {
       return Decision.refuse(
           Problem.Code.INVALID,
@@ -206,23 +199,18 @@ final class Decisions {
     } else if (directory.groups().size() + directory.departures().size() >= MAX_GROUPS) {
       return Decision.refuse(
           Problem.Code.INVALID, "a cluster has at most " + MAX_GROUPS + " groups");
-    } else if (cursors() + topic.startingLanes()
-        > (long) CURSORS_PER_LOG * Homes.count(directory).size()) {
+    } else if (!room().fits(LaneCount.ofGroupIn(directory, topic.id()))) {
       return Decision.refuse(
           Problem.Code.INVALID,
           "the cluster has no room for another group on "
-              + topic.startingLanes()
+              + LaneCount.ofGroupIn(directory, topic.id()).cursors()
               + " lanes: delete a group, or add nodes");
     }
     return Decision.of(created(topic.id(), ensure.group(), ensure.settings()));
   }
 
-  /** A group has a cursor in each lane of its topic. */
-  private long cursors() {
-    return directory.groups().stream()
-        .flatMap(group -> directory.topic(group.topic()).stream())
-        .mapToLong(TopicInfo::startingLanes)
-        .sum();
+  private LaneCount room() {
+    return LaneCount.capacityOf(directory).minus(LaneCount.allIn(directory));
   }
 
   private Change created(int topic, String name, GroupSettings settings) {

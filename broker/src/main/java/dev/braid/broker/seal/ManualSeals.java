@@ -4,6 +4,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
@@ -27,12 +28,14 @@ public final class ManualSeals {
   private final Splits splits;
   private final Merges merges;
   private final Sealer sealer;
+  private final LaneRoom room;
 
-  ManualSeals(Term term, Splits splits, Merges merges, Sealer sealer) {
+  ManualSeals(Term term, Splits splits, Merges merges, Sealer sealer, LaneRoom room) {
     this.term = term;
     this.splits = splits;
     this.merges = merges;
     this.sealer = sealer;
+    this.room = room;
   }
 
   public void perform(Operation.OnLane operation, Consumer<Result> done) {
@@ -49,9 +52,23 @@ public final class ManualSeals {
     } else {
       planFor(operation, lanes)
           .ifPresentOrElse(
-              plan -> sealer.begin(plan, child -> done.accept(resultOf(operation, child))),
+              plan -> begin(plan, operation, done),
               () -> done.accept(Result.Failed.of(Problem.Code.INVALID, RULES)));
     }
+  }
+
+  private void begin(Plan plan, Operation.OnLane operation, Consumer<Result> done) {
+    Optional<String> objection =
+        plan.kind() == Seal.Kind.MERGE
+            ? Optional.empty()
+            : room.objectionToCommand(plan.parents().getFirst(), plan.pieces().size());
+    objection.ifPresentOrElse(
+        why ->
+            done.accept(
+                Result.Failed.of(
+                    Problem.Code.INVALID,
+                    why + ": merge some, delete a topic or group, or add nodes")),
+        () -> sealer.begin(plan, child -> done.accept(resultOf(operation, child))));
   }
 
   private Optional<Plan> planFor(Operation.OnLane operation, List<Lane> lanes) {

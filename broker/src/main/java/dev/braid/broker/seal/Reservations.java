@@ -24,14 +24,20 @@ public final class Reservations {
   private final Term term;
   private final Merges merges;
   private final MoveAdmission moveAdmission;
+  private final LaneRoom room;
   private final Supplier<PeerMessage.Load> load;
   private long remindedAt;
 
   Reservations(
-      Term term, Merges merges, MoveAdmission moveAdmission, Supplier<PeerMessage.Load> load) {
+      Term term,
+      Merges merges,
+      MoveAdmission moveAdmission,
+      LaneRoom room,
+      Supplier<PeerMessage.Load> load) {
     this.term = term;
     this.merges = merges;
     this.moveAdmission = moveAdmission;
+    this.room = room;
     this.load = load;
     this.remindedAt = term.nanos() - REMIND_NANOS;
   }
@@ -43,6 +49,7 @@ public final class Reservations {
     boolean optional = reserve.kind() != Seal.Kind.SPLIT && command.count() > 0;
     if (known
         && !term.node().isDiskFull()
+        && room.admits(reserve.kind())
         && command.freeze().stream().allMatch(merges::mayFreeze)
         && (!optional || moveAdmission.admit(reserve.messagesPerSecond()))) {
       term.proposals().hurry(command, reservation -> onReserved(command, reservation));

@@ -44,13 +44,14 @@ public final class SealPlanner {
     this.term = term;
     this.meters = meters;
     this.feeds = feeds;
-    this.splits = new Splits(term, meters, feeds, quietestLogs);
+    LaneRoom room = new LaneRoom(term);
+    this.splits = new Splits(term, meters, feeds, room, quietestLogs);
     this.merges = new Merges(term, meters, feeds);
     this.shedder = new LoadShedder(term, meters, splits, merges, quietestLogs);
     this.moveAdmission = new MoveAdmission(term, meters.delay(), this::messagesPerSecond);
-    this.sealer = new Sealer(term, feeds, meters, merges, this::messagesPerSecond, onSealed);
-    this.reservations = new Reservations(term, merges, moveAdmission, this::load);
-    this.manualSeals = new ManualSeals(term, splits, merges, sealer);
+    this.sealer = new Sealer(term, feeds, meters, merges, room, this::messagesPerSecond, onSealed);
+    this.reservations = new Reservations(term, merges, moveAdmission, room, this::load);
+    this.manualSeals = new ManualSeals(term, splits, merges, sealer, room);
   }
 
   public Sealer sealer() {

@@ -1,5 +1,6 @@
 package dev.braid.broker.seal;
 
+import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.group.Feeds;
 import dev.braid.broker.lane.Command;
@@ -53,12 +54,14 @@ public final class Sealer {
   private static final class Attempt {
     final Plan plan;
     final Command.Claim claim;
+    final LaneCount children;
     final LongConsumer done;
     final Map<Integer, PeerMessage.Reserved> answers = new TreeMap<>();
     int enough;
     boolean proposed;
 
-    Attempt(Plan plan, Command.Claim claim, LongConsumer done) {
+    Attempt(Plan plan, Command.Claim claim, LaneCount children, LongConsumer done) {
+      this.children = children;
       this.plan = plan;
       this.claim = claim;
       this.done = done;
@@ -70,6 +73,7 @@ public final class Sealer {
   private final Feeds feeds;
   private final Meters meters;
   private final Merges merges;
+  private final LaneRoom room;
   private final DoubleSupplier logMessagesPerSecond;
   private final Runnable onSealed;
   private final Map<Long, Attempt> attempts = new TreeMap<>();
@@ -82,12 +86,14 @@ public final class Sealer {
       Feeds feeds,
       Meters meters,
       Merges merges,
+      LaneRoom room,
       DoubleSupplier logMessagesPerSecond,
       Runnable onSealed) {
     this.term = term;
     this.feeds = feeds;
     this.meters = meters;
     this.merges = merges;
+    this.room = room;
     this.logMessagesPerSecond = logMessagesPerSecond;
     this.onSealed = onSealed;
   }
@@ -108,7 +114,11 @@ public final class Sealer {
    */
   void begin(Plan plan, LongConsumer done) {
     Attempt attempt =
-        new Attempt(plan, new Command.Claim(term.log(), term.number(), ++lastAttempt), done);
+        new Attempt(
+            plan,
+            new Command.Claim(term.log(), term.number(), ++lastAttempt),
+            room.take(plan),
+            done);
     attempts.put(lastAttempt, attempt);
     plan.parents().forEach(parent -> byParent.put(parent.id(), attempt));
     for (int log : plan.candidates()) {
@@ -246,6 +256,7 @@ public final class Sealer {
 
   private void finish(Attempt attempt, long firstChild) {
     attempts.remove(attempt.claim.attempt());
+    room.giveBack(attempt.children);
     attempt.plan.parents().forEach(parent -> byParent.remove(parent.id()));
     attempt.answers.values().forEach(answer -> resolve(answer.reservation()));
     if (firstChild != 0) {

@@ -46,11 +46,18 @@ final class Splits {
   private final Meters meters;
   private final Feeds feeds;
   private final Supplier<List<PeerMessage.Load>> quietestLogs;
+  private final LaneRoom room;
 
-  Splits(Term term, Meters meters, Feeds feeds, Supplier<List<PeerMessage.Load>> quietestLogs) {
+  Splits(
+      Term term,
+      Meters meters,
+      Feeds feeds,
+      LaneRoom room,
+      Supplier<List<PeerMessage.Load>> quietestLogs) {
     this.term = term;
     this.meters = meters;
     this.feeds = feeds;
+    this.room = room;
     this.quietestLogs = quietestLogs;
   }
 
@@ -61,11 +68,11 @@ final class Splits {
         && info.origin().depth() < MAX_DEPTH
         && term.directory()
             .topic(info.topic())
-            .filter(
+            .filter(topic -> topic.settings().splitting())
+            .map(
                 topic ->
-                    topic.settings().splitting()
-                        && term.directory().lineage().openLanes(topic.id()).size()
-                            < topic.startingLanes() + MAX_EXTRA_LANES)
+                    term.directory().lineage().openLanes(topic.id()).size() - topic.startingLanes())
+            .filter(extra -> extra < MAX_EXTRA_LANES && room.isLeftForHeat(lane, extra))
             .isPresent();
   }
 

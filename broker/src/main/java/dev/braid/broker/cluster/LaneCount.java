@@ -1,0 +1,67 @@
+package dev.braid.broker.cluster;
+
+import java.util.function.IntUnaryOperator;
+
+/**
+ * A number of lanes, and of their cursors: a group has one in each lane of its topic. Both take
+ * heap, so whatever adds either is held to one capacity.
+ */
+public record LaneCount(long lanes, long cursors) {
+  public static final LaneCount NONE = new LaneCount(0, 0);
+
+  /** What a node's default heap can hold: see docs/security.md. */
+  public static final LaneCount LOG_CAPACITY = new LaneCount(8_000, 16_000);
+
+  /** Every node knows of every lane. */
+  private static final int CLUSTER_LANES = 60_000;
+
+  /** Of the logs that have formed. */
+  public static LaneCount capacityOf(Directory directory) {
+    long logs = directory.logsOfLanes().stream().filter(log -> log.term() > 0).count();
+    return new LaneCount(
+        Math.min(CLUSTER_LANES, logs * LOG_CAPACITY.lanes), logs * LOG_CAPACITY.cursors);
+  }
+
+  /** All of the cluster's, sealed ones included. */
+  public static LaneCount allIn(Directory directory) {
+    return count(directory, directory.lineage()::count);
+  }
+
+  public static LaneCount openIn(Directory directory) {
+    return count(directory, topic -> directory.lineage().openLanes(topic).size());
+  }
+
+  private static LaneCount count(Directory directory, IntUnaryOperator lanesOf) {
+    return new LaneCount(
+        directory.topics().stream().mapToLong(topic -> lanesOf.applyAsInt(topic.id())).sum(),
+        directory.groups().stream().mapToLong(group -> lanesOf.applyAsInt(group.topic())).sum());
+  }
+
+  /** What one more group of the topic would add. */
+  public static LaneCount ofGroupIn(Directory directory, int topic) {
+    return new LaneCount(0, directory.lineage().count(topic));
+  }
+
+  /** What so many more lanes would add, each with so many cursors. */
+  public static LaneCount of(int lanes, int cursorsEach) {
+    return new LaneCount(lanes, (long) lanes * cursorsEach);
+  }
+
+  public LaneCount plus(LaneCount other) {
+    return new LaneCount(lanes + other.lanes, cursors + other.cursors);
+  }
+
+  public LaneCount minus(LaneCount other) {
+    return new LaneCount(lanes - other.lanes, cursors - other.cursors);
+  }
+
+  /** A capacity and a quarter more, which no command can take: it is kept for hot keys. */
+  public LaneCount withReserve() {
+    return new LaneCount(lanes + lanes / 4, cursors + cursors / 4);
+  }
+
+  /** Of room that is left, and may be negative. To add none of a kind needs no room for it. */
+  public boolean fits(LaneCount added) {
+    return added.lanes <= Math.max(0, lanes) && added.cursors <= Math.max(0, cursors);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.braid.broker.seal;
+
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.LaneCount;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.Seal;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Whether this log and the cluster have room for a seal's children. */
+final class LaneRoom {
+  private final Term term;
+
+  /** The children of the seals that this log has begun. */
+  private LaneCount underWay = LaneCount.NONE;
+
+  /** What the cluster's open lanes leave of its capacity and reserve, as of {@link #version}. */
+  private LaneCount leftForHeat = LaneCount.NONE;
+
+  private long version = -1;
+
+  LaneRoom(Term term) {
+    this.term = term;
+  }
+
+  /** Returns what to give back once the seal has ended. */
+  LaneCount take(Plan plan) {
+    int cursors = plan.parents().isEmpty() ? 0 : plan.parents().getFirst().cursors().size();
+    LaneCount children = LaneCount.of(plan.pieces().size(), cursors);
+    underWay = underWay.plus(children);
+    return children;
+  }
+
+  void giveBack(LaneCount children) {
+    underWay = underWay.minus(children);
+  }
+
+  /**
+   * Why a command may not give a lane so many children, if it may not. The log's own lanes are
+   * counted too, since the directory hears of no seal while the controller is down.
+   */
+  Optional<String> objectionToCommand(Lane parent, int children) {
+    Directory directory = term.directory();
+    LaneCount added = LaneCount.of(children, parent.cursors().size());
+    if (!LaneCount.LOG_CAPACITY.minus(here(_ -> true)).minus(underWay).fits(added)) {
+      return Optional.of("log " + term.log() + " has no room for more lanes");
+    }
+    LaneCount left = LaneCount.capacityOf(directory).minus(LaneCount.allIn(directory));
+    return left.minus(underWay).fits(added)
+        ? Optional.empty()
+        : Optional.of("the cluster has no room for more lanes");
+  }
+
+  /**
+   * Whether a hot lane may split, in a topic that has so many lanes beyond its starting ones. It
+   * may use the reserve, but must leave as much as it takes, so that the greediest stops first.
+   */
+  boolean isLeftForHeat(Lane parent, int extraLanes) {
+    Directory directory = term.directory();
+    if (version != directory.version()) {
+      version = directory.version();
+      leftForHeat =
+          LaneCount.capacityOf(directory).withReserve().minus(LaneCount.openIn(directory));
+    }
+    int lanes = Math.max(0, extraLanes) + Splits.MAX_WAYS;
+    return leftForHeat.minus(underWay).fits(LaneCount.of(lanes, parent.cursors().size()));
+  }
+
+  /** Whether it takes children of another log's seal. A merge only makes room. */
+  boolean admits(Seal.Kind kind) {
+    LaneCount capacity = LaneCount.LOG_CAPACITY;
+    return switch (kind) {
+      case MERGE -> true;
+      case MOVE -> isBelow(capacity);
+      case SPLIT -> isBelow(capacity.withReserve());
+    };
+  }
+
+  private boolean isBelow(LaneCount capacity) {
+    return capacity.minus(here(lane -> !lane.isSealed())).fits(new LaneCount(1, 1));
+  }
+
+  private LaneCount here(Predicate<Lane> counted) {
+    long lanes = 0;
+    long cursors = 0;
+    for (Lane lane : term.lanes().all()) {
+      if (counted.test(lane)) {
+        lanes++;
+        cursors += lane.cursors().size();
+      }
+    }
+    return new LaneCount(lanes, cursors);
+  }
+}
