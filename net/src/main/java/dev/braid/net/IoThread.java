@@ -96,6 +96,11 @@ final class IoThread {
     return inbox.principals.of(principal);
   }
 
+  /** A principal's queue has gained an event that no socket delivered. */
+  void wakeInbox() {
+    inbox.wake();
+  }
+
   /** From the loop. Stops reading a socket, or starts again. */
   void setThrottled(Channel socket, boolean throttled) {
     post(

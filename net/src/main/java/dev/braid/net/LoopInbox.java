@@ -44,7 +44,7 @@ final class LoopInbox {
     wake();
   }
 
-  private void wake() {
+  void wake() {
     if (!visitDue.getAndSet(true) && !loop.thread.isShuttingDown()) {
       loop.execute(visit);
     }

@@ -105,6 +105,16 @@ final class NettyConnection implements Connection, FrameReader.Sink {
     queue = ioThread.queueOf(principal);
   }
 
+  @Override
+  public void runInTurn(Runnable work) {
+    if (queue == null) {
+      work.run();
+    } else {
+      queue.add(this, new Deferred(work));
+      ioThread.wakeInbox();
+    }
+  }
+
   /** Returns whether that changes anything. */
   boolean setThrottled(boolean value) {
     if (throttled == value) {
@@ -258,6 +268,18 @@ final class NettyConnection implements Connection, FrameReader.Sink {
     @Override
     public void run() {
       connection.onClosed();
+    }
+
+    @Override
+    public int bytes() {
+      return IoThread.EVENT_BYTES;
+    }
+  }
+
+  private record Deferred(Runnable work) implements PrincipalQueues.Event {
+    @Override
+    public void run() {
+      work.run();
     }
 
     @Override

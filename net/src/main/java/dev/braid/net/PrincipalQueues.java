@@ -35,8 +35,12 @@ final class PrincipalQueues {
     private long bytes;
     private long deficitNanos;
 
+    /** Whether it is waiting for a turn, or taking one: an event may add another. */
+    private boolean isActive;
+
     void add(NettyConnection from, Event event) {
-      if (events.isEmpty()) {
+      if (!isActive) {
+        isActive = true;
         active.add(this);
       }
       events.add(event);
@@ -97,7 +101,8 @@ final class PrincipalQueues {
     for (long began = System.nanoTime(); !isEmpty() && System.nanoTime() - began < nanos; ) {
       Queue queue = active.remove();
       queue.takeTurn();
-      if (!queue.events.isEmpty()) {
+      queue.isActive = !queue.events.isEmpty();
+      if (queue.isActive) {
         active.add(queue);
       }
     }

@@ -20,6 +20,10 @@ class PrincipalQueuesTest {
   }
 
   private void add(String principal, String name, long millis) {
+    add(principal, name, millis, () -> {});
+  }
+
+  private void add(String principal, String name, long millis, Runnable then) {
     queues
         .of(principal)
         .add(
@@ -32,6 +36,7 @@ class PrincipalQueuesTest {
                   Thread.onSpinWait();
                 }
                 handled.add(name);
+                then.run();
               }
 
               @Override
@@ -49,6 +54,14 @@ class PrincipalQueuesTest {
     add("honest", "cheap", 0);
     queues.serveFor(Long.MAX_VALUE);
     assertThat(handled).hasSize(21).startsWith("costly", "cheap");
+  }
+
+  @Test
+  void anEventThatAddsOthersEarnsNoSecondTurn() {
+    add("hostile", "first", 1, () -> List.of("a", "b").forEach(name -> add("hostile", name, 1)));
+    List.of("x", "y").forEach(name -> add("honest", name, 1));
+    queues.serveFor(Long.MAX_VALUE);
+    assertThat(handled).startsWith("first", "x").hasSize(5);
   }
 
   @Test

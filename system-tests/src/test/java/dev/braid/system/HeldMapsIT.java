@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -18,16 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * A principal with any right to one topic stops nodes, or stalls every other topic, by asking for
- * that topic's map within its allowance of 5,000 a second.
- *
- * <p>Trigger: the calls come in bursts, over 24 connections, which read their replies.
- *
- * <p>Cause: {@code Operations.perform} only queues a {@code FetchMap} in {@code LinearizableReads},
- * which costs its principal nothing. {@code LinearizableReads.onReply} then builds, encodes and
- * sends every waiting map in one task of the loop, as a peer's message. So {@code PrincipalQueues}
- * does not charge for them, and the test of {@code isWritable} in {@code CheckedPass.judgeCall} has
- * passed before any reply exists.
+ * A principal asks for its topic's map within its allowance of 5,000 a second, but in bursts, so
+ * that thousands of calls wait for one quorum read. That stops no node, and stalls no other topic.
  */
 @Tag("slow")
 class HeldMapsIT {
@@ -52,14 +43,12 @@ class HeldMapsIT {
   }
 
   @Test
-  @KnownBug(value = "held-maps", sometimes = true)
   void burstsOfMapsHarmNobody() throws IOException {
     run(8_000, "clicks");
   }
 
   /** With as many lanes as the brief has. */
   @Test
-  @KnownBug(value = "held-maps", sometimes = true)
   void burstsOfSmallerMapsHarmNobody() throws IOException {
     run(2_000, "clicks");
   }

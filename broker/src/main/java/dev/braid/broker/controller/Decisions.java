@@ -1,8 +1,8 @@
 package dev.braid.broker.controller;
 
-import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.LaneCount;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
@@ -59,9 +59,7 @@ final class Decisions {
 
   Decision decide(Operation operation) {
     return switch (operation) {
-      case Operation.DescribeCluster _ ->
-          new Decision(List.of(), new Result.Cluster(directory.view()));
-
+      case Operation.DescribeCluster _ -> Decision.of();
       case Operation.CreateTopic create -> createTopic(create);
       case Operation.AlterTopic alter -> withTopic(alter.topic(), topic -> alter(topic, alter));
       case Operation.DeleteTopic delete -> withTopic(delete.topic(), this::deleteTopic);

@@ -68,10 +68,7 @@ public final class Dispatcher {
           withFeeds(session, it.grant(), feeds -> feeds.onFailed(session.joined, it));
       case Request.Status status -> onStatus(session, status);
       case Request.Call call ->
-          operations.perform(
-              call.operation(),
-              call.ticket(),
-              result -> session.send(new Reply.Answer(call.id(), session.pass.censor(result))));
+          operations.perform(call.operation(), call.ticket(), session.callerOf(call));
       case Request.Prove _ -> {} // It is for the session's pass.
       case Request.Hello _ -> throw new MalformedException("a second hello");
     }

@@ -42,25 +42,45 @@ final class Operations {
     this.processId = node.host().random().nextLong();
   }
 
-  void perform(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {
+  void perform(Operation operation, Optional<Ticket> ticket, Caller caller) {
     Directory directory = node.directory();
     switch (operation) {
-      case Operation.Inspect _ -> done.accept(new Result.Report(replicas.report()));
-      case Operation.Vouch vouch -> done.accept(executeOnce(ticket, () -> vouch(vouch)));
+      case Operation.Inspect _ -> caller.answerInTurn(() -> new Result.Report(replicas.report()));
+      case Operation.Vouch vouch -> caller.answer(executeOnce(ticket, () -> vouch(vouch)));
       case Operation.DescribeCluster describe when !describe.fresh() && directory.version() > 0 ->
-          done.accept(new Result.Cluster(directory.view()));
+          caller.answerInTurn(() -> new Result.Cluster(directory.view()));
       case Operation.FetchMap fetch ->
           reads.await(
-              () -> done.accept(mapOf(fetch.topic())), () -> done.accept(redirectToController()));
-      case Operation.OnLane onLane -> onLane(onLane, done);
-      case Operation.OnController _, Operation.DescribeCluster _ ->
-          replicas
-              .controller()
-              .filter(Controller::isLeading)
-              .ifPresentOrElse(
-                  controller -> controller.perform(operation, ticket, done),
-                  () -> done.accept(redirectToController()));
+              () -> caller.answerInTurn(() -> mapOf(fetch.topic())),
+              () -> caller.answer(redirectToController()));
+      case Operation.OnLane onLane -> onLane(onLane, caller::answer);
+      case Operation.DescribeCluster describe ->
+          onController(caller, it -> describeAfresh(it, describe, caller));
+      case Operation.OnController _ ->
+          onController(caller, it -> it.perform(operation, ticket, caller::answer));
     }
+  }
+
+  private void onController(Caller caller, Consumer<Controller> action) {
+    replicas
+        .controller()
+        .filter(Controller::isLeading)
+        .ifPresentOrElse(action, () -> caller.answer(redirectToController()));
+  }
+
+  /** The controller only shows, by a commit, that its directory is current. */
+  private static void describeAfresh(Controller controller, Operation describe, Caller caller) {
+    Directory current = controller.directory();
+    controller.perform(
+        describe,
+        Optional.empty(),
+        result -> {
+          if (result instanceof Result.Done) {
+            caller.answerInTurn(() -> new Result.Cluster(current.view()));
+          } else {
+            caller.answer(result);
+          }
+        });
   }
 
   private Result executeOnce(Optional<Ticket> ticket, Supplier<Result> command) {

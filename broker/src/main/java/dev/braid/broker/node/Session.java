@@ -160,6 +160,10 @@ public final class Session implements Client {
     }
   }
 
+  Caller callerOf(Request.Call call) {
+    return new Caller(connection, pass, call.id());
+  }
+
   void openTunnel(int to) {
     Optional<NodeStatus> target = node.directory().node(to).filter(_ -> to != node.id());
     if (target.isPresent()) {

@@ -19,6 +19,14 @@ public interface Connection {
   /** Names the client, so that its frames share the loop fairly with other principals' frames. */
   default void chargeTo(String principal) {}
 
+  /**
+   * Does work for its client in its principal's turn, and charges it for the time; or at once, if
+   * it has no principal.
+   */
+  default void runInTurn(Runnable work) {
+    work.run();
+  }
+
   /** On an accepted connection, the name in the certificate that the other end has shown. */
   default Optional<String> certifiedName() {
     return Optional.empty();

@@ -122,6 +122,11 @@ final class FaultyNetwork {
     }
 
     @Override
+    public void runInTurn(Runnable work) {
+      real.runInTurn(work);
+    }
+
+    @Override
     public void expedite() {
       real.expedite();
     }
