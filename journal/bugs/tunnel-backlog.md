@@ -1,6 +1,6 @@
 # tunnel-backlog
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -16,12 +16,12 @@ Trigger: it opens 200 tunnels to the silent node, and sends 4 MB into each.
 
 ## Fix
 
-None yet.
+What tunnels and relays hold for other nodes is charged to `ForwardingRoom`, an eighth of the heap. A connection may add to it only while more is free than it and its principal hold. A tunnel without room is closed, and stays charged until its socket has gone. Relays had the same flaw, at 2 MiB for each other node: one without room refuses or drops, as when its own queue is full.
 
 ## Cost
 
-None yet.
+One principal's tunnels and relays hold 37 MiB on a node at most, by default.
 
 ## Test
 
-`TunnelBacklogIT`.
+`TunnelBacklogIT`, on real processes; `ForwardingRoomTest`.

@@ -238,7 +238,8 @@ final class NettyConnection implements Connection, FrameReader.Sink {
     return deaf;
   }
 
-  private long queuedBytes() {
+  @Override
+  public long queuedBytes() {
     return sentBytes - writtenBytes;
   }
 

@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Message;
@@ -21,15 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * While one node is silent, a principal that may only produce to one topic stops a second node, and
- * with it every log.
- *
- * <p>Trigger: it opens 200 tunnels to the silent node, and sends 4 MB into each.
- *
- * <p>Cause: {@code Tunnel.forward} queues up to 4 MiB for each tunnel on its dialled connection.
- * Until that has shaken hands the frames stay on the heap, and no limit counts them: {@code
- * SlowClients} and {@code IoThread.hasRoom} see only accepted connections. A tunnel is meant for
- * workers, but forwards appends too.
+ * While one node is silent, a principal that may only produce to one topic opens 200 tunnels to it,
+ * and sends 4 MB into each. The node that carries them must not run out of heap.
  */
 @Tag("slow")
 class TunnelBacklogIT {
@@ -52,7 +44,6 @@ class TunnelBacklogIT {
   }
 
   @Test
-  @KnownBug("tunnel-backlog")
   void appendsInTunnelsToASilentNodeStopNoOther() throws IOException {
     run(true);
   }

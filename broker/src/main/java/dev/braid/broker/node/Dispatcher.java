@@ -58,7 +58,7 @@ public final class Dispatcher {
     switch (request) {
       case Request.Append _, Request.Locate _ -> onRelayable(session, request);
       case Request.Relay relay -> relays.pass(session.id(), session::sendFrame, relay);
-      case Request.Tunnel tunnel -> session.openTunnel(tunnel.node());
+      case Request.Tunnel tunnel -> session.openTunnel(relays, tunnel.node());
       case Request.Reach reach -> session.send(relays.reach(reach.node()));
       case Request.Progress it ->
           withFeeds(session, it.grant(), feeds -> feeds.onProgress(session.joined, it));

@@ -1,5 +1,6 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.relay.Relays;
 import dev.braid.broker.access.Pass;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.Fence;
@@ -164,10 +165,10 @@ public final class Session implements Client {
     return new Caller(connection, pass, call.id());
   }
 
-  void openTunnel(int to) {
+  void openTunnel(Relays relays, int to) {
     Optional<NodeStatus> target = node.directory().node(to).filter(_ -> to != node.id());
     if (target.isPresent()) {
-      tunnel = new Tunnel(node, connection, pass.principal(), target.get().info().address());
+      tunnel = relays.openTunnel(connection, pass.principal(), target.get().info().address());
     } else {
       end(Problem.Code.UNAVAILABLE, "this node has no route to node " + to);
     }

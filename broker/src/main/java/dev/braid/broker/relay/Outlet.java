@@ -35,6 +35,7 @@ final class Outlet implements Connection.Listener {
   private final NodeContext node;
   private final int to;
   private final Consumer<PeerMessage.RelayedBack> replies;
+  private final ForwardingRoom.Charge charge;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private Connection connection;
   private boolean welcomed;
@@ -45,7 +46,8 @@ final class Outlet implements Connection.Listener {
   private long lostAt;
   private long redialAt;
 
-  Outlet(NodeContext node, int to, Consumer<PeerMessage.RelayedBack> replies) {
+  Outlet(NodeContext node, int to, ForwardingRoom.Charge charge, Consumer<PeerMessage.RelayedBack> replies) {
+    this.charge = charge;
     this.node = node;
     this.to = to;
     this.replies = replies;
@@ -58,6 +60,7 @@ final class Outlet implements Connection.Listener {
 
   private boolean isFull() {
     return waitingWeight >= WAITING_WEIGHT
+        || !charge.hasRoom()
         || (!waiting.isEmpty() && node.nanos() - waiting.peek().since >= WAITING_NANOS);
   }
 
@@ -88,7 +91,8 @@ final class Outlet implements Connection.Listener {
   /** Whether it has been closed, and can be forgotten. */
   boolean closeIfIdle() {
     boolean idle = node.nanos() - Math.max(silentSince, lostAt) > IDLE_NANOS;
-    if (idle && connection != null) {
+    boolean isInTheWay = !charge.hasRoom() && silentNanos() > LOST_NANOS;
+    if ((idle || isInTheWay) && connection != null) {
       hangUp();
     }
     return idle;
@@ -106,6 +110,7 @@ final class Outlet implements Connection.Listener {
       inFlight.onSent(node.nanos(), Inlet.weigh(request));
       connection.send(PeerMessage.CODEC.encode(request));
     }
+    charge.set(waitingWeight + inFlight.weight());
   }
 
   private void dial() {
@@ -122,6 +127,7 @@ final class Outlet implements Connection.Listener {
     waiting.clear();
     waitingWeight = 0;
     inFlight = new RelayWindow();
+    charge.set(0);
     lostAt = node.nanos();
   }
 

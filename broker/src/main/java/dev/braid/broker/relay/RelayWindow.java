@@ -34,13 +34,17 @@ final class RelayWindow {
     return sentWeight == takenWeight;
   }
 
+  long weight() {
+    return sentWeight - takenWeight;
+  }
+
   boolean hasRoom() {
-    return sentWeight - takenWeight < window;
+    return weight() < window;
   }
 
   /** Whether it is over half full. That lasts only if requests queue, since otherwise it widens. */
   boolean isCrowded() {
-    return sentWeight - takenWeight > window / 2;
+    return weight() > window / 2;
   }
 
   void onSent(long now, int weight) {

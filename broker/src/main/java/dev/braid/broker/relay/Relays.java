@@ -1,5 +1,7 @@
 package dev.braid.broker.relay;
 
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.Connection;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.Limits;
@@ -17,11 +19,17 @@ public final class Relays {
   private static final int WRAPPING_BYTES = 32;
 
   private final NodeContext node;
+  private final ForwardingRoom room;
   private final Int2ObjectHashMap<Outlet> outlets = new Int2ObjectHashMap<>();
   private final Long2ObjectHashMap<Consumer<byte[]>> clients = new Long2ObjectHashMap<>();
 
   public Relays(NodeContext node) {
     this.node = node;
+    this.room = new ForwardingRoom(node.settings().heap().forwardingBytes());
+  }
+
+  public Tunnel openTunnel(Connection client, String principal, Address to) {
+    return new Tunnel(node, client, principal, to, room.chargeTo(principal));
   }
 
   /** The answers will go to {@code replies}, until the client is forgotten. */
@@ -59,7 +67,7 @@ public final class Relays {
   /** Null if no such node is known. */
   private Outlet outletTo(int to) {
     if (!outlets.containsKey(to) && node.directory().node(to).isPresent()) {
-      outlets.put(to, new Outlet(node, to, this::onReply));
+      outlets.put(to, new Outlet(node, to, room.chargeTo(""), this::onReply));
     }
     return outlets.get(to);
   }

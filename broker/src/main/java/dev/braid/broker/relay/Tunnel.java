@@ -18,10 +18,17 @@ public final class Tunnel implements Connection.Listener {
 
   private final Connection client;
   private final Connection target;
+  private final ForwardingRoom.Charge charge;
   private boolean welcomed;
   private long excessBytes;
 
-  public Tunnel(NodeContext node, Connection client, String principal, Address address) {
+  Tunnel(
+      NodeContext node,
+      Connection client,
+      String principal,
+      Address address,
+      ForwardingRoom.Charge charge) {
+    this.charge = charge;
     this.client = client;
     this.target = node.peers().connect(address, this);
     target.send(PeerMessage.CODEC.encode(new PeerMessage.Tunnelled(principal)));
@@ -32,8 +39,9 @@ public final class Tunnel implements Connection.Listener {
   public void forward(Request request) {
     if (request instanceof Request.Call || request instanceof Request.Tunnel) {
       throw new MalformedException("a tunnel carries neither calls nor tunnels");
-    } else if (target.isWritable()) {
+    } else if (target.isWritable() && charge.hasRoom()) {
       target.send(Request.CODEC.encode(request));
+      charge.set(target.queuedBytes());
     } else {
       close();
     }
@@ -64,8 +72,10 @@ public final class Tunnel implements Connection.Listener {
     }
   }
 
+  /** Only now is what was queued for the target let go. */
   @Override
   public void onClosed(Connection closed) {
+    charge.set(0);
     close();
   }
 }

@@ -13,6 +13,11 @@ public interface Connection {
    */
   boolean isWritable();
 
+  /** What has been sent, and still takes memory here. That may outlast {@link #close}. */
+  default long queuedBytes() {
+    return 0;
+  }
+
   /** Declares that a node is at the other end: its frames may be large, and must not wait. */
   void expedite();
 

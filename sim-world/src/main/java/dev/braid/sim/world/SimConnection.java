@@ -102,6 +102,11 @@ final class SimConnection implements Connection {
   }
 
   @Override
+  public long queuedBytes() {
+    return unreadBytes;
+  }
+
+  @Override
   public void expedite() {
     frameLimit = Limits.FRAME_BYTES;
   }

@@ -142,6 +142,11 @@ final class FaultyNetwork {
     }
 
     @Override
+    public long queuedBytes() {
+      return real.queuedBytes();
+    }
+
+    @Override
     public void close() {
       real.close();
     }
