@@ -1,6 +1,6 @@
 # dear-requests
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -10,16 +10,16 @@ Map requests within the allowance delayed another topic by 10 s.
 
 ## Cause
 
-See [the earlier record](../tenants.md).
+Maps were made when a quorum read was answered, and that time was charged to no principal.
 
 ## Fix
 
-None yet.
+That of [held-maps](held-maps.md): a map is made in its principal's turn.
 
 ## Cost
 
-None yet.
+None beyond that fix's.
 
 ## Test
 
-`DearRequestsIT`.
+`DearRequestsIT`, on real processes and two cores; `HeldAnswersTest`.

@@ -1,6 +1,6 @@
 # relayed-refusals
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -14,12 +14,12 @@
 
 ## Fix
 
-None yet.
+A relayed client is writable only while its relay's connection is, and that connection is now its principal's own ([unfair-relays](unfair-relays.md)). So refusals are made in that principal's turn, and only while there is room for them.
 
 ## Cost
 
-None yet.
+None beyond that fix's.
 
 ## Test
 
-`RelayedRefusalsIT`.
+`RelayedRefusalsIT`, on real processes.

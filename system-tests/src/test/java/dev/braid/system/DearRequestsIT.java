@@ -3,7 +3,6 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Identities;
@@ -92,7 +91,6 @@ class DearRequestsIT {
 
   /** 4,000 a second on each node, where security.md allows 5,000. */
   @Test
-  @KnownBug(value = "dear-requests", sometimes = true)
   void mapsWithinTheAllowanceDelayNoOtherTopic() {
     start("allow mallory observe clicks");
     assertBriefBeside(

@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Identities;
@@ -22,11 +21,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * The attack of {@code DearRequestsIT.appendsToALaneThatIsGoneDelayNoOtherTopic}, sent through a
- * relay. One connection for each log, with 80 KB a second of requests, stalls every other topic.
- *
- * <p>Cause: {@code Intake.refuseEnded} answers with the topic's whole map unless the client is not
- * writable, and the {@code Client} that {@code Inlet.onRelayed} makes is always writable. A relay's
- * connection is also in no principal's queue, so the leader's time is charged to nobody.
+ * relay: one connection for each log, with 80 KB a second of requests.
  */
 @Tag("slow")
 class RelayedRefusalsIT {
@@ -46,7 +41,6 @@ class RelayedRefusalsIT {
   }
 
   @Test
-  @KnownBug(value = "relayed-refusals", sometimes = true)
   void relayedAppendsToALaneThatIsGoneDelayNoOtherTopic() {
     run(8_000, 1, true);
   }

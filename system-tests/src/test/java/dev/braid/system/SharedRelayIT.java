@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Message;
@@ -49,14 +48,12 @@ class SharedRelayIT {
 
   /** Every producer relays in a cluster of over 32 nodes. */
   @Test
-  @KnownBug(value = "unfair-relays", sometimes = true)
   void aFloodThroughARelayDelaysNoOtherTopicsRelayedSends() {
     assertBriefBesideAFlood(ProducerOptions.DEFAULT.withDirectConnections(1));
   }
 
   /** The control: the nodes themselves have time to spare. */
   @Test
-  @KnownBug(value = "unfair-relays", sometimes = true)
   void aFloodThroughARelayDelaysNoOtherTopicsDirectSends() {
     assertBriefBesideAFlood(ProducerOptions.DEFAULT);
   }

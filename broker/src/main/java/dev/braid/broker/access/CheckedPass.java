@@ -153,7 +153,7 @@ final class CheckedPass implements Pass {
   @Override
   public Optional<Pass> forTunnelOf(String worker) {
     connection.chargeTo(worker);
-    return access.seat(worker).map(seated -> new TunnelledPass(access, seated));
+    return access.seat(worker).map(seated -> new TunnelledPass(access, worker, seated));
   }
 
   private Optional<Problem> prove(String secret) {

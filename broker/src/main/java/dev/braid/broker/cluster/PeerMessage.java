@@ -259,6 +259,10 @@ public sealed interface PeerMessage {
   @Tag(42)
   record Taken(int weight) implements OfRelay {}
 
+  /** The requests on this connection are that principal's, and are served in its turn. */
+  @Tag(47)
+  record RelayingFor(String principal) implements OfRelay {}
+
   /** The rest of this connection is a worker's session, whose rights the sender checks. */
   @Tag(43)
   record Tunnelled(String principal) implements OfRelay {}

@@ -57,9 +57,11 @@ public final class Dispatcher {
   void onRequest(Session session, Request request) {
     switch (request) {
       case Request.Append _, Request.Locate _ -> onRelayable(session, request);
-      case Request.Relay relay -> relays.pass(session.id(), session::sendFrame, relay);
+      case Request.Relay relay ->
+          relays.pass(session.id(), session.pass.principal(), session::sendFrame, relay);
       case Request.Tunnel tunnel -> session.openTunnel(relays, tunnel.node());
-      case Request.Reach reach -> session.send(relays.reach(reach.node()));
+      case Request.Reach reach ->
+          session.send(relays.reach(session.pass.principal(), reach.node()));
       case Request.Progress it ->
           withFeeds(session, it.grant(), feeds -> feeds.onProgress(session.joined, it));
       case Request.Return it ->

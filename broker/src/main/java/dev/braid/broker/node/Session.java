@@ -1,12 +1,12 @@
 package dev.braid.broker.node;
 
-import dev.braid.broker.relay.Relays;
 import dev.braid.broker.access.Pass;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.relay.Inlet;
+import dev.braid.broker.relay.Relays;
 import dev.braid.broker.relay.Tunnel;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteReader;
@@ -105,6 +105,9 @@ public final class Session implements Client {
     } else if (message instanceof PeerMessage.Relayed relayed) {
       inlet = inlet != null ? inlet : new Inlet(node.loop(), connection, dispatcher::onRelayable);
       inlet.onRelayed(relayed);
+      return;
+    } else if (message instanceof PeerMessage.RelayingFor(String principal)) {
+      connection.chargeTo(principal);
       return;
     } else if (message instanceof PeerMessage.Tunnelled(String principal)) {
       peer = Ids.NO_NODE;

@@ -49,9 +49,7 @@ public final class Inlet {
       reportDue = true;
       loop.schedule(QUIET_NANOS, this::report);
     }
-    long id = relayed.client();
-    Client client =
-        reply -> send(new PeerMessage.RelayedBack(id, Reply.CODEC.encode(reply), takenWeight));
+    Client client = new RelayedClient(relayed.client());
     try {
       handler.accept(client, Request.CODEC.decode(relayed.request()));
     } catch (MalformedException e) {
@@ -76,5 +74,23 @@ public final class Inlet {
     spokeAt = loop.nanos();
     takenWeight = 0;
     connection.send(PeerMessage.CODEC.encode(message));
+  }
+
+  private final class RelayedClient implements Client {
+    private final long id;
+
+    RelayedClient(long id) {
+      this.id = id;
+    }
+
+    @Override
+    public void send(Reply reply) {
+      Inlet.this.send(new PeerMessage.RelayedBack(id, Reply.CODEC.encode(reply), takenWeight));
+    }
+
+    @Override
+    public boolean isWritable() {
+      return connection.isWritable();
+    }
   }
 }

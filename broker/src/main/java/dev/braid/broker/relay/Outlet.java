@@ -10,8 +10,9 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
- * A relay's connection to one node. Only a window of requests is on its way at a time, so a crowd
- * waits here, spread over the relays, and not in front of the node that it is crowding.
+ * A relay's connection to one node, for one principal. Only a window of requests is on its way at a
+ * time, so a crowd waits here, spread over the relays, and not in front of the node that it is
+ * crowding.
  */
 final class Outlet implements Connection.Listener {
   private static final int WAITING_WEIGHT = 2 << 20;
@@ -34,6 +35,7 @@ final class Outlet implements Connection.Listener {
 
   private final NodeContext node;
   private final int to;
+  private final String principal;
   private final Consumer<PeerMessage.RelayedBack> replies;
   private final ForwardingRoom.Charge charge;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
@@ -46,8 +48,14 @@ final class Outlet implements Connection.Listener {
   private long lostAt;
   private long redialAt;
 
-  Outlet(NodeContext node, int to, ForwardingRoom.Charge charge, Consumer<PeerMessage.RelayedBack> replies) {
-    this.charge = charge;
+  Outlet(
+      NodeContext node,
+      int to,
+      String principal,
+      ForwardingRoom room,
+      Consumer<PeerMessage.RelayedBack> replies) {
+    this.principal = principal;
+    this.charge = room.chargeTo(principal);
     this.node = node;
     this.to = to;
     this.replies = replies;
@@ -117,6 +125,9 @@ final class Outlet implements Connection.Listener {
     node.directory()
         .node(to)
         .ifPresent(status -> connection = node.peers().connect(status.info().address(), this));
+    if (connection != null && !principal.isEmpty()) {
+      connection.send(PeerMessage.CODEC.encode(new PeerMessage.RelayingFor(principal)));
+    }
   }
 
   private void hangUp() {

@@ -1,26 +1,34 @@
 package dev.braid.broker.relay;
 
-import dev.braid.protocol.model.Address;
-import dev.braid.protocol.port.Connection;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** Passes this node's clients' requests on to other nodes, and the answers back. */
+/**
+ * Passes this node's clients' requests on to other nodes, and the answers back. Each principal has
+ * connections of its own, so that its flood fills no other's queue, here or there.
+ */
 public final class Relays {
   /** The most that being passed on adds to a request's size. */
   private static final int WRAPPING_BYTES = 32;
 
   private final NodeContext node;
   private final ForwardingRoom room;
-  private final Int2ObjectHashMap<Outlet> outlets = new Int2ObjectHashMap<>();
+
+  /** By principal, then by node. */
+  private final Map<String, Int2ObjectHashMap<Outlet>> outlets = new TreeMap<>();
+
   private final Long2ObjectHashMap<Consumer<byte[]>> clients = new Long2ObjectHashMap<>();
 
   public Relays(NodeContext node) {
@@ -33,11 +41,11 @@ public final class Relays {
   }
 
   /** The answers will go to {@code replies}, until the client is forgotten. */
-  public void pass(long client, Consumer<byte[]> replies, Request.Relay relay) {
+  public void pass(long client, String principal, Consumer<byte[]> replies, Request.Relay relay) {
     if (relay.request().length > Limits.REQUEST_BYTES - WRAPPING_BYTES) {
       throw new MalformedException("a request is too large to relay");
     }
-    Outlet outlet = outletTo(relay.node());
+    Outlet outlet = outletTo(principal, relay.node());
     if (outlet == null) {
       return;
     } else if (!outlet.isBackedUp()) {
@@ -50,14 +58,14 @@ public final class Relays {
     }
   }
 
-  public Reply.Reached reach(int to) {
-    Outlet outlet = outlets.get(to);
+  public Reply.Reached reach(String principal, int to) {
+    Outlet outlet = outletsOf(principal).get(to);
     return outlet == null ? new Reply.Reached(to, 0, 0) : outlet.reach();
   }
 
   /** Detours would otherwise leave a relay connected to every node. */
   public void closeIdle() {
-    outlets.values().removeIf(Outlet::closeIfIdle);
+    outlets.values().forEach(byNode -> byNode.values().removeIf(Outlet::closeIfIdle));
   }
 
   public void forget(long client) {
@@ -65,11 +73,16 @@ public final class Relays {
   }
 
   /** Null if no such node is known. */
-  private Outlet outletTo(int to) {
-    if (!outlets.containsKey(to) && node.directory().node(to).isPresent()) {
-      outlets.put(to, new Outlet(node, to, room.chargeTo(""), this::onReply));
+  private Outlet outletTo(String principal, int to) {
+    Int2ObjectHashMap<Outlet> byNode = outletsOf(principal);
+    if (!byNode.containsKey(to) && node.directory().node(to).isPresent()) {
+      byNode.put(to, new Outlet(node, to, principal, room, this::onReply));
     }
-    return outlets.get(to);
+    return byNode.get(to);
+  }
+
+  private Int2ObjectHashMap<Outlet> outletsOf(String principal) {
+    return outlets.computeIfAbsent(principal, _ -> new Int2ObjectHashMap<>());
   }
 
   private void onReply(PeerMessage.RelayedBack back) {
