@@ -1,6 +1,6 @@
 # heap-leak
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -10,16 +10,16 @@
 
 ## Cause
 
-See [the earlier record](../age.md).
+Each sale of the soak cuts one producer's power, and its `Session` stayed on every node: for two hours on real sockets, and for ever in the simulator, which had no keepalive. A histogram of the heap over 1,000 sales showed that, in work that is not in this tree (d4f5477).
 
 ## Fix
 
-None yet.
+Real nodes now break such a connection after 45 s ([vanished-producers](vanished-producers.md)), and so does the simulated network.
 
 ## Cost
 
-None yet.
+None beyond that fix's.
 
 ## Test
 
-None yet.
+`VanishedClientsTest`.

@@ -1,6 +1,6 @@
 # vanished-producers
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -14,12 +14,12 @@ A node frees a connection's slot only when its socket closes (AccessControl.unse
 
 ## Fix
 
-None yet.
+`KeepAlive` has the kernel probe an accepted socket after 20 s of silence, and break it at 45 s. On Linux it also breaks one whose reply has gone unacknowledged for 45 s, which no probe covers.
 
 ## Cost
 
-None yet.
+A probe every 20 s on each idle connection, which wakes no thread. A client that is cut off for 45 s, or that reads nothing for 45 s while replies wait, must dial again; so must a peer.
 
 ## Test
 
-`VanishedProducersIT`.
+`VanishedProducersIT`, on real processes; `KeepAliveTest`.

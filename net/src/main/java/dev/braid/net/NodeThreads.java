@@ -126,7 +126,7 @@ public final class NodeThreads implements AutoCloseable {
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel socket = (Channel) message;
       socket.config().setOption(ChannelOption.TCP_NODELAY, true);
-      socket.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+      KeepAlive.enable(socket);
       socket.config().setRecvByteBufAllocator(Transport.READS);
       turn = (turn + 1) % ioThreads.size();
       IoThread ioThread = ioThreads.get(turn);

@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
@@ -15,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class VanishedProducersIT {
   @ParameterizedTest
   @ValueSource(strings = {"control", "vanish"})
-  @KnownBug(value = "vanished-producers", cases = "vanish")
   void theirReplacementsCanSave(String which, @TempDir Path folder) throws Exception {
     Script.passes("vanished-producers", which, folder);
   }

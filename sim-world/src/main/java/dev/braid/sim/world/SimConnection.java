@@ -15,6 +15,9 @@ final class SimConnection implements Connection {
   /** How long the kernel retransmits into silence before it breaks the connection. */
   private static final long GIVE_UP_NANOS = 900 * Clock.SECOND;
 
+  /** How long a node's keepalive takes to break a connection whose other end has lost power. */
+  private static final long KEEPALIVE_NANOS = 45 * Clock.SECOND;
+
   private static final long UNREAD_BYTES = 128 << 20;
 
   /** A frame in flight, or with null bytes the end of the stream. */
@@ -31,6 +34,7 @@ final class SimConnection implements Connection {
   private int frameLimit;
   private long unreadBytes;
   private long sentAt;
+  private boolean accepted;
   private boolean pumping;
   private boolean swallowing;
   private boolean deaf;
@@ -68,6 +72,7 @@ final class SimConnection implements Connection {
       SimProcess server = remote.process();
       peer = new SimConnection(world, server, owner.machine(), server.acceptor(), number);
       peer.peer = this;
+      peer.accepted = true;
       peer.frameLimit = Limits.REQUEST_BYTES;
       pumpLater();
     }
@@ -202,6 +207,9 @@ final class SimConnection implements Connection {
       // What had arrived unread was acknowledged, so the peer's window is open again.
       peer.unreadBytes =
           peer.inFlight.stream().mapToLong(it -> it.bytes == null ? 0 : it.bytes.length).sum();
+      if (peer.accepted) {
+        world.after(KEEPALIVE_NANOS, peer::shut);
+      }
     }
     shut();
   }
