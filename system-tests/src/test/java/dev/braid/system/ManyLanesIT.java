@@ -8,6 +8,7 @@ import dev.braid.server.local.LocalNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +40,17 @@ class ManyLanesIT {
       System.out.println("restarted " + down + ", and 20 s later these are down: " + stopped());
     }
     assertThat(first).as("nodes that stopped, after %d topics", made).isEmpty();
+  }
+
+  /** As one node of three may, while the others are restarted. */
+  @Test
+  void aNodeCanLeadThreeFullLogs() {
+    cluster.start(1, Map.of("logs-per-node", "3"));
+    cluster.admin.createTopic("first", 12_000, TopicSettings.DEFAULT);
+    cluster.admin.createTopic("second", 12_000, TopicSettings.DEFAULT);
+    Wait.millis(15_000);
+
+    assertThat(stopped()).as("nodes that stopped").isEmpty();
   }
 
   private List<Integer> stopped() {

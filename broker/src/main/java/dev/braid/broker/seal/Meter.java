@@ -28,7 +28,7 @@ public final class Meter {
   private final Series offered = new Series();
   private final Series offeredBytes = new Series();
   private final Series saved = new Series();
-  private final long[] savedInFactMarks = new long[STEPS];
+  private final StepTotals savedInFactMarks = new StepTotals();
   private final Sample sample = new Sample();
   private final FloodDetector flood = new FloodDetector();
   private final long firstStep;
@@ -62,7 +62,7 @@ public final class Meter {
     now = time;
     long target = now / STEP_NANOS;
     for (step = Math.max(step, target - STEPS); step < target; ) {
-      int slot = (int) (++step % STEPS);
+      step++;
       // A burst that is one key's alone is a sale, and repays nothing.
       if (offered.isRepaying() && sample.isTakenOver(offered.inStep())) {
         offered.forgive();
@@ -71,10 +71,10 @@ public final class Meter {
       if (step % USUAL_EVERY_STEPS == 0) {
         sample.noteUsual();
       }
-      offered.endStep(slot);
-      offeredBytes.endStep(slot);
-      saved.endStep(slot);
-      savedInFactMarks[slot] = savedInFact;
+      offered.endStep(step);
+      offeredBytes.endStep(step);
+      saved.endStep(step);
+      savedInFactMarks.mark(step, savedInFact);
     }
   }
 
@@ -123,8 +123,8 @@ public final class Meter {
     return markOf(series.marks, ago);
   }
 
-  private long markOf(long[] marks, int ago) {
-    return step - ago <= firstStep ? 0 : marks[(int) ((step - ago) % STEPS)];
+  private long markOf(StepTotals marks, int ago) {
+    return step - ago <= firstStep ? 0 : marks.at(step - ago);
   }
 
   long[] sample() {

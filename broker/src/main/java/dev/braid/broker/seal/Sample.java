@@ -27,7 +27,9 @@ final class Sample {
   /** A key has taken over once the others' share has fallen by this factor. */
   private static final int TAKEOVER_FACTOR = 3;
 
-  private final long[] positions = new long[POSITIONS];
+  /** It grows as it fills, since most of a large topic's lanes may see few messages. */
+  private long[] positions = new long[1];
+
   private final String[] names = new String[NAMES];
 
   /** Taken by time and not by count, so that a flood does not wash them out at once. */
@@ -39,6 +41,9 @@ final class Sample {
   void add(long position, byte[] record) {
     if (count % NAME_EVERY == 0) {
       names[(int) (count / NAME_EVERY % NAMES)] = Records.key(record);
+    }
+    if (count == positions.length && count < POSITIONS) {
+      positions = Arrays.copyOf(positions, 2 * positions.length);
     }
     positions[(int) (count++ % POSITIONS)] = position;
   }

@@ -17,7 +17,7 @@ final class Series {
 
   private static final int CHANCE_LULL = 8;
 
-  final long[] marks = new long[Meter.STEPS];
+  final StepTotals marks = new StepTotals();
   long total;
   private long lastMark;
   private int steps;
@@ -50,7 +50,7 @@ final class Series {
     owed = 0;
   }
 
-  void endStep(int slot) {
+  void endStep(long next) {
     long count = inStep();
     double repaid = Math.max(0, Math.min(count - usual, owed));
     owed += Math.max(0, usual - count) - repaid - owed / MEMORY_STEPS;
@@ -59,7 +59,7 @@ final class Series {
     steps = Math.min(steps + 1, MEMORY_STEPS);
     usual += (count - usual) / steps;
     total -= (long) repaid;
-    marks[slot] = total;
+    marks.mark(next, total);
     lastMark = total;
     spanCount += count;
     if (++spanSteps == FALLEN_STEPS) {
