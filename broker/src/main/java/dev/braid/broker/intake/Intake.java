@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -44,7 +45,9 @@ public final class Intake {
   private static final long LOG_HEAVY_BYTES = 8 << 20;
 
   private static final long LOG_BYTES = 12 << 20;
-  private static final long HELD_BYTES = 16 << 20;
+
+  /** A topic may hold as much of this as is still free: half, if it is alone. */
+  private static final long HELD_BYTES = 32 << 20;
 
   /** How long an append waits for a lane that is about to open, or is frozen. */
   private static final long EARLY_NANOS = 200 * Clock.MILLISECOND;
@@ -77,6 +80,7 @@ public final class Intake {
   private final Redirects redirects;
   private final TopicQuotas quotas;
   private final Map<Long, Queue> queues = new LinkedHashMap<>();
+  private final Int2IntCounterMap heldByTopic = new Int2IntCounterMap(0);
   private final AppendRate rate;
   private final Marks.Durations saves;
   private final Marks.Tally savedBytes;
@@ -173,7 +177,7 @@ public final class Intake {
   }
 
   private void hold(Arrival arrival) {
-    if (heldBytes > HELD_BYTES) {
+    if (heldByTopic.get(arrival.append.topic()) > HELD_BYTES - heldBytes) {
       arrival.pushBack("lane " + arrival.append.lane() + " is being sealed or opened");
       return;
     }
@@ -181,7 +185,12 @@ public final class Intake {
     queue.heldAt = queue.held.isEmpty() ? term.nanos() : queue.heldAt;
     queue.held.add(arrival);
     queue.heldProducers.add(arrival.producer);
-    heldBytes += arrival.heldBytes();
+    countHeld(arrival, arrival.heldBytes());
+  }
+
+  private void countHeld(Arrival arrival, int bytes) {
+    heldBytes += bytes;
+    heldByTopic.getAndAdd(arrival.append.topic(), bytes);
   }
 
   public boolean isHolding() {
@@ -216,7 +225,7 @@ public final class Intake {
     List<Arrival> arrivals = List.copyOf(queue.held);
     queue.held.clear();
     queue.heldProducers.clear();
-    arrivals.forEach(arrival -> heldBytes -= arrival.heldBytes());
+    arrivals.forEach(arrival -> countHeld(arrival, -arrival.heldBytes()));
     return arrivals;
   }
 
