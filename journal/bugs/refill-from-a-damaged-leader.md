@@ -1,6 +1,6 @@
 # refill-from-a-damaged-leader
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -18,11 +18,11 @@ The scrubber here takes 20 minutes over the log, as it does by default over 5 GB
 
 ## Fix
 
-None yet.
+A download that gets too little, or the wrong checksum, tells its source (`BadFile`), which then repairs that file from a peer. A refill meanwhile asks the other voters for the same file.
 
 ## Cost
 
-None yet.
+Protocol between nodes: one more message. If a file was compacted away during a refill and another voter is down, that attempt ends a second later than it did.
 
 ## Test
 

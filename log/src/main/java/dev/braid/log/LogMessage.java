@@ -112,6 +112,10 @@ public sealed interface LogMessage {
   @Tag(22)
   record FetchChunk(int segment, String file, long at) implements Fetch {}
 
+  /** The receiver lists this file, and has sent too little of it, or other bytes. */
+  @Tag(26)
+  record BadFile(Segment.Part part) implements Fetch {}
+
   /** Empty if the sender does not have the file. */
   @Tag(23)
   record Chunk(String file, long at, byte[] bytes) implements Fetched {}

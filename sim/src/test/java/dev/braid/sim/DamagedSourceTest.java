@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Segment;
 import dev.braid.protocol.model.LaneInfo;
@@ -21,11 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A follower returns so far behind that it must refill, and one of the segments that it lacks has a
  * bad sector on the leader. The other follower's copy is sound.
  *
- * <p>A refill for a gap always copies from the leader ({@code Outgoing.onGap}). The leader does not
- * take a failed read for damage ({@code FileServer.sendChunk}), and the follower tells it nothing
- * ({@code Download.finish}). So the follower tries again and again, until the leader's scrubber
- * gets to that segment. Here the scrubber is slowed to match the small log: at the default pace, a
- * pass over 100 GB takes 7 hours.
+ * <p>The follower must not wait for the leader's scrubber to get to that segment. Here the scrubber
+ * is slowed to match the small log: at the default pace, a pass over 100 GB takes 7 hours.
  */
 class DamagedSourceTest {
   private static final String TOPIC = "orders";
@@ -37,7 +33,6 @@ class DamagedSourceTest {
 
   @ParameterizedTest(name = "a bad sector on the leader: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "refill-from-a-damaged-leader", cases = "true")
   void aFollowerRefillsFromTheSoundCopy(boolean damaged) {
     cluster.admin().createTopic(TOPIC, 1, TopicSettings.DEFAULT.withSplitting(false));
     LaneInfo lane = cluster.admin().openLanes(TOPIC).getFirst();

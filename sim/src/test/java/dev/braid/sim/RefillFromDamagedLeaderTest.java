@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Segment;
 import dev.braid.protocol.model.LaneInfo;
@@ -22,10 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * A follower returns too late to be sent entries, and one sector of one closed segment that it
  * lacks has gone bad on the leader. The other follower has a good copy.
  *
- * <p>{@code Outgoing.onGap} always refills from the leader. {@code FileServer.sendChunk} answers a
- * read error with an empty chunk and reports no damage, and a {@code Download} whose checksum is
- * wrong tells nobody. So the follower fetches that file again and again, until the leader's
- * scrubber happens to reach it. Meanwhile the log has two replicas, and that segment one copy.
+ * <p>The follower must not wait until the leader's scrubber happens to reach that file.
  *
  * <p>The scrubber here takes 20 minutes over the log, as it does by default over 5 GB. For 100 GB
  * that is 7 hours.
@@ -47,9 +43,6 @@ class RefillFromDamagedLeaderTest {
 
   @ParameterizedTest
   @EnumSource
-  @KnownBug(
-      value = "refill-from-a-damaged-leader",
-      cases = {"ZEROED", "UNREADABLE"})
   void aReturningFollowerCatchesUp(Sector sector) {
     cluster.admin().createTopic(TOPIC, 1, TopicSettings.DEFAULT.withSplitting(false));
     LaneInfo lane = cluster.admin().openLanes(TOPIC).getFirst();

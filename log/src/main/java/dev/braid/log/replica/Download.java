@@ -6,12 +6,14 @@ import dev.braid.log.Segment;
 import dev.braid.log.disk.Folder;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
  * Copies one file from a peer, a chunk at a time and at a pace, and keeps it only if its checksum
- * is right.
+ * is right. A peer whose copy is bad is told so, and the next one is asked.
  */
 final class Download {
   static final int CHUNK_BYTES = 256 << 10;
@@ -19,7 +21,7 @@ final class Download {
 
   private final ReplicaContext context;
   private final Folder folder;
-  private final ReplicaId source;
+  private final ArrayDeque<ReplicaId> sources;
   private final Segment.Part part;
   private final String name;
   private final String draft;
@@ -36,13 +38,13 @@ final class Download {
   Download(
       ReplicaContext context,
       Folder folder,
-      ReplicaId source,
+      List<ReplicaId> sources,
       Segment.Part part,
       String name,
       Consumer<Boolean> done) {
     this.context = context;
     this.folder = folder;
-    this.source = source;
+    this.sources = new ArrayDeque<>(sources);
     this.part = part;
     this.name = name;
     this.draft = name + ".draft";
@@ -53,14 +55,14 @@ final class Download {
   private void ask() {
     if (!over) {
       askedAt = context.nanos();
-      context.send(source, new LogMessage.FetchChunk(part.segment(), part.name(), at));
+      context.send(sources.element(), new LogMessage.FetchChunk(part.segment(), part.name(), at));
     }
   }
 
   void onChunk(ReplicaId from, LogMessage.Chunk chunk) {
     if (over
         || askedAt == 0
-        || !from.equals(source)
+        || !from.equals(sources.element())
         || !chunk.file().equals(part.name())
         || chunk.at() != at) {
       return;
@@ -78,7 +80,19 @@ final class Download {
       folder.rename(draft, name);
       folder.sync(() -> finish(true));
     } else {
+      onBadCopy();
+    }
+  }
+
+  private void onBadCopy() {
+    context.send(sources.remove(), new LogMessage.BadFile(part));
+    if (sources.isEmpty()) {
       finish(false);
+    } else {
+      folder.delete(draft);
+      checksum.reset();
+      at = 0;
+      ask();
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Serves a replica's durable checkpoint and segments to its peers, a chunk at a time. */
 final class FileServer {
@@ -18,9 +19,15 @@ final class FileServer {
   private final ReplicaContext context;
   private final Archive archive;
   private final StateMachine machine;
+  private final Consumer<Segment.Part> onBadFile;
   private final Map<ReplicaId, Transfer> transfers = new TreeMap<>();
 
-  FileServer(ReplicaContext context, Archive archive, StateMachine machine) {
+  FileServer(
+      ReplicaContext context,
+      Archive archive,
+      StateMachine machine,
+      Consumer<Segment.Part> onBadFile) {
+    this.onBadFile = onBadFile;
     this.machine = machine;
     this.context = context;
     this.archive = archive;
@@ -30,6 +37,7 @@ final class FileServer {
     switch (request) {
       case LogMessage.FetchCheckpoint fetch -> sendCheckpoint(to, fetch.at());
       case LogMessage.FetchChunk fetch -> sendChunk(to, fetch);
+      case LogMessage.BadFile(Segment.Part part) -> onBadFile.accept(part);
       case LogMessage.ListSegments(int from, int end) -> {
         if (end <= archive.durable().nextSegment()) {
           List<Segment> segments = Segment.overlapping(archive.durable().segments(), from, end);

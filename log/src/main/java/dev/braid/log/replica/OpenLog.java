@@ -91,7 +91,7 @@ final class OpenLog implements Raft.Owner {
     this.tail = tail;
     this.archive = new Archive(bulk, tail, checkpoint, machine);
     this.scrubber = new Scrubber(context, archive, machine);
-    this.server = new FileServer(context, archive, machine);
+    this.server = new FileServer(context, archive, machine, scrubber::suspect);
     this.applier = new Applier(tail, archive, machine, this::onChange, this::onUnreadable);
     this.inquiry = inquiry;
     this.machine = machine;

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -212,7 +213,16 @@ final class Refill {
           }
         };
     download =
-        new Download(context, folder.bulk, source, part, part.name() + Recovery.FETCHED, onEnded);
+        new Download(
+            context, folder.bulk, sources(), part, part.name() + Recovery.FETCHED, onEnded);
+  }
+
+  /** Unless they have compacted it otherwise, the other voters have the same file. */
+  private List<ReplicaId> sources() {
+    return Stream.concat(Stream.of(source), checkpoint.members().voters().stream())
+        .filter(it -> !it.equals(context.self()))
+        .distinct()
+        .toList();
   }
 
   /** The peer's state, with this replica's own segments as far as they go. */

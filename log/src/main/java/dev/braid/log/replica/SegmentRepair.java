@@ -113,7 +113,7 @@ final class SegmentRepair {
         new Download(
             context,
             archive.folder(),
-            source,
+            List.of(source),
             part,
             part.name(),
             copied -> {
