@@ -1,6 +1,6 @@
 # throttled-refill
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: round two's [refused work](../refused-work.md), and reproduced here
 
@@ -16,11 +16,11 @@ The refused work met it as seed 70082.
 
 ## Fix
 
-None yet. The refused work lifts the pace while the leader says that it needs this voter. A large copy would still take over 5 s.
+A leader that has waited half a second to commit an entry marks its chunks as urgent, and `Download` then keeps no pace. Writes still wait for as long as the disks and the network take over the copy, which for a large one is over 5 s; that is two faults at once, and beyond promise 5.
 
 ## Cost
 
-None yet.
+Protocol between nodes: `Chunk` has one more field. An unpaced copy may slow the other logs of both nodes.
 
 ## Test
 

@@ -145,6 +145,22 @@ class StoreTest {
     cluster.awaitAgreement();
   }
 
+  /** Each file is less than a chunk. */
+  @Test
+  void aRefillOfSmallFilesKeepsItsPace() {
+    int pace = 10_000;
+    Cluster cluster = new Cluster(new LogSettings(1_000, 64, 500, pace, 1 << 20, false));
+    cluster.write(500);
+    Node wiped = cluster.node(3);
+    wiped.machine.kill();
+    wiped.disk.wipe();
+    wiped.start();
+    cluster.world.runFor(2 * SECOND);
+
+    assertThat(wiped.disk.usedBytes()).isBetween(1L * pace, 3L * pace);
+    cluster.awaitAgreement();
+  }
+
   /** Newer checkpoints replace the one that is being sent. */
   @Test
   void aCheckpointLargerThanAnyFrameRefillsAReplica() {

@@ -116,7 +116,11 @@ public sealed interface LogMessage {
   @Tag(26)
   record BadFile(Segment.Part part) implements Fetch {}
 
-  /** Empty if the sender does not have the file. */
+  /**
+   * Empty if the sender does not have the file.
+   *
+   * @param urgent the sender leads and cannot commit, so there are no writes for a pace to protect
+   */
   @Tag(23)
-  record Chunk(String file, long at, byte[] bytes) implements Fetched {}
+  record Chunk(String file, long at, byte[] bytes, boolean urgent) implements Fetched {}
 }

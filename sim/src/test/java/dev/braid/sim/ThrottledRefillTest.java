@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
@@ -27,7 +26,6 @@ class ThrottledRefillTest {
 
   @ParameterizedTest(name = "the other follower is lost: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "throttled-refill", cases = "true")
   void aWriteWaitsForNoPace(boolean lost) {
     SimCluster cluster = SimCluster.start(3, SLOW_COPIES, Tuning.DEFAULT);
     cluster.admin().createTopic("orders", 1, TopicSettings.DEFAULT.withSplitting(false));

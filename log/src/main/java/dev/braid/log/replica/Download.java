@@ -68,20 +68,25 @@ final class Download {
       return;
     }
     byte[] bytes = chunk.bytes();
-    long nextAt = askedAt + bytes.length * Clock.SECOND / context.settings().copyBytesPerSecond();
+    long paceNanos = bytes.length * Clock.SECOND / context.settings().copyBytesPerSecond();
+    long nextAt = askedAt + (chunk.urgent() ? 0 : paceNanos);
     askedAt = 0;
     folder.write(draft, at, bytes);
     checksum.update(bytes);
     at += bytes.length;
     if (bytes.length > 0 && at < part.bytes()) {
       // A sync for each chunk, so that the log's own syncs never queue behind a large one.
-      folder.sync(() -> context.loop().schedule(Math.max(0, nextAt - context.nanos()), this::ask));
+      onceSynced(nextAt, this::ask);
     } else if (at == part.bytes() && (int) checksum.getValue() == part.checksum()) {
       folder.rename(draft, name);
-      folder.sync(() -> finish(true));
+      onceSynced(nextAt, () -> finish(true)); // The next file keeps the pace too.
     } else {
       onBadCopy();
     }
+  }
+
+  private void onceSynced(long notBefore, Runnable next) {
+    folder.sync(() -> context.loop().schedule(Math.max(0, notBefore - context.nanos()), next));
   }
 
   private void onBadCopy() {

@@ -5,6 +5,7 @@ import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
 import dev.braid.log.store.Archive;
 import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,8 @@ import java.util.function.Consumer;
 
 /** Serves a replica's durable checkpoint and segments to its peers, a chunk at a time. */
 final class FileServer {
+  private static final long URGENT_NANOS = 500 * Clock.MILLISECOND;
+
   /** A checkpoint that a peer is part of the way through. A newer one may have replaced it. */
   private record Transfer(byte[] checkpoint, long askedAt) {}
 
@@ -21,6 +24,8 @@ final class FileServer {
   private final StateMachine machine;
   private final Consumer<Segment.Part> onBadFile;
   private final Map<ReplicaId, Transfer> transfers = new TreeMap<>();
+  private long awaitedIndex;
+  private long awaitedSince;
 
   FileServer(
       ReplicaContext context,
@@ -81,10 +86,19 @@ final class FileServer {
                   ? bytes
                   : new byte[0];
             },
-            bytes -> context.send(to, new LogMessage.Chunk(fetch.file(), fetch.at(), bytes)));
+            bytes ->
+                context.send(
+                    to, new LogMessage.Chunk(fetch.file(), fetch.at(), bytes, isUrgent())));
   }
 
-  void tick() {
+  private boolean isUrgent() {
+    return awaitedIndex > 0 && context.nanos() - awaitedSince > URGENT_NANOS;
+  }
+
+  /** Is told the first entry that this replica, as leader, is waiting to commit; or 0. */
+  void tick(long uncommittedIndex) {
+    awaitedSince = uncommittedIndex == awaitedIndex ? awaitedSince : context.nanos();
+    awaitedIndex = uncommittedIndex;
     transfers.values().removeIf(it -> context.nanos() - it.askedAt > 2 * Download.PATIENCE_NANOS);
   }
 }

@@ -155,7 +155,9 @@ final class OpenLog implements Raft.Owner {
     }
     lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
     scrubber.tick(applier.members().all(), space());
-    server.tick();
+    boolean awaitsCommit =
+        raft != null && raft.isLeader() && raft.commitIndex() < tail.last().index();
+    server.tick(awaitsCommit ? raft.commitIndex() + 1 : 0);
     machine.compact(space());
     if (leader().isPresent() && applier.isDone() && inquiry.isCoveredBy(tail.last())) {
       machine.audit();
