@@ -1,6 +1,6 @@
 # large-segments-on-full-disks
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -16,12 +16,12 @@ Every disk is full, and a topic with three tenths of the bytes is deleted. It sh
 
 ## Fix
 
-None yet.
+A rewrite that is alone on its node may borrow seven eighths of the free space, and is now charged for its index too. The reserve is at least two segments, unless it is given.
 
 ## Cost
 
-None yet.
+Defaults: with `segment-bytes` over 128MiB, `disk-reserve-bytes` is twice that. A reserve that is set to less than a segment may still leave a full disk unable to rewrite one.
 
 ## Test
 
-`LargeSegmentsOnFullDisksTest`.
+`LargeSegmentsOnFullDisksTest`, `ServerSettingsTest.theReserveFollowsLargeSegments`.

@@ -1,6 +1,6 @@
 # repairs-fill-the-disk
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -16,12 +16,12 @@ Segments, the reserve and the pace of copying are an eighth of their defaults. T
 
 ## Fix
 
-None yet.
+A full replica no longer fetches its peers' smaller segments: it compacts its own, by what they retain ([repair-during-merge](repair-during-merge.md)). Repairs of damage borrow from the node's one `RewriteBudget`, as rewrites do, and may not keep any of the reserve.
 
 ## Cost
 
-None yet.
+On a nearly full disk, repairs take turns.
 
 ## Test
 
-`RepairsFillTheDiskIT`.
+`RepairsFillTheDiskIT`, `TightDiskTest.norDoTheyAllRepairAtOnce`.

@@ -23,4 +23,19 @@ public record Tuning(
     long diskReserveBytes) {
   public static final Tuning DEFAULT =
       new Tuning(1, 4_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, 256 << 20);
+
+  /**
+   * With at least the reserve that a full disk needs in order to rewrite a segment of this size.
+   */
+  public Tuning withReserveFor(int segmentBytes) {
+    return new Tuning(
+        logsPerNode,
+        commitPaceNanos,
+        laneMessagesPerSecond,
+        laneBytesPerSecond,
+        mergeQuietMillis,
+        producerWindowMillis,
+        replaceAfterMillis,
+        Math.max(diskReserveBytes, 2L * segmentBytes));
+  }
 }

@@ -56,13 +56,14 @@ public record ServerSettings(
       throw new IllegalArgumentException(
           "a cluster of " + format + " nodes needs " + Math.min(format, 3) + " seeds or more");
     }
+    LogSettings log = given.fill(LogSettings.class, LogSettings.DEFAULT);
     BrokerSettings broker =
         new BrokerSettings(
             self,
             seeds.orElse(List.of(self.address())),
             format,
-            given.fill(LogSettings.class, LogSettings.DEFAULT),
-            given.fill(Tuning.class, Tuning.DEFAULT),
+            log,
+            given.fill(Tuning.class, Tuning.DEFAULT.withReserveFor(log.segmentBytes())),
             new HeapBudget(Runtime.getRuntime().maxMemory()));
     int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2);
     int ioThreads = given.integer("io-threads", 1, MOST_IO_THREADS).orElse(byCores);

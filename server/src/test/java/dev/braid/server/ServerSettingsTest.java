@@ -39,6 +39,12 @@ class ServerSettingsTest {
     assertThat(broker.tuning().logsPerNode()).isEqualTo(Tuning.DEFAULT.logsPerNode());
   }
 
+  @Test
+  void theReserveFollowsLargeSegments() {
+    BrokerSettings broker = ServerSettings.read(List.of("--segment-bytes=1GiB"), Map.of()).broker();
+    assertThat(broker.tuning().diskReserveBytes()).isEqualTo(2L << 30);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

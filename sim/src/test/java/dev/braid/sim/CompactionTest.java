@@ -110,7 +110,7 @@ class CompactionTest {
 
   /** It is too far behind to know of the delete, and has no room to catch up. */
   @Test
-  void aFullFollowerTakesItsPeersCompactedSegments() {
+  void aFullFollowerCompactsByWhatItsPeersRetain() {
     long reserve = Tuning.DEFAULT.diskReserveBytes();
     last.machine().disk().leaveFree(reserve + 6_000 * KIB);
     writeBoth(FIXED);

@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -21,10 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Every disk is full, and a topic with three tenths of the bytes is deleted. It shares its segments
  * with another.
  *
- * <p>{@code RewriteBudget.availableBytes} lends a quarter of the free space, which on a full disk
- * is a quarter of the reserve. {@code Compactor.planRewrite} passes over any segment that retains
- * more. {@code segment-bytes} may be up to 1GiB whatever the reserve is, and from 128MiB on the
- * delete frees nothing. The control has the default ratio, a reserve of four segments.
+ * <p>A rewrite must then borrow from the reserve for all that its segment retains. The control has
+ * the default ratio, a reserve of four segments.
  */
 class LargeSegmentsOnFullDisksTest {
   private static final int SEGMENT = 2 << 20;
@@ -35,9 +32,6 @@ class LargeSegmentsOnFullDisksTest {
 
   @ParameterizedTest(name = "a reserve of {0} segments")
   @ValueSource(ints = {4, 2, 1})
-  @KnownBug(
-      value = "large-segments-on-full-disks",
-      cases = {"2", "1"})
   void deletingATopicMakesRoomOnFullDisks(int reserveSegments) {
     long reserve = (long) reserveSegments * SEGMENT;
     start(reserve);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
+import dev.braid.log.Segment;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -136,6 +137,26 @@ class TightDiskTest {
     world.runFor(20 * SECOND);
 
     assertThat(cluster.nodes()).allMatch(node -> node.machine().disk().usedBytes() < segment);
+  }
+
+  /** Six replicas each need a file of 1 MiB, and the disk has room for three. */
+  @Test
+  void norDoTheyAllRepairAtOnce() {
+    long segment = 1_024 * KIB;
+    start(
+        new LogSettings((int) segment, 32_768, 64 << 10, 4 << 20, 4 << 20, false),
+        new Tuning(2, 4_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, 4 * segment));
+    createTopics("audit", "clicks");
+    write(900, 0, "clicks");
+    last.machine().kill();
+    disk.folders().stream()
+        .filter(it -> it.matches("log-[1-9]-.*"))
+        .forEach(it -> disk.spoil(it, Segment.logFile(1), 0, 4, false));
+    disk.leaveFree(3 * segment + segment / 2);
+    last.start();
+
+    assertThat(world.runUntil(() -> disk.freeBytes() < segment / 4, 30 * SECOND)).isFalse();
+    assertThat(cluster.marks()).containsEntry("log.file_repaired", 6L);
   }
 
   private void start(LogSettings log, Tuning tuning) {

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.Launch;
@@ -28,11 +27,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A node with a full disk is restarted after a topic was deleted and its peers have compacted. Each
- * of its replicas fetches a peer's smaller segment at once, since {@code SegmentRepair.fits} lets
- * each take half of the reserve and charges no budget. Together they take the disk to 0 bytes free.
- * Every queue then waits for room, and the deletes that would make room are behind those writes. So
- * the node stays stuck even after every topic is deleted.
+ * A node with a full disk is restarted after a topic was deleted and its peers have compacted. If
+ * each of its replicas made a copy of a segment at once, they would take the disk to 0 bytes free.
+ * Every queue would then wait for room, with the deletes that would make room behind those writes.
  *
  * <p>Segments, the reserve and the pace of copying are an eighth of their defaults. The control has
  * three replicas on the node. It needs the right to mount a tmpfs.
@@ -48,10 +45,6 @@ class RepairsFillTheDiskIT {
   @ParameterizedTest(name = "logs-per-node {0}")
   @ValueSource(ints = {1, 2, 3})
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
-  @KnownBug(
-      value = "repairs-fill-the-disk",
-      cases = {"2", "3"},
-      sometimes = true)
   void aFullNodeRecoversOnceEveryTopicIsDeleted(int logsPerNode) throws Exception {
     Map<String, String> settings =
         Map.of(

@@ -6,6 +6,7 @@ import dev.braid.log.Marks;
 import dev.braid.log.Segment;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.RewriteBudget;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
 import java.util.ArrayDeque;
@@ -84,6 +85,7 @@ public final class Compactor {
   private boolean examining;
   private boolean deleting;
   private boolean compacting;
+  private RewriteBudget.Loan loan;
   private DiskSpace space;
 
   public Compactor(
@@ -264,9 +266,7 @@ public final class Compactor {
     Optional<Compaction.Plan> plan = planRewrite().or(this::planMerge);
     if (plan.isPresent()) {
       compacting = true;
-      budget.charge(
-          archive,
-          plan.get().sources().stream().mapToLong(it -> usages.get(it).retainedBytes).sum());
+      loan = budget.borrow(archive, plan.get().sources().stream().mapToLong(this::copyBytes).sum());
       // A quarter of a refill's pace, since every replica on the disk may be compacting at once.
       new Compaction(
               replica,
@@ -280,7 +280,7 @@ public final class Compactor {
 
   private void onCompacted(Compaction.Plan plan, boolean replaced) {
     compacting = false;
-    budget.release(archive);
+    loan.repay();
     if (replaced) {
       marks.hit(plan.sources().size() > 1 ? "log.segments_merged" : "log.segment_rewritten");
       if (ofPeer.index() > replica.appliedIndex()) {
@@ -300,12 +300,18 @@ public final class Compactor {
   private Optional<Compaction.Plan> planRewrite() {
     long available = budget.availableBytes(space);
     return usages.entrySet().stream()
-        .filter(it -> isDue(it.getValue()) && it.getValue().retainedBytes <= available)
+        .filter(it -> isDue(it.getValue()) && copyBytes(it.getKey()) <= available)
         .max(
             Comparator.comparingDouble(
                 it -> (double) it.getValue().garbageBytes / it.getValue().retainedBytes))
         .map(Map.Entry::getKey)
         .map(it -> new Compaction.Plan(it.number(), it.span(), List.of(it)));
+  }
+
+  /** About the most that a copy takes: an item of an index is smaller than any record. */
+  private long copyBytes(Segment segment) {
+    long recordBytes = usages.get(segment).retainedBytes;
+    return recordBytes + Math.min(segment.indexBytes(), recordBytes);
   }
 
   private boolean isDue(Usage usage) {

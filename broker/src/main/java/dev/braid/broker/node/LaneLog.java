@@ -9,7 +9,6 @@ import dev.braid.broker.lane.Evictions;
 import dev.braid.broker.lane.Inventory;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lane.RetainedRuns;
-import dev.braid.broker.lane.RewriteBudget;
 import dev.braid.broker.lead.LeaderClock;
 import dev.braid.broker.lead.Proposals;
 import dev.braid.broker.lead.Term;
@@ -21,6 +20,7 @@ import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
+import dev.braid.log.store.RewriteBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -112,6 +112,11 @@ final class LaneLog implements StateMachine {
   @Override
   public void compact(DiskSpace space) {
     compactor().tick(space);
+  }
+
+  @Override
+  public RewriteBudget rewrites() {
+    return rewrites;
   }
 
   @Override

@@ -130,6 +130,7 @@ final class Scrubber {
             source,
             number,
             damaged,
+            machine.rewrites(),
             space,
             ok -> onRepairEnded(segment.filter(_ -> ok && !damaged.isEmpty()), damaged));
   }

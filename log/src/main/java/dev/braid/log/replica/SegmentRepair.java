@@ -5,6 +5,7 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.RewriteBudget;
 import dev.braid.log.store.Swap;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayDeque;
@@ -22,12 +23,14 @@ final class SegmentRepair {
   private final ReplicaId source;
   private final LogMessage.ListSegments question;
   private final Set<Segment.Part> damaged;
+  private final RewriteBudget budget;
   private final DiskSpace space;
   private final Consumer<Boolean> done;
   private final long startedAt;
   private final ArrayDeque<Segment.Part> lacking = new ArrayDeque<>();
 
   private boolean answered;
+  private RewriteBudget.Loan loan;
   private Swap swap;
   private Download download;
 
@@ -37,6 +40,7 @@ final class SegmentRepair {
       ReplicaId source,
       int number,
       Set<Segment.Part> damaged,
+      RewriteBudget budget,
       DiskSpace space,
       Consumer<Boolean> done) {
     this.context = context;
@@ -47,6 +51,7 @@ final class SegmentRepair {
             .map(it -> new LogMessage.ListSegments(it.number(), it.end()))
             .orElse(new LogMessage.ListSegments(number, number + 1));
     this.damaged = Set.copyOf(damaged);
+    this.budget = budget;
     this.space = space;
     this.done = done;
     this.startedAt = context.nanos();
@@ -85,7 +90,9 @@ final class SegmentRepair {
           .filter(part -> damaged.contains(part) || !archive.holds(it))
           .forEach(lacking::add);
     }
-    if (fits(lacking.stream().mapToLong(Segment.Part::bytes).sum())) {
+    long bytes = lacking.stream().mapToLong(Segment.Part::bytes).sum();
+    if (bytes == 0 || bytes <= roomFor(Segment.bytesOf(theirs) - Segment.bytesOf(ours))) {
+      loan = budget.borrow(archive, bytes);
       swap = new Swap(archive, ours, theirs);
       fetchNext();
     } else {
@@ -97,16 +104,20 @@ final class SegmentRepair {
     return segments.stream().allMatch(it -> from <= it.number() && it.end() <= end);
   }
 
-  /** A write to a full disk would block the queue, and with it every delete that could help. */
-  private boolean fits(long bytes) {
-    return bytes
-        <= Math.max(space.availableBytes(), Math.min(space.freeBytes(), space.reserveBytes()) / 2);
+  /** It may borrow from the reserve, and never keep any of it. */
+  private long roomFor(long growthBytes) {
+    return growthBytes > space.availableBytes() ? 0 : budget.availableBytes(space);
+  }
+
+  private void end(boolean replaced) {
+    loan.repay();
+    done.accept(replaced);
   }
 
   private void fetchNext() {
     Segment.Part part = lacking.poll();
     if (part == null) {
-      swap.commit(done);
+      swap.commit(this::end);
       return;
     }
     download =
@@ -121,7 +132,7 @@ final class SegmentRepair {
                 fetchNext();
               } else {
                 swap.abandon();
-                done.accept(false);
+                end(false);
               }
             });
   }

@@ -6,6 +6,7 @@ import dev.braid.log.disk.Files;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
+import dev.braid.log.store.RewriteBudget;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -26,6 +27,11 @@ public interface StateMachine extends Archive.Guard {
 
   /** At each tick: a chance to drop or rewrite the closed segments that it needs less of. */
   default void compact(DiskSpace space) {}
+
+  /** What its compaction borrows space from, and so its replica's repairs must too. */
+  default RewriteBudget rewrites() {
+    return new RewriteBudget();
+  }
 
   /** At each tick while it is up to date: a chance to look for {@linkplain Archive#holes holes}. */
   default void audit() {}
