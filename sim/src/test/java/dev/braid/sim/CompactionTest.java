@@ -44,6 +44,23 @@ class CompactionTest {
     assertThat(checkpointOf(last).segments()).hasSizeLessThan(10);
   }
 
+  /** Idle lanes make each checkpoint far larger than what is left of a segment. */
+  @Test
+  void rewritesShareTheirCheckpoints() {
+    cluster.admin().createTopic("idle", 6_000, FIXED);
+    writeBoth(FIXED);
+    world.runFor(5 * SECOND);
+    int stateBytes = checkpointOf(last).state().length;
+    int[] checkpoints = {0};
+    last.machine().disk().onDurable(bytes -> checkpoints[0] += bytes.length >= stateBytes ? 1 : 0);
+    long before = rewrites();
+    deleteTheFlood();
+    world.runFor(20 * SECOND);
+
+    assertThat(rewrites() - before).as("on three nodes").isGreaterThan(3 * 75);
+    assertThat(checkpoints[0]).as("on one").isLessThan(50);
+  }
+
   @Test
   void aForgottenGroupKeepsOnlyItsOwnTopic() {
     cluster.admin().createTopic("audit", 6, FIXED.withRetention(Duration.ofSeconds(1)));

@@ -41,6 +41,8 @@ public final class Compactor {
 
   private static final long MOST_GRACE_NANOS = 60 * Clock.SECOND;
 
+  private static final long CHECKPOINT_BYTES_PER_SECOND = 1 << 20;
+
   /** Merges take aligned blocks of 4, 16, 64 and more segment numbers. */
   private static final int MERGE_RADIX = 4;
 
@@ -81,6 +83,7 @@ public final class Compactor {
   private RetainedRuns ofPeer = RetainedRuns.UNKNOWN;
   private long reviewAt;
   private long auditAt;
+  private long savedAt;
   private long compactAt;
   private boolean examining;
   private boolean deleting;
@@ -121,6 +124,7 @@ public final class Compactor {
     examineNext();
     deleteEmpty();
     compactNext();
+    saveIfDue();
   }
 
   /** Also drops what a peer's later state has dropped. */
@@ -294,6 +298,19 @@ public final class Compactor {
     }
     refresh();
     compactNext();
+    saveIfDue();
+  }
+
+  /** A checkpoint holds the whole state, which may be far larger than what a rewrite copies. */
+  private void saveIfDue() {
+    if (!compacting || hasPassed(saveNanos(), savedAt)) {
+      savedAt = loop.nanos();
+      archive.flush();
+    }
+  }
+
+  private long saveNanos() {
+    return archive.latest().state().length * Clock.SECOND / CHECKPOINT_BYTES_PER_SECOND;
   }
 
   /** Of the segments that are due, the one that frees most for each byte copied. */

@@ -110,6 +110,7 @@ final class SegmentRepair {
   }
 
   private void end(boolean replaced) {
+    archive.flush();
     loan.repay();
     done.accept(replaced);
   }

@@ -52,8 +52,12 @@ public final class Archive {
   /** Segments whose files someone is writing or means to adopt; each once for every claim. */
   private final List<Segment> claimed = new ArrayList<>();
 
+  /** Those that have been replaced since a checkpoint was last saved, which still names them. */
+  private final List<Segment> replaced = new ArrayList<>();
+
   private final CRC32C openChecksum = new CRC32C();
   private Checkpoint latest;
+  private Checkpoint lastSaved;
   private Checkpoint durable;
   private Set<Integer> holes = Set.of();
   private boolean stopped;
@@ -66,6 +70,7 @@ public final class Archive {
     this.folder = folder;
     this.tail = tail;
     this.latest = checkpoint;
+    this.lastSaved = checkpoint;
     this.durable = checkpoint;
   }
 
@@ -222,10 +227,18 @@ public final class Archive {
         needed -> {
           boolean valid = needed.isEmpty() && fits(old, fresh);
           if (valid) {
-            save(latest.withSegments(after(old, fresh)), old, () -> {});
+            latest = latest.withSegments(after(old, fresh));
+            replaced.addAll(old);
           }
           done.accept(valid);
         });
+  }
+
+  /** Saves the swaps made so far, and then deletes what they replaced. */
+  public void flush() {
+    if (!replaced.isEmpty() && !stopped) {
+      save(latest, List.of(), () -> {});
+    }
   }
 
   private void findStillNeeded(
@@ -274,9 +287,9 @@ public final class Archive {
   /** Ends a claim, and deletes whichever of the files nobody else uses. */
   public void release(List<Segment> segments) {
     segments.forEach(claimed::remove);
-    Checkpoint saved = latest;
+    Checkpoint saved = lastSaved;
     if (!stopped) {
-      // After any checkpoint that is yet to be saved.
+      // After any checkpoint that is on its way to the disk.
       tail.whenDurable(() -> delete(segments, saved));
     }
   }
@@ -297,8 +310,11 @@ public final class Archive {
         .anyMatch(it -> it.name().equals(part.name()));
   }
 
-  private void save(Checkpoint checkpoint, List<Segment> unneeded, Runnable onDurable) {
+  private void save(Checkpoint checkpoint, List<Segment> dropped, Runnable onDurable) {
+    List<Segment> unneeded = Stream.concat(replaced.stream(), dropped.stream()).toList();
+    replaced.clear();
     latest = checkpoint;
+    lastSaved = checkpoint;
     tail.whenDurable(
         () -> {
           SmallFile.replace(folder, Checkpoint.FILE, checkpoint.encode());

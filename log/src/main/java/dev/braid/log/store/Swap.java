@@ -22,8 +22,8 @@ public final class Swap {
 
   /**
    * Call once the new files are durable. It fails, and discards them, if they lack anything that is
-   * retained in the old ones, or if those have changed. It may never call back once the archive has
-   * stopped.
+   * retained in the old ones, or if those have changed. It lasts through a crash, and frees the old
+   * files, only after {@link Archive#flush}. It may never call back once the archive has stopped.
    */
   public void commit(Consumer<Boolean> done) {
     archive.replace(
