@@ -45,13 +45,13 @@ public final class Replica {
   private final StateMachine machine;
   private final Hooks hooks = new Hooks();
   private final DiskTrust trust;
+  private final OwnProgress progress;
   private Inquiry inquiry;
   private Directive directive;
   private Standing standing = Standing.GOOD;
 
   private boolean recovering;
   private boolean closed;
-  private long progressedAt;
 
   /** Null while recovering, and on an empty disk. */
   private OpenLog open;
@@ -66,6 +66,7 @@ public final class Replica {
     this.folder = new ReplicaFolder(disk, folderName);
     this.machine = machine;
     this.trust = new DiskTrust(folder, context.settings().trustDisk());
+    this.progress = new OwnProgress(context);
     this.inquiry = new Inquiry(context, trust);
     this.directive = Directive.none(context.log());
   }
@@ -136,15 +137,12 @@ public final class Replica {
     inquiry.forget(node);
   }
 
-  /** For how long it has neither copied anything, nor followed a leader with room to do so. */
   public long stalledNanos() {
-    return recovering ? 0 : context.nanos() - progressedAt;
+    return recovering ? 0 : progress.stalledNanos();
   }
 
   public void receive(ReplicaId from, LogMessage message) {
-    if (message instanceof LogMessage.Chunk || (open != null && open.canTake(message))) {
-      progressedAt = context.nanos();
-    }
+    progress.onMessage(from, message, open);
     switch (message) {
       case LogMessage.OfRaft raft when open != null -> open.receive(from, raft);
       case LogMessage.Inquire inquire when !recovering -> {
@@ -232,7 +230,7 @@ public final class Replica {
       return;
     }
     recovering = false;
-    progressedAt = context.nanos();
+    progress.onRecovered();
     termWhileEmpty = recovery.term();
     if (recovery.isDamaged()) {
       LOG.warn(
@@ -265,6 +263,7 @@ public final class Replica {
     } else if (open.hasJoined() || (open.applier.isDone() && !awaitsFounders())) {
       if (inquiry.tryToConclude(views(), directive) && !open.hasJoined()) {
         open.join();
+        progress.onJoined(open);
       }
     }
   }
