@@ -39,7 +39,7 @@ now promises a higher incarnation by itself, and the controller commits that pro
 That change made a latent bug likely, and 2 of `TwinsTest`'s 20 seeds had two leaders. A fenced disk began its new inquiry before its new number was saved, so it asked under the old one,
 and counted a witness that had promised it nothing. The inquiry now begins when the number changes.
 
-**Not covered.** A witness that is rolled back forgets a promise that the controller has yet to commit. Two copies of one disk have one incarnation. The copy waits while the original answers at its address, but a partition between them defeats that.
+**Not covered.** A witness that is rolled back forgets a promise that the controller has yet to commit. Two copies of one disk have one incarnation, and are told apart by [their epochs](bugs/cloned-disk.md).
 
 ## Maps
 

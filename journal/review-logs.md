@@ -19,9 +19,9 @@ In both, one disk loses messages that only one other replica has, and that repli
 
 The tests are in `StaleWitnessTest`. Refusing to answer for deleted replicas would bring back the wait for a deleted learner.
 
-**Not fixed.** A fenced disk that *is* admitted again, because its replacement is silent or cut off from the controller, is an old copy that testifies as an intact one. With another disk
+**[Since fixed](bugs/readmitted-disk.md).** A fenced disk that *is* admitted again, because its replacement is silent or cut off from the controller, is an old copy that testifies as an intact one. With another disk
 empty at that moment, messages can be lost. Marking it as damaged would be safe, but a volume that was merely not mounted is fenced in the same way, and two of those would stop their logs for good.
-Nothing records whether the disk in between took part. This was read from the code, and the guarantees now say it.
+Nothing records whether the disk in between took part. This was read from the code.
 
 ## A log or a repair stopped
 

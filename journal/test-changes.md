@@ -404,3 +404,13 @@ Slow tests, which include most reproductions on real processes and `EndlessElect
 | Test | Change | Why |
 | --- | --- | --- |
 | `FalseLagIT` | Its dead-letter topic has an unlimited retention, where it had 24 hours | Any other is [now refused](bugs/short-dead-letter-retention.md). Nothing expired in the test before, and no assertion changed |
+
+## Replicas, in round three
+
+Not yet checked by someone else.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `Cluster` and `Node` in `log-tests`; `LogNode` | They carry each message's epoch | The transport's signature changed |
+| `PastBug.REUSED_ID` | Its mutant also switches epochs off | They now stop the same bug by themselves |
+| `Fault` | Two more kinds, so every seed draws another plan | `CLONED_DISK` and `READMITTED_DISK` |

@@ -33,7 +33,11 @@ final class Cluster {
 
   private static final Codec<LogMessage> CODEC = Codec.of(LogMessage.class);
 
-  record Letter(Node from, Node to, LogMessage message) {}
+  record Letter(Node from, Node to, long epoch, LogMessage message) {
+    Letter(Node from, Node to, LogMessage message) {
+      this(from, to, from.epoch(), message);
+    }
+  }
 
   final World world;
   final LogSettings settings;
@@ -144,8 +148,8 @@ final class Cluster {
     lose = letter -> false;
   }
 
-  void send(Node from, ReplicaId to, LogMessage message) {
-    Letter letter = new Letter(from, node(to.node()), CODEC.decode(CODEC.encode(message)));
+  void send(Node from, ReplicaId to, long epoch, LogMessage message) {
+    Letter letter = new Letter(from, node(to.node()), epoch, CODEC.decode(CODEC.encode(message)));
     if (!lose.test(letter)) {
       world.after(ONE_WAY_NANOS, () -> deliver(letter));
     }
@@ -153,7 +157,7 @@ final class Cluster {
 
   void deliver(Letter letter) {
     if (letter.to.isUp()) {
-      letter.to.run(() -> letter.to.replica.receive(letter.from.id, letter.message));
+      letter.to.run(() -> letter.to.replica.receive(letter.from.id, letter.epoch, letter.message));
     }
   }
 

@@ -43,6 +43,7 @@ final class Node implements StateMachine {
 
   private final Cluster cluster;
   private final Marks marks = new Marks();
+  private ReplicaContext context;
   private Host host;
   private long proposed;
 
@@ -58,14 +59,14 @@ final class Node implements StateMachine {
     applied.clear();
     replayed = 0;
     proposed = 0;
-    ReplicaContext context =
+    context =
         new ReplicaContext(
             Cluster.LOG,
             id,
             host,
             cluster.settings,
             marks,
-            (to, message) -> cluster.send(this, to, message));
+            (to, epoch, message) -> cluster.send(this, to, epoch, message));
     replica = new Replica(context, disk, FOLDER, this);
     cluster.direct(this);
     run(replica::start);
@@ -73,6 +74,10 @@ final class Node implements StateMachine {
 
   void run(Runnable task) {
     host.loop().execute(task);
+  }
+
+  long epoch() {
+    return context.epochs().of(id);
   }
 
   boolean isUp() {

@@ -1,6 +1,7 @@
 package dev.braid.log;
 
 import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
 
 /** What the replicas of one log say to each other. Any of them may be lost. */
@@ -71,20 +72,39 @@ public sealed interface LogMessage {
    *
    * @param members those known to be committed, then any that follow in its log; none if it is
    *     empty
-   * @param lost its disk was found empty or damaged, and has not caught up
+   * @param lost its disk was found empty, damaged or superseded, and has not caught up
+   * @param epochs its own, and its record of the others'
    */
   @Tag(11)
-  record Testimony(long nonce, int term, Point last, List<Members> members, boolean lost)
+  record Testimony(
+      long nonce,
+      int term,
+      Point last,
+      List<Members> members,
+      boolean lost,
+      List<Epochs.Latest> epochs)
       implements LogMessage {
-    public static Testimony ofEmpty(long nonce, int term) {
-      return new Testimony(nonce, term, Point.START, List.of(), true);
+    public static Testimony ofEmpty(long nonce, int term, List<Epochs.Latest> epochs) {
+      return new Testimony(nonce, term, Point.START, List.of(), true, epochs);
     }
 
     /** It names the voters that remain, of whom an asker with an old disk may know nothing. */
     public static Testimony ofDeleted(long nonce, Members reported) {
-      return new Testimony(nonce, 0, Point.START, List.of(reported), true);
+      return new Testimony(nonce, 0, Point.START, List.of(reported), true, List.of());
+    }
+
+    public long epochOf(ReplicaId replica) {
+      return epochs.stream()
+          .filter(it -> it.replica().equals(replica))
+          .mapToLong(Epochs.Latest::epoch)
+          .max()
+          .orElse(0);
     }
   }
+
+  /** The sender has recorded this epoch for the receiver, and ignores its earlier ones. */
+  @Tag(12)
+  record Superseded(long epoch) implements LogMessage {}
 
   /**
    * Asks for a part of the checkpoint. The part at 0 is of the latest, and the rest of the same.

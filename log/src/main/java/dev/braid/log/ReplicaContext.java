@@ -3,7 +3,6 @@ package dev.braid.log;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
-import java.util.function.BiConsumer;
 
 /** Who a replica is, and what it may use. */
 public record ReplicaContext(
@@ -12,7 +11,18 @@ public record ReplicaContext(
     Host host,
     LogSettings settings,
     Marks marks,
-    BiConsumer<ReplicaId, LogMessage> transport) {
+    Transport transport,
+    Epochs epochs) {
+  /** Carries a message to another replica, with the sender's {@linkplain Epochs epoch}. */
+  public interface Transport {
+    void send(ReplicaId to, long epoch, LogMessage message);
+  }
+
+  public ReplicaContext(
+      int log, ReplicaId self, Host host, LogSettings settings, Marks marks, Transport transport) {
+    this(log, self, host, settings, marks, transport, new Epochs());
+  }
+
   public Loop loop() {
     return host.loop();
   }
@@ -22,6 +32,6 @@ public record ReplicaContext(
   }
 
   public void send(ReplicaId to, LogMessage message) {
-    transport.accept(to, message);
+    transport.send(to, epochs.of(self), message);
   }
 }

@@ -47,7 +47,16 @@ enum PastBug {
       it ->
           it.replace("broker.cluster.Fence", "accepts", YES)
               .replace("broker.node.DirectoryCopy", "onReplacedBy", CodeBuilder::return_)
-              .replace("broker.cluster.Peers", "followDirectory", CodeBuilder::return_)),
+              .replace("broker.cluster.Peers", "followDirectory", CodeBuilder::return_)
+              .replace("log.Epochs", "supersedes", NO)),
+  READMITTED_DISK(
+      "NOTHING_LOST|AGREEMENT|OWNED|SAVED|RETAINED|ONCE",
+      with(Fault.READMITTED_DISK),
+      it -> it.replace("log.Epochs", "supersedes", NO)),
+  CLONED_DISK(
+      "OWNED|SAVED|RETAINED|ONCE|SYNCED|n\\d'* stopped",
+      with(Fault.CLONED_DISK),
+      it -> it.replace("log.Epochs", "supersedes", NO)),
   REUSED_ADDRESS(
       "FENCED",
       with(Fault.REUSED_ADDRESS),
@@ -126,6 +135,7 @@ enum PastBug {
   boolean isOfTheLog() {
     return switch (this) {
       case REOPENED_FROM_ONE_COPY, READ_ERROR_TAKEN_FOR_A_POWER_CUT, ENDLESS_ELECTIONS -> true;
+      case READMITTED_DISK -> true;
       default -> false;
     };
   }

@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
@@ -20,9 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A replaced node is left running. Later one disk is wiped while the replacement is cut off, though
- * intact. The controller admits the old disk again after 2 s of silence, and it testifies as an
- * intact one, so the log reopens without what only the wiped disk and the replacement held. Two of
- * the three replicas that acknowledged have survived. See review-logs.md, "Not fixed".
+ * intact. The controller admits the old disk again after 2 s of silence. If that testified as an
+ * intact one, the log would reopen without what only the wiped disk and the replacement held.
  */
 class ReadmittedDiskTest {
   private static final String TOPIC = "orders";
@@ -37,7 +35,6 @@ class ReadmittedDiskTest {
   /** With the old disk stopped, it is the control. */
   @ParameterizedTest(name = "the replaced node runs on: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "readmitted-disk", cases = "true")
   void oneWipeAndOneCutLoseNothing(boolean runsOn) {
     cluster.awaitWhole();
     int log =

@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
@@ -15,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadmittedDiskIT {
   @ParameterizedTest
   @ValueSource(strings = {"control", "trigger"})
-  @KnownBug(value = "readmitted-disk", cases = "trigger")
   void nothingIsLost(String which, @TempDir Path folder) throws Exception {
     Script.passes("readmitted-disk", which, folder);
   }

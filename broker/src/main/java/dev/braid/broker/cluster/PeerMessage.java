@@ -51,9 +51,9 @@ public sealed interface PeerMessage {
   record Introduce(NodeInfo node, long clusterId, long incarnation, long fenceVersion)
       implements PeerMessage {}
 
-  /** From one replica of a log to another. */
+  /** From one replica of a log, in that epoch of its own, to another. */
   @Tag(2)
-  record OfLog(int log, long fromGeneration, long toGeneration, LogMessage message)
+  record OfLog(int log, long fromGeneration, long toGeneration, long epoch, LogMessage message)
       implements PeerMessage {}
 
   /** Asks for an echo, on the same connection. */

@@ -125,11 +125,11 @@ public final class Replicas {
             node.host(),
             node.settings().log(),
             node.marks(),
-            (to, message) ->
+            (to, epoch, message) ->
                 node.peers()
                     .send(
                         to.node(),
-                        new PeerMessage.OfLog(log, generation, to.generation(), message)));
+                        new PeerMessage.OfLog(log, generation, to.generation(), epoch, message)));
     Function<StateMachine, Replica> replicas =
         machine -> new Replica(context, node.disk(), "log-" + log + "-" + generation, machine);
     Replica replica;
@@ -162,7 +162,8 @@ public final class Replicas {
     }
     Hosted here = hosted.get(message.log());
     if (here != null && here.id.generation() == message.toGeneration()) {
-      here.replica.receive(new ReplicaId(from, message.fromGeneration()), message.message());
+      here.replica.receive(
+          new ReplicaId(from, message.fromGeneration()), message.epoch(), message.message());
     } else if (message.message() instanceof LogMessage.Inquire inquire && wasDeleted(message)) {
       // A learner may be deleted while it is still a member, and so a witness.
       LogInfo log = node.directory().log(message.log()).orElseThrow();
@@ -173,7 +174,7 @@ public final class Replicas {
           .send(
               from,
               new PeerMessage.OfLog(
-                  message.log(), message.toGeneration(), message.fromGeneration(), gone));
+                  message.log(), message.toGeneration(), message.fromGeneration(), 0, gone));
     }
   }
 

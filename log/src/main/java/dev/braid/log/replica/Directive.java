@@ -21,7 +21,7 @@ record Directive(LogInfo info, long version) {
   }
 
   /** Whether the directory has known of the replica, and no longer lists it. */
-  boolean hasDropped(ReplicaId replica) {
+  private boolean hasDropped(ReplicaId replica) {
     return replica.generation() <= version && !info.replicas().contains(replica);
   }
 
@@ -37,13 +37,26 @@ record Directive(LogInfo info, long version) {
   }
 
   /**
+   * Whether the directory has dropped a replica, and it is no member: either its own log has no
+   * entry that makes it one and may commit, or its removal is committed. A learner may be a voter
+   * in a leader's log. A founder is dropped only once it has been removed, or its log founded
+   * afresh.
+   */
+  boolean allowsDeleting(ReplicaId replica, List<Members> views, int lastTerm) {
+    return hasDropped(replica)
+        && (views.stream().noneMatch(it -> it.index() > 0 && it.all().contains(replica))
+            || provesRemoved(replica, views)
+            || provesNeverAdded(replica, views, lastTerm));
+  }
+
+  /**
    * Whether the entry that adds a replica can never commit. A leader reports its members only once
    * it has committed an entry of its own term, so an entry of an earlier term that it had not
    * applied by then has been truncated.
    *
    * @param lastTerm the term of the last entry in the log that has these views
    */
-  boolean provesNeverAdded(ReplicaId replica, List<Members> views, int lastTerm) {
+  private boolean provesNeverAdded(ReplicaId replica, List<Members> views, int lastTerm) {
     return lastTerm < info.term()
         && views.stream()
             .noneMatch(it -> it.all().contains(replica) && it.index() <= info.membersIndex());

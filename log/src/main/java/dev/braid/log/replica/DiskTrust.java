@@ -17,7 +17,7 @@ final class DiskTrust {
     UNVERIFIED,
     /** An operator or a setting says that it is not an old copy. */
     VOUCHED,
-    /** It was found empty or damaged, and has not caught up. Nobody may vouch for it. */
+    /** It was found empty, damaged or superseded, and has not caught up. No vouch counts. */
     LOST,
     /** It has caught up, and the marker is being deleted. */
     RESTORED

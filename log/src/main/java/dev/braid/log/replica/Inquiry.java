@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.log.Point;
@@ -10,6 +11,7 @@ import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,23 +30,39 @@ import org.slf4j.LoggerFactory;
  * alone. So a replica that knows it has lost data does not count the testimony of another such
  * replica, and the log waits rather than reopen from one copy. An intact replica counts every
  * testimony, so one empty replica never blocks two intact ones.
+ *
+ * <p>It asks twice. The first round shows whether its disk has been superseded. It then takes a new
+ * {@linkplain Epochs epoch}, which each witness records before it testifies again, and so fences
+ * every other disk or copy that has acted as this replica.
  */
 final class Inquiry {
   private static final Logger LOG = LoggerFactory.getLogger(Inquiry.class);
   private static final long RETRY_NANOS = 100 * Clock.MILLISECOND;
 
+  private enum Round {
+    FIRST,
+    SAVING_EPOCH,
+    SECOND
+  }
+
   private final ReplicaContext context;
   private final DiskTrust trust;
-  private final long nonce;
+  private final EpochFile epochs;
   private final Map<ReplicaId, LogMessage.Testimony> testimonies = new TreeMap<>();
-  private final Set<ReplicaId> askedBack = new TreeSet<>();
+
+  /** By peer, the nonce of its inquiry that was last answered with this one. */
+  private final Map<ReplicaId, Long> askedBack = new TreeMap<>();
+
+  private Round round = Round.FIRST;
+  private long nonce;
   private long askAt;
   private boolean warned;
 
   /** Null until the inquiry is over. */
   private Point floor;
 
-  Inquiry(ReplicaContext context, DiskTrust trust) {
+  Inquiry(ReplicaContext context, DiskTrust trust, EpochFile epochs) {
+    this.epochs = epochs;
     this.trust = trust;
     this.context = context;
     this.nonce = context.host().random().nextLong();
@@ -75,20 +93,28 @@ final class Inquiry {
   }
 
   /**
-   * A peer that inquires has only just begun to listen, and so missed the question. One that the
-   * directory does not name was never asked, and may be left from an earlier founding.
+   * A peer that inquires has only just begun to listen, or has a new epoch. One that the directory
+   * does not name was never asked, and may be left from an earlier founding.
    */
-  void askBack(ReplicaId peer, List<ReplicaId> hints) {
+  void askBack(ReplicaId peer, long itsNonce, List<ReplicaId> hints) {
+    forgetSuperseded();
     if (!isOver()
         && hints.contains(peer)
         && !testimonies.containsKey(peer)
-        && askedBack.add(peer)) {
+        && !Objects.equals(askedBack.put(peer, itsNonce), itsNonce)) {
       context.send(peer, new LogMessage.Inquire(nonce));
     }
   }
 
   void hear(ReplicaId from, LogMessage.Testimony testimony) {
-    if (testimony.nonce() != nonce || (!counts(testimony) && hasTestified(from))) {
+    if (testimony.nonce() != nonce) {
+      return;
+    }
+    epochs.learn(from, testimony);
+    if (!isOver() && isSupersededBy(testimony.epochOf(context.self()))) {
+      onSuperseded();
+    }
+    if (!counts(testimony) && hasTestified(from)) {
       return;
     }
     testimonies.put(from, testimony);
@@ -105,6 +131,33 @@ final class Inquiry {
     // Any set of testimonies given since the restart will do, so keep the easiest to reach.
     if (floor != null && highest().isBehind(floor)) {
       floor = highest();
+    }
+  }
+
+  boolean isSupersededBy(long recorded) {
+    return Epochs.supersedes(recorded, context.epochs().of(context.self()));
+  }
+
+  void onSuperseded() {
+    if (!trust.isLost() && context.epochs().of(context.self()) != 0) {
+      context.marks().hit("log.superseded");
+      LOG.warn("log {}: another disk has acted as this replica since this one did", context.log());
+    }
+    trust.onLoss();
+    round = round == Round.SECOND ? Round.FIRST : round;
+  }
+
+  /** What a superseded disk says as an intact one counts for nothing. */
+  private void forgetSuperseded() {
+    if (!isOver()) {
+      testimonies
+          .entrySet()
+          .removeIf(
+              it ->
+                  !it.getValue().lost()
+                      && context
+                          .epochs()
+                          .isSuperseded(it.getKey(), it.getValue().epochOf(it.getKey())));
     }
   }
 
@@ -213,12 +266,33 @@ final class Inquiry {
 
   /** Says whether the inquiry is over. A vouch ends it, or lifts the floor if it has ended. */
   boolean tryToConclude(List<Members> own, Directive directive) {
+    forgetSuperseded();
     if (trust.takeVouch()) {
       floor = Point.START;
-    } else if (!isOver() && missing(own, directive).isEmpty()) {
-      floor = highest();
+    } else if (!isOver() && round != Round.SAVING_EPOCH && missing(own, directive).isEmpty()) {
+      if (round == Round.SECOND || testimonies.isEmpty()) {
+        floor = highest();
+      } else {
+        claimEpoch(own, directive);
+      }
     }
     return isOver();
+  }
+
+  private void claimEpoch(List<Members> own, Directive directive) {
+    round = Round.SAVING_EPOCH;
+    trust.persist();
+    epochs.claimAbove(
+        testimonies.values().stream().mapToLong(it -> it.epochOf(context.self())).max().orElse(0),
+        () -> {
+          if (!isOver()) {
+            round = Round.SECOND;
+            nonce = context.host().random().nextLong();
+            testimonies.clear();
+            askAt = 0;
+            ask(own, directive.info().replicas());
+          }
+        });
   }
 
   int term() {

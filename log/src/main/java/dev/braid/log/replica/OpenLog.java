@@ -135,6 +135,14 @@ final class OpenLog implements Raft.Owner {
     }
   }
 
+  /** Once synced, or a power cut could leave the asker waiting for an entry that nobody has. */
+  void testify(ReplicaId to, long nonce, boolean lost, EpochFile epochs) {
+    var testimony =
+        new LogMessage.Testimony(
+            nonce, tail.term(), tail.last(), applier.views(), lost, context.epochs().all());
+    epochs.whenSaved(() -> tail.whenDurable(() -> context.send(to, testimony)));
+  }
+
   /** Whether it is an append that follows on from this log, and the disk has room for entries. */
   boolean canTake(LogMessage message) {
     return message instanceof LogMessage.Append append

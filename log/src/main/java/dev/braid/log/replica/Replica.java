@@ -45,6 +45,7 @@ public final class Replica {
   private final StateMachine machine;
   private final Hooks hooks = new Hooks();
   private final DiskTrust trust;
+  private final EpochFile epochs;
   private final OwnProgress progress;
   private Inquiry inquiry;
   private Directive directive;
@@ -66,8 +67,9 @@ public final class Replica {
     this.folder = new ReplicaFolder(disk, folderName);
     this.machine = machine;
     this.trust = new DiskTrust(folder, context.settings().trustDisk());
+    this.epochs = new EpochFile(context, folder, this::views);
     this.progress = new OwnProgress(context);
-    this.inquiry = new Inquiry(context, trust);
+    this.inquiry = new Inquiry(context, trust, epochs);
     this.directive = Directive.none(context.log());
   }
 
@@ -87,20 +89,9 @@ public final class Replica {
     directive = new Directive(info, version);
   }
 
-  /**
-   * Whether the directory has dropped it, and it is no member: either its own log has no entry that
-   * makes it one and may commit, or its removal is committed. A learner may be a voter in a
-   * leader's log. A founder is dropped only once it has been removed, or its log founded afresh.
-   */
   public boolean mayBeDeleted() {
-    ReplicaId self = context.self();
-    if (recovering || !directive.hasDropped(self)) {
-      return false;
-    }
-    List<Members> views = views();
-    return views.stream().noneMatch(it -> it.index() > 0 && it.all().contains(self))
-        || directive.provesRemoved(self, views)
-        || directive.provesNeverAdded(self, views, open.tail.last().term());
+    int lastTerm = open == null ? 0 : open.tail.last().term();
+    return !recovering && directive.allowsDeleting(context.self(), views(), lastTerm);
   }
 
   /** Passes on what the node knows of itself. */
@@ -126,7 +117,7 @@ public final class Replica {
    */
   public void distrust() {
     var _ = trust.takeVouch();
-    inquiry = new Inquiry(context, trust);
+    inquiry = new Inquiry(context, trust, epochs);
     if (!recovering) {
       shut(this::recover);
     }
@@ -141,13 +132,23 @@ public final class Replica {
     return recovering ? 0 : progress.stalledNanos();
   }
 
-  public void receive(ReplicaId from, LogMessage message) {
+  /** Takes a message that was sent in that epoch of its sender's. */
+  public void receive(ReplicaId from, long epoch, LogMessage message) {
+    if (!epochs.admits(from, epoch, message)) {
+      return;
+    }
     progress.onMessage(from, message, open);
     switch (message) {
       case LogMessage.OfRaft raft when open != null -> open.receive(from, raft);
       case LogMessage.Inquire inquire when !recovering -> {
         testify(from, inquire.nonce());
-        inquiry.askBack(from, directive.info().replicas());
+        inquiry.askBack(from, inquire.nonce(), directive.info().replicas());
+      }
+      case LogMessage.Superseded(long later) when !recovering && inquiry.isSupersededBy(later) -> {
+        inquiry.onSuperseded();
+        if (inquiry.isOver()) {
+          distrust();
+        }
       }
       case LogMessage.Testimony testimony -> {
         inquiry.hear(from, testimony);
@@ -175,13 +176,10 @@ public final class Replica {
 
   private void testify(ReplicaId to, long nonce) {
     if (open == null) {
-      context.send(to, LogMessage.Testimony.ofEmpty(nonce, termWhileEmpty));
+      // It need not wait for its disk, since it will itself hear every epoch before it joins.
+      context.send(to, LogMessage.Testimony.ofEmpty(nonce, termWhileEmpty, context.epochs().all()));
     } else {
-      // Once synced, or a power cut could leave the asker waiting for an entry that nobody has.
-      var testimony =
-          new LogMessage.Testimony(
-              nonce, open.tail.term(), open.tail.last(), views(), trust.isLost());
-      open.tail.whenDurable(() -> context.send(to, testimony));
+      open.testify(to, nonce, trust.isLost(), epochs);
     }
   }
 
@@ -197,6 +195,7 @@ public final class Replica {
       refill.tick();
     }
     if (open != null) {
+      epochs.save();
       open.tick();
     }
     context.loop().schedule(Ticks.untilNext(context.loop(), isIdle()), this::tick);
@@ -212,6 +211,7 @@ public final class Replica {
     if (closed) {
       return;
     }
+    epochs.load(recovery);
     if (recovery.isDamaged() || recovery.remembersLoss()) {
       trust.onLoss();
     }
@@ -237,7 +237,7 @@ public final class Replica {
           "log {}: the disk is damaged; what it lost will come from the other replicas",
           context.log());
       context.marks().hit("log.damage_at_recovery");
-      inquiry = new Inquiry(context, trust);
+      inquiry = new Inquiry(context, trust, epochs);
     } else if (recovery.isTorn()) {
       context.marks().hit("log.torn_tail");
     }
@@ -345,7 +345,7 @@ public final class Replica {
     LOG.warn("log {}: segment {} is damaged; reading the log again", context.log(), segment);
     context.marks().hit("log.damage_in_tail");
     trust.onLoss();
-    inquiry = new Inquiry(context, trust);
+    inquiry = new Inquiry(context, trust, epochs);
     shut(this::recover);
   }
 

@@ -1,11 +1,13 @@
 package dev.braid.log.replica;
 
 import dev.braid.log.DiskSpace;
+import dev.braid.log.Epochs;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Recovery;
+import dev.braid.log.store.Recovery.SavedEpochs;
 import dev.braid.log.store.SmallFile;
 import java.util.List;
 
@@ -31,6 +33,13 @@ final class ReplicaFolder {
 
   void forgetLoss(Runnable done) {
     bulk.delete(Recovery.LOSS_FILE);
+    bulk.sync(done);
+  }
+
+  /** On the queue of {@link #noteLoss}, so that a new epoch never hides a loss. */
+  void saveEpochs(List<Epochs.Latest> epochs, Runnable done) {
+    SmallFile.replace(
+        bulk, SavedEpochs.FILE, SmallFile.encode(SavedEpochs.CODEC, new SavedEpochs(epochs)));
     bulk.sync(done);
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.log.store;
 
+import dev.braid.log.Epochs;
 import dev.braid.log.Point;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
@@ -34,6 +35,12 @@ public final class Recovery {
   static final String TERM_FILE = "term";
   static final Codec<Integer> TERM = Codec.of(Integer.class);
 
+  /** What a replica has recorded of {@link Epochs}. */
+  public record SavedEpochs(List<Epochs.Latest> all) {
+    public static final String FILE = "epochs";
+    public static final Codec<SavedEpochs> CODEC = Codec.of(SavedEpochs.class);
+  }
+
   /** How much of a damaged segment is searched at a time. */
   private static final int SEARCH_BYTES = 256 << 10;
 
@@ -43,6 +50,7 @@ public final class Recovery {
   private final Optional<Checkpoint> checkpoint;
   private final List<Entry> entries = new ArrayList<>();
   private final List<Segment.Part> broken = new ArrayList<>();
+  private final Optional<SavedEpochs> epochs;
   private int term;
   private int segment;
   private int at;
@@ -57,6 +65,7 @@ public final class Recovery {
     this.names = files.list();
     this.checkpoint = readSmall(files, Checkpoint.FILE, Checkpoint::decode);
     this.term = readSmall(files, TERM_FILE, bytes -> SmallFile.decode(TERM, bytes)).orElse(0);
+    this.epochs = readSmall(files, SavedEpochs.FILE, it -> SmallFile.decode(SavedEpochs.CODEC, it));
     if (checkpoint.isEmpty()) {
       damaged |= names.stream().anyMatch(name -> name.endsWith(".log"));
       return;
@@ -199,7 +208,8 @@ public final class Recovery {
 
   /** Queues the changes that make the folder hold just what was recovered. */
   public void tidy(Folder folder) {
-    Set<String> kept = new HashSet<>(List.of(Checkpoint.FILE, TERM_FILE, LOSS_FILE));
+    Set<String> kept =
+        new HashSet<>(List.of(Checkpoint.FILE, TERM_FILE, LOSS_FILE, SavedEpochs.FILE));
     Set<String> listed = new HashSet<>();
     checkpoint.ifPresent(it -> it.parts().forEach(part -> listed.add(part.name())));
     checkpoint.ifPresent(
@@ -233,6 +243,10 @@ public final class Recovery {
 
   public int term() {
     return term;
+  }
+
+  public List<Epochs.Latest> epochs() {
+    return epochs.map(SavedEpochs::all).orElse(List.of());
   }
 
   public boolean isTorn() {

@@ -27,6 +27,9 @@ final class DiskLosses {
   private final ProcessFaults processes;
   private final Map<Machine, SimDisk.Backup> backups = new LinkedHashMap<>();
 
+  /** The disks that were taken out. Once none is lost, their successors have taken part. */
+  private final Map<Machine, SimDisk.Backup> replaced = new LinkedHashMap<>();
+
   /** The node whose disk has not survived, or null. */
   private Machine lost;
 
@@ -38,6 +41,9 @@ final class DiskLosses {
 
   /** Whether the lost node has a second disk that may yet take the place of the one in use. */
   private boolean twoDisks;
+
+  /** Whether a second node has lost its disk, so that neither may lose another. */
+  private boolean twoNodes;
 
   private long sparedUntil;
   private long brokenAt;
@@ -59,7 +65,7 @@ final class DiskLosses {
   /** Strikes the disk that is already lost, if there is one. */
   void lose(Fault fault, Machine wanted) {
     Machine node = lost == null ? wanted : lost;
-    if (twoDisks || world.now() < sparedUntil || !target.mayLose(node)) {
+    if (twoDisks || twoNodes || world.now() < sparedUntil || !target.mayLose(node)) {
       return;
     }
     boolean first = lost == null;
@@ -72,7 +78,9 @@ final class DiskLosses {
       case ROLLBACK -> rollBack(node);
       case UNMOUNT -> unmount(node, first);
       case DESTROY -> destroy(node);
-      case REUSED_ID -> reuseId(node);
+      case REUSED_ID -> reuseId(node, false);
+      case CLONED_DISK -> reuseId(node, true);
+      case READMITTED_DISK -> readmit(node, first);
       case REUSED_ADDRESS -> reuseAddress(node);
       default -> wipe(node);
     }
@@ -160,6 +168,53 @@ final class DiskLosses {
     }
   }
 
+  /**
+   * The first time, a node's disk is replaced. The next, the node returns to the old disk just as
+   * another is wiped, while the third lacks what those two have saved. The disk in between and the
+   * third survive, so nothing may be lost. That needs every log to be on all three.
+   */
+  private void readmit(Machine wanted, boolean noneLost) {
+    List<Machine> nodes = new ArrayList<>(target.nodes());
+    Machine node = nodes.stream().filter(replaced::containsKey).findFirst().orElse(null);
+    if (node == null || !noneLost || nodes.size() != 3) {
+      processes.crash(wanted);
+      replaced.put(wanted, wanted.disk().unmount());
+      return;
+    }
+    nodes.remove(node);
+    Collections.shuffle(nodes, dice);
+    Machine behind = nodes.getLast();
+    lost = node;
+    twoDisks = true;
+    twoNodes = true;
+    stale = true;
+    Runnable unblock =
+        world
+            .network()
+            .block("to and from " + behind, (from, to) -> from == behind || to == behind);
+    long lag = dice.scale(10 * Clock.MILLISECOND, 2 * Clock.SECOND);
+    SimDisk.Backup[] successor = {null};
+    Runnable swap =
+        () -> {
+          unblock.run();
+          for (Machine machine : List.of(node, nodes.getFirst())) {
+            machine.losePower();
+            processes.restartSoon(machine);
+          }
+          nodes.getFirst().disk().wipe();
+          successor[0] = node.disk().unmount();
+          node.disk().restore(replaced.remove(node));
+        };
+    active.healAfter(lag, swap);
+    active.healAfter(
+        lag + active.duration(),
+        () -> {
+          node.kill();
+          node.disk().restore(successor[0]);
+          twoDisks = false;
+        });
+  }
+
   private boolean destroy(Machine node) {
     wipe(node);
     return target.destroy(node);
@@ -169,10 +224,14 @@ final class DiskLosses {
    * A node is replaced under its own ID while its old process lives on: cut off at first, or not,
    * and then across a partition from its replacement.
    */
-  private void reuseId(Machine old) {
+  private void reuseId(Machine old, boolean cloned) {
     Machine twin = target.replace(old).orElse(null);
     if (twin == null) {
       return;
+    } else if (cloned) {
+      twin.kill();
+      twin.disk().restore(old.disk().backUp());
+      processes.restartSoon(twin);
     }
     lost = twin;
     twoDisks = true;
@@ -216,6 +275,7 @@ final class DiskLosses {
       world.say("the loss of " + lost + "'s disk is repaired");
       lost = null;
       stale = false;
+      twoNodes = false;
     }
   }
 

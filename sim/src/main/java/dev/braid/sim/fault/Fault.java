@@ -45,6 +45,10 @@ public enum Fault {
   DESTROY,
   /** A second machine is given a node's ID, while the first may still be running. */
   REUSED_ID,
+  /** The same, and the second machine starts on a copy of the first one's disk. */
+  CLONED_DISK,
+  /** A node returns for a while to a disk that was replaced, as another node's disk is wiped. */
+  READMITTED_DISK,
   /** A destroyed node's address goes to a node of a new cluster. */
   REUSED_ADDRESS,
   /** A client is cut off, paused or reset. */
@@ -55,6 +59,7 @@ public enum Fault {
     return switch (this) {
       case BLACKOUT, OUTAGE, PARTITION, SLOW_NETWORK, UNMOUNT, REUSED_ID, CLIENT -> false;
       case LATE_REPAIR -> false; // It holds up all that follows an answer on its connection.
+      case CLONED_DISK, READMITTED_DISK -> false;
       default -> true;
     };
   }

@@ -202,6 +202,7 @@ public final class Nemesis {
         losses.lose(fault, node);
         links.delayListsOfSegments();
       }
+      case CLONED_DISK, READMITTED_DISK -> losses.lose(fault, node);
       case CLIENT -> harassClient(node);
     }
     onStrike.run();

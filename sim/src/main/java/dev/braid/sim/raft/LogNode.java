@@ -25,7 +25,7 @@ final class LogNode implements Connection.Listener {
   /** Connections are simply replaced this often, in case one has died unnoticed. */
   private static final long REDIAL_NANOS = 2 * Clock.SECOND;
 
-  private record Envelope(ReplicaId from, ReplicaId to, LogMessage message) {}
+  private record Envelope(ReplicaId from, ReplicaId to, long epoch, LogMessage message) {}
 
   private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
 
@@ -98,7 +98,7 @@ final class LogNode implements Connection.Listener {
             host,
             setting.log,
             setting.marks,
-            (to, message) -> send(new Envelope(replicaId, to, message)));
+            (to, epoch, message) -> send(new Envelope(replicaId, to, epoch, message)));
     Replica replica = new Replica(context, machine.disk(), "log-" + self.generation(), tally);
     tally.attach(replica);
     replica.direct(info, version);
@@ -124,7 +124,7 @@ final class LogNode implements Connection.Listener {
     Envelope envelope = CODEC.decode(frame);
 
     if (tally != null && envelope.to.equals(self)) {
-      tally.replica().receive(envelope.from, envelope.message);
+      tally.replica().receive(envelope.from, envelope.epoch, envelope.message);
     }
   }
 

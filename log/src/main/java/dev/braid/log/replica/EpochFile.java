@@ -1,0 +1,108 @@
+package dev.braid.log.replica;
+
+import dev.braid.log.Epochs;
+import dev.braid.log.LogMessage;
+import dev.braid.log.Members;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.store.Recovery;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Keeps a replica's {@link Epochs} on its disk, and fences the peers that they supersede. */
+final class EpochFile {
+  private final ReplicaContext context;
+  private final ReplicaFolder folder;
+  private final Epochs epochs;
+  private final Supplier<List<Members>> views;
+
+  /** This replica's epoch as last written. Its messages carry it only once it is durable. */
+  private long own;
+
+  private boolean changed;
+  private int writing;
+
+  EpochFile(ReplicaContext context, ReplicaFolder folder, Supplier<List<Members>> views) {
+    this.views = views;
+    this.context = context;
+    this.folder = folder;
+    this.epochs = context.epochs();
+  }
+
+  void load(Recovery recovery) {
+    recovery.epochs().forEach(it -> epochs.advance(it.replica(), it.epoch()));
+    own = Math.max(own, epochs.of(context.self()));
+  }
+
+  /**
+   * Notes a peer's epoch, and says whether its message may be acted on. A superseded peer may ask
+   * and copy, and may testify that it has lost data. If it does more, it is told.
+   */
+  boolean admits(ReplicaId from, long epoch, LogMessage message) {
+    changed |= epochs.advance(from, epoch);
+    boolean fenced =
+        epochs.isSuperseded(from, epoch)
+            && (message instanceof LogMessage.OfRaft
+                || (message instanceof LogMessage.Testimony testimony && !testimony.lost()));
+    if (fenced) {
+      context.send(from, new LogMessage.Superseded(epochs.of(from)));
+    }
+    return !fenced;
+  }
+
+  /**
+   * Adopts what a witness has recorded of third replicas. Of two disks that took the same count,
+   * only the one that an intact witness has recorded can have joined.
+   */
+  void learn(ReplicaId witness, LogMessage.Testimony testimony) {
+    for (Epochs.Latest it : testimony.epochs()) {
+      if (!it.replica().equals(context.self()) && !it.replica().equals(witness)) {
+        changed |=
+            testimony.lost()
+                ? epochs.advance(it.replica(), it.epoch())
+                : epochs.correct(it.replica(), it.epoch());
+      }
+    }
+  }
+
+  /** Takes an epoch above this one and its own, and calls back once its messages carry that. */
+  void claimAbove(long recorded, Runnable then) {
+    long claim = Epochs.above(Math.max(own, recorded), context.host().random());
+    own = claim;
+    changed = true;
+    whenSaved(
+        () -> {
+          var _ = epochs.advance(context.self(), claim);
+          then.run();
+        });
+  }
+
+  /** Not while the folder is being recovered. */
+  void save() {
+    if (changed) {
+      changed = false;
+      List<ReplicaId> members = views.get().stream().flatMap(it -> it.all().stream()).toList();
+      epochs.retain(it -> it.equals(context.self()) || isOrMayJoin(it, members));
+      List<Epochs.Latest> saved = new ArrayList<>(epochs.all());
+      saved.removeIf(it -> it.replica().equals(context.self()));
+      saved.add(new Epochs.Latest(context.self(), own));
+      writing++;
+      folder.saveEpochs(saved, () -> writing--);
+    }
+  }
+
+  void whenSaved(Runnable then) {
+    save();
+    if (writing == 0) {
+      then.run();
+    } else {
+      folder.bulk.sync(then);
+    }
+  }
+
+  private static boolean isOrMayJoin(ReplicaId replica, List<ReplicaId> members) {
+    return members.contains(replica)
+        || members.stream().allMatch(it -> it.generation() <= replica.generation());
+  }
+}
