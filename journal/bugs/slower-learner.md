@@ -1,6 +1,6 @@
 # slower-learner
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -10,17 +10,15 @@ A replacement that is 40 ms further away is never promoted.
 
 ## Cause
 
-A node is lost for good under steady traffic, and its replacement is 40 ms further away than the other two, or takes 40 ms to sync. It follows every log, a few entries behind.
-
-A leader promotes only a learner that, at five ticks in a row, has all that the leader had one tick (50 ms) before (`FollowerProgress.tick`, `Membership.hasCaughtUp`). A follower is sent one batch at a time, so it is up to two round trips behind, and never qualifies. It makes progress, so it is not placed elsewhere either. The logs keep a dead voter for as long as there is traffic, and the restart of any other node then stops them.
+A leader promoted only a learner that, at five ticks in a row, had all that the leader had one tick (50 ms) before. A follower is sent one batch at a time, so under steady traffic it is up to two round trips behind, and never qualified. It made progress, so it was not placed elsewhere either.
 
 ## Fix
 
-None yet.
+A follower is **in sync** if it has all that the leader had a second ago (`FollowerProgress`), and that is enough for a promotion. A learner that follows its leader for 30 s and is still not promoted, as with fsyncs of seconds, counts as stalled, and is placed elsewhere.
 
 ## Cost
 
-None yet.
+Writes wait for the learner to acknowledge its promotion, which for a far one is a round trip or two, and never over the 1 s that was already allowed.
 
 ## Test
 

@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.cluster.SimCluster;
@@ -17,13 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A node is lost for good under steady traffic, and its replacement is 40 ms further away than the
- * other two, or takes 40 ms to sync. It follows every log, a few entries behind.
- *
- * <p>A leader promotes only a learner that, at five ticks in a row, has all that the leader had one
- * tick (50 ms) before ({@code FollowerProgress.tick}, {@code Membership.hasCaughtUp}). A follower
- * is sent one batch at a time, so it is up to two round trips behind, and never qualifies. It makes
- * progress, so it is not placed elsewhere either. The logs keep a dead voter for as long as there
- * is traffic, and the restart of any other node then stops them.
+ * other two, or takes 40 ms to sync. A follower is sent one batch at a time, so it is up to two round
+ * trips behind, and never has all that the leader had a tick ago. It must be promoted all the same.
  */
 class SlowerLearnerTest {
   private static final String TOPIC = "orders";
@@ -33,9 +27,6 @@ class SlowerLearnerTest {
 
   @ParameterizedTest(name = "syncs take {0} ms, and round trips {1} ms more")
   @CsvSource({"20, 0", "1, 20", "40, 0", "1, 40"})
-  @KnownBug(
-      value = "slower-learner",
-      cases = {"40, 0", "1, 40"})
   void aLostNodeIsReplacedUnderSteadyTraffic(int syncMillis, int delayMillis) {
     cluster.admin().createTopic(TOPIC, 3, TopicSettings.DEFAULT.withSplitting(false));
     SimProducer producer = cluster.producer(TOPIC);

@@ -8,10 +8,12 @@ import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Which of a leader's followers are keeping up. One is, if it has answered lately and has every
- * entry that the leader had a tick ago.
+ * How far behind a leader its followers are. One is <b>keeping up</b> if it has answered lately and
+ * has every entry that the leader had a tick ago. It is <b>in sync</b> if it has every entry that
+ * the leader had a second ago, as one that is merely farther away does too.
  */
 final class FollowerProgress {
   private static final long SILENT_NANOS = 400 * Clock.MILLISECOND;
@@ -19,10 +21,19 @@ final class FollowerProgress {
   /** One slow sync is not worth an operator's notice. */
   private static final long OUT_OF_SYNC_NANOS = Clock.SECOND;
 
+  /** The last entry that the leader had at some time. */
+  private record Target(long index, long setAt) {}
+
   private final ReplicaContext context;
   private final Raft raft;
   private final Map<ReplicaId, Long> keepingUpSince = new TreeMap<>();
-  private final Map<ReplicaId, Long> keptUpAt = new TreeMap<>();
+  private final Map<ReplicaId, Long> inSyncSince = new TreeMap<>();
+
+  /** Each follower's next target, which is set once it has reached the last. */
+  private final Map<ReplicaId, Target> targets = new TreeMap<>();
+
+  /** The time as of which each follower has every entry. */
+  private final Map<ReplicaId, Long> completeAsOf = new TreeMap<>();
 
   FollowerProgress(ReplicaContext context, Raft raft) {
     this.context = context;
@@ -31,33 +42,50 @@ final class FollowerProgress {
 
   void tick(Members members, long lastIndexAtTick) {
     long now = context.nanos();
-    keepingUpSince.keySet().retainAll(members.all());
-    keptUpAt.keySet().retainAll(members.all());
-    keptUpAt.values().removeIf(at -> now - at > OUT_OF_SYNC_NANOS);
-    for (ReplicaId peer : members.all()) {
-      if (!peer.equals(context.self())
-          && raft.matchIndex(peer) >= lastIndexAtTick
-          && now - raft.follower(peer).heardAt() < SILENT_NANOS) {
+    List<ReplicaId> peers = members.all();
+    Stream.of(keepingUpSince, targets, completeAsOf).forEach(it -> it.keySet().retainAll(peers));
+    for (ReplicaId peer : peers) {
+      boolean answers = !peer.equals(context.self()) && answers(peer);
+      if (answers && raft.matchIndex(peer) >= lastIndexAtTick) {
         keepingUpSince.putIfAbsent(peer, now);
-        keptUpAt.put(peer, now);
+        targets.put(peer, new Target(lastIndexAtTick, now));
       } else {
         keepingUpSince.remove(peer);
       }
+      Target target = targets.computeIfAbsent(peer, _ -> new Target(lastIndexAtTick, now));
+      if (answers && raft.matchIndex(peer) >= target.index) {
+        completeAsOf.put(peer, target.setAt);
+        inSyncSince.putIfAbsent(peer, now);
+        targets.remove(peer);
+      }
     }
+    completeAsOf.values().removeIf(at -> now - at > OUT_OF_SYNC_NANOS);
+    inSyncSince.keySet().retainAll(completeAsOf.keySet());
+  }
+
+  private boolean answers(ReplicaId peer) {
+    return context.nanos() - raft.follower(peer).heardAt() < SILENT_NANOS;
   }
 
   List<ReplicaId> keepingUp() {
     return List.copyOf(keepingUpSince.keySet());
   }
 
-  /** Those that have kept up lately, if not at this very moment. */
   List<ReplicaId> inSync() {
-    return List.copyOf(keptUpAt.keySet());
+    return List.copyOf(inSyncSince.keySet());
   }
 
   /** Whether it is keeping up, and has been for this long. */
   boolean hasKeptUp(ReplicaId peer, long nanos) {
-    Long since = keepingUpSince.get(peer);
+    return hasLasted(keepingUpSince.get(peer), nanos);
+  }
+
+  /** Whether it has answered lately, and has been in sync for this long. */
+  boolean hasBeenInSync(ReplicaId peer, long nanos) {
+    return hasLasted(inSyncSince.get(peer), nanos) && answers(peer);
+  }
+
+  private boolean hasLasted(Long since, long nanos) {
     return since != null && context.nanos() - since >= nanos;
   }
 }

@@ -112,7 +112,7 @@ final class Membership {
   }
 
   private boolean hasCaughtUp(ReplicaId peer) {
-    return followers.hasKeptUp(peer, CAUGHT_UP_NANOS);
+    return followers.hasBeenInSync(peer, CAUGHT_UP_NANOS);
   }
 
   private void change(MemberChange.Step step, ReplicaId subject) {
