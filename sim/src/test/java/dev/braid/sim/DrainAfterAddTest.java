@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.TopicSettings;
@@ -23,12 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * The operator follows the runbook for a full node: add a node, and drain the full one.
  *
- * <p>The controller has by then begun to move another, healthy replica of the same log. The leader
- * promotes its replacement only if every voter that stays keeps up ({@code
- * Membership.canSpareAVoter}), and the full one never does. The controller changes no voter of a
- * log that is moving ({@code Placement.replaceOne}), so the drain cannot start either. The learner
- * has caught up, so it never counts as stalled. It also keeps its node's only place for a fill
- * ({@code Placement.FILLS_PER_NODE}), which stops the moves of all other logs to that node.
+ * <p>The controller has by then begun to move another, healthy replica of the same log, and changes
+ * no other voter until that is done. So that move must not wait for the full voter to catch up.
  */
 class DrainAfterAddTest {
   private static final String TOPIC = "orders";
@@ -44,9 +39,6 @@ class DrainAfterAddTest {
 
   @ParameterizedTest(name = "node {0} is full: {1}")
   @CsvSource({"1, false", "1, true", "2, true", "3, true"})
-  @KnownBug(
-      value = "drain-never-ends",
-      cases = {"1, true", "2, true", "3, true"})
   void aFullNodeIsDrainedToANewOne(int id, boolean full) {
     SimNode node = cluster.nodes().get(id - 1);
     fill(node, full);
@@ -62,9 +54,6 @@ class DrainAfterAddTest {
   /** With two of its replicas full, a log refuses messages until one of them has been moved. */
   @ParameterizedTest(name = "node {0} fills long before node 3: {1}")
   @CsvSource({"1, false", "1, true", "2, true"})
-  @KnownBug(
-      value = "drain-never-ends",
-      cases = {"1, true", "2, true"})
   void writesResumeOnceTwoFullNodesAreDrained(int id, boolean early) {
     SimNode first = cluster.nodes().get(id - 1);
     SimNode second = cluster.nodes().getLast();

@@ -92,15 +92,12 @@ final class Membership {
         .min(Comparator.comparing(this::hasCaughtUp));
   }
 
-  /** Whether there is a voter to remove, and the others are keeping up. */
+  /**
+   * Whether there is a voter to remove, and a third copy for the promotion to commit on. A voter
+   * that is behind holds nothing up: the learner has all that the outgoing one has.
+   */
   private boolean canSpareAVoter(Members members) {
-    return outgoing(members)
-        .filter(
-            leaving ->
-                members.voters().stream()
-                    .allMatch(
-                        it -> it.equals(leaving) || it.equals(context.self()) || hasCaughtUp(it)))
-        .isPresent();
+    return outgoing(members).isPresent() && members.voters().stream().anyMatch(this::hasCaughtUp);
   }
 
   /**
