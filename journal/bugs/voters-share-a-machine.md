@@ -1,6 +1,6 @@
 # voters-share-a-machine
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: an independent review of c79de7e
 
@@ -10,18 +10,20 @@ A failure during a move leaves two voters on one machine, and they acknowledge b
 
 ## Cause
 
-Nodes 3 and 4 share a machine. A replica is moving from 3 to 4 when another machine fails.
+Two nodes share a machine, and a replica is moving from one to the other when another machine fails. `Placement.repair` wanted the outgoing replica back in place of the lost one, and did not ask whether it fitted beside the newcomer. Zones were overlooked in the same way.
 
-After 30 s, `Placement.repair` wants the outgoing replica back in place of the lost one, and does not ask whether it `fits` beside the newcomer. The leader promotes the newcomer and removes the lost voter. Two of the log's three voters are now on one machine, and acknowledge messages between them. The loss of that one machine loses them.
+A leader had a like flaw. The controller can want two changes at once, if it calls one off that was already made, and the leader then removed whichever unwanted voter lagged.
 
 ## Fix
 
-None yet.
+The outgoing replica stays only if it fits (`Placement.mayStay`); otherwise the move ends, and then the lost voter is replaced. And the leader itself removes the voter that leaves the rest on the most machines (`Membership.outgoing`).
+
+A node that restarts with another's `machine` is still replaced only afterwards, and health reports it meanwhile.
 
 ## Cost
 
-None yet.
+Where the outgoing replica does not fit, the log stays on two live voters until a node that fits can be filled.
 
 ## Test
 
-`SharedMachineTest`.
+`SharedMachineTest`, `MembershipTest.noChangeLeavesTwoVotersOnOneMachine`.

@@ -43,6 +43,9 @@ final class Cluster {
   final LogSettings settings;
   final List<Node> nodes = new ArrayList<>();
 
+  /** By node, where that is not a machine of its own. */
+  final Map<Integer, String> machines = new HashMap<>();
+
   /** Sees each message as it is sent, and returns true to lose it. */
   Predicate<Letter> lose = letter -> false;
 

@@ -230,6 +230,24 @@ class MembershipTest {
     cluster.write(1);
   }
 
+  /** The controller can want two changes at once, if it calls one off that was already made. */
+  @ParameterizedTest(name = "the first newcomer is on the machine of node {0}")
+  @ValueSource(ints = {2, 3})
+  void noChangeLeavesTwoVotersOnOneMachine(int neighbour) {
+    cluster = new Cluster(ROOMY);
+    Node first = cluster.add();
+    Node second = cluster.add();
+    cluster.machines.put(first.id.node(), "n" + neighbour);
+    cluster.want(List.of(cluster.node(1), first, second));
+    first.start();
+    Replica leader = cluster.node(1).replica;
+    cluster.await(
+        "the first change",
+        () -> leader.voters().contains(first.id) && leader.voters().size() == 3);
+
+    assertThat(leader.voters()).doesNotContain(cluster.node(neighbour).id);
+  }
+
   private boolean acknowledgesAll(Cluster.Letter letter) {
     return letter.message() instanceof LogMessage.Appended appended
         && appended.lastIndex() == letter.to().replica.report().lastIndex();

@@ -66,6 +66,7 @@ final class Node implements StateMachine {
             host,
             cluster.settings,
             marks,
+            node -> cluster.machines.getOrDefault(node, "n" + node),
             (to, epoch, message) -> cluster.send(this, to, epoch, message));
     replica = new Replica(context, disk, FOLDER, this);
     cluster.direct(this);

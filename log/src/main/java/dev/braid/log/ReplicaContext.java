@@ -3,14 +3,20 @@ package dev.braid.log;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
+import java.util.function.IntFunction;
 
-/** Who a replica is, and what it may use. */
+/**
+ * Who a replica is, and what it may use.
+ *
+ * @param machineOf the name of a node's machine
+ */
 public record ReplicaContext(
     int log,
     ReplicaId self,
     Host host,
     LogSettings settings,
     Marks marks,
+    IntFunction<String> machineOf,
     Transport transport,
     Epochs epochs) {
   /** Carries a message to another replica, with the sender's {@linkplain Epochs epoch}. */
@@ -19,8 +25,14 @@ public record ReplicaContext(
   }
 
   public ReplicaContext(
-      int log, ReplicaId self, Host host, LogSettings settings, Marks marks, Transport transport) {
-    this(log, self, host, settings, marks, transport, new Epochs());
+      int log,
+      ReplicaId self,
+      Host host,
+      LogSettings settings,
+      Marks marks,
+      IntFunction<String> machineOf,
+      Transport transport) {
+    this(log, self, host, settings, marks, machineOf, transport, new Epochs());
   }
 
   public Loop loop() {

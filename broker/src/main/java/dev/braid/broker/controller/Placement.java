@@ -129,12 +129,19 @@ final class Placement {
     if (gone.isPresent() && log.term() == 0 && log.id() != Ids.CONTROLLER_LOG) {
       // It needs every founder in order to form, and is given no lanes until it has.
       var _ = found(log.id());
-    } else if (gone.isPresent() && outgoing.isPresent()) {
-      // The voter that was on its way out cannot be spared after all.
+    } else if (gone.isPresent() && outgoing.filter(it -> mayStay(log, it, gone.get())).isPresent()) {
       want(log, gone.get(), outgoing.get());
     } else {
       replaceOne(log);
     }
+  }
+
+  /**
+   * Whether the voter that was on its way out may stay in place of a lost replica. If it does not
+   * fit beside its own replacement, that move ends first, and then the lost one is replaced.
+   */
+  private boolean mayStay(LogInfo log, ReplicaId outgoing, ReplicaId gone) {
+    return !log.voters().contains(gone) || fits(outgoing.node(), others(log, gone));
   }
 
   private void replaceOne(LogInfo log) {

@@ -125,6 +125,7 @@ public final class Replicas {
             node.host(),
             node.settings().log(),
             node.marks(),
+            this::machineOf,
             (to, epoch, message) ->
                 node.peers()
                     .send(
@@ -143,6 +144,11 @@ public final class Replicas {
     }
     hosted.put(log, new Hosted(id, replica));
     replica.start();
+  }
+
+  /** A node that the directory does not list is taken to have a machine of its own. */
+  private String machineOf(int id) {
+    return node.directory().node(id).map(it -> it.info().machine()).orElse("node " + id);
   }
 
   private void drop(int log) {

@@ -85,11 +85,24 @@ final class Membership {
     return !wanted.isEmpty() && members.voters().size() > wanted.size();
   }
 
-  /** Of two unwanted voters, the one that lags. A leader hands over rather than remove itself. */
+  /**
+   * Of two unwanted voters, the one that leaves the rest on the most machines, or else the one that
+   * lags. A leader hands over rather than remove itself.
+   */
   private Optional<ReplicaId> outgoing(Members members) {
-    return members.voters().stream()
-        .filter(it -> !wanted.contains(it) && !it.equals(context.self()))
+    List<ReplicaId> unwanted = members.voters().stream().filter(it -> !wanted.contains(it)).toList();
+    long most = unwanted.stream().mapToLong(it -> machinesWithout(it, members)).max().orElse(0);
+    return unwanted.stream()
+        .filter(it -> machinesWithout(it, members) == most && !it.equals(context.self()))
         .min(Comparator.comparing(this::hasCaughtUp));
+  }
+
+  private long machinesWithout(ReplicaId leaving, Members members) {
+    return members.all().stream()
+        .filter(it -> !it.equals(leaving))
+        .map(it -> context.machineOf().apply(it.node()))
+        .distinct()
+        .count();
   }
 
   /**

@@ -98,6 +98,7 @@ final class LogNode implements Connection.Listener {
             host,
             setting.log,
             setting.marks,
+            Integer::toString,
             (to, epoch, message) -> send(new Envelope(replicaId, to, epoch, message)));
     Replica replica = new Replica(context, machine.disk(), "log-" + self.generation(), tally);
     tally.attach(replica);

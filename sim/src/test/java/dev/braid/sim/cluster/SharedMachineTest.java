@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.LogInfo;
@@ -21,12 +20,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Nodes 3 and 4 share a machine. A replica is moving from 3 to 4 when another machine fails.
- *
- * <p>After 30 s, {@code Placement.repair} wants the outgoing replica back in place of the lost one,
- * and does not ask whether it {@code fits} beside the newcomer. The leader promotes the newcomer
- * and removes the lost voter. Two of the log's three voters are now on one machine, and acknowledge
- * messages between them. The loss of that one machine loses them.
+ * Nodes 3 and 4 share a machine. A replica is moving from 3 to 4 when another machine fails. If the
+ * controller kept the outgoing replica in place of the lost one, two of the log's three voters would
+ * be on one machine, and would acknowledge messages between them.
  */
 class SharedMachineTest {
   private static final String TOPIC = "orders";
@@ -39,7 +35,6 @@ class SharedMachineTest {
 
   @ParameterizedTest(name = "a replica is moving: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "voters-share-a-machine", cases = "true")
   void aLogsVotersAreOnDistinctMachines(boolean moving) {
     loseAMachine(moving);
 
@@ -54,7 +49,6 @@ class SharedMachineTest {
   /** The history takes nodes 3 and 4 for one disk, and fails if only that has a saved message. */
   @ParameterizedTest(name = "a replica is moving: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "voters-share-a-machine", cases = "true")
   void anAcknowledgedMessageIsOnTwoMachines(boolean moving) {
     SimProducer producer = loseAMachine(moving);
 
