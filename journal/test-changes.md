@@ -414,3 +414,4 @@ Not yet checked by someone else.
 | `Cluster` and `Node` in `log-tests`; `LogNode` | They carry each message's epoch | The transport's signature changed |
 | `PastBug.REUSED_ID` | Its mutant also switches epochs off | They now stop the same bug by themselves |
 | `Fault` | Two more kinds, so every seed draws another plan | `CLONED_DISK` and `READMITTED_DISK` |
+| `DiskLosses.review` | No longer waits a second after the cluster is whole | Stricter: `false-in-sync` is fixed |

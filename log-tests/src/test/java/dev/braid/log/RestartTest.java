@@ -172,6 +172,26 @@ class RestartTest {
     cluster.awaitAgreement();
   }
 
+  @ParameterizedTest(name = "its port is found closed: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLeaderDoesNotListASwappedDiskAsInSync(boolean refused) {
+    cluster.await("all are in sync", () -> leader.replica.report().inSync().size() == 3);
+    forgetful.machine.kill();
+    forgetful.disk.wipe();
+    cluster.world.runFor(10 * MILLISECOND);
+    cluster.lose = letter -> letter.message() instanceof LogMessage.Fetched;
+    if (refused) {
+      leader.run(() -> leader.replica.onRefused(2));
+    } else {
+      forgetful.start();
+    }
+
+    for (int i = 0; i < 50; i++) {
+      cluster.world.runFor(10 * MILLISECOND);
+      assertThat(leader.replica.report().inSync()).containsExactly(1, 3);
+    }
+  }
+
   @Test
   void anOperatorMayVouchForADisk() {
     leader.machine.kill();

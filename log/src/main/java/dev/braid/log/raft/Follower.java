@@ -36,6 +36,10 @@ public final class Follower {
     unansweredTerm = flow >= unansweredFlow ? 0 : unansweredTerm;
   }
 
+  public void forgetAnswers() {
+    heardAt = 0;
+  }
+
   public long heardAt() {
     return heardAt;
   }

@@ -63,6 +63,12 @@ final class FollowerProgress {
     inSyncSince.keySet().retainAll(completeAsOf.keySet());
   }
 
+  /** Its process has ended, and what that said may not be true of the next one's disk. */
+  void forget(ReplicaId peer) {
+    raft.follower(peer).forgetAnswers();
+    Stream.of(keepingUpSince, inSyncSince, completeAsOf).forEach(it -> it.remove(peer));
+  }
+
   private boolean answers(ReplicaId peer) {
     return context.nanos() - raft.follower(peer).heardAt() < SILENT_NANOS;
   }

@@ -137,6 +137,7 @@ final class OpenLog implements Raft.Owner {
 
   /** Once synced, or a power cut could leave the asker waiting for an entry that nobody has. */
   void testify(ReplicaId to, long nonce, boolean lost, EpochFile epochs) {
+    forgetProgressOf(to.node());
     var testimony =
         new LogMessage.Testimony(
             nonce, tail.term(), tail.last(), applier.views(), lost, context.epochs().all());
@@ -151,7 +152,14 @@ final class OpenLog implements Raft.Owner {
         && !space().isFull();
   }
 
+  private void forgetProgressOf(int node) {
+    if (leadership != null) {
+      applier.members().all().stream().filter(it -> it.node() == node).forEach(leadership.followers()::forget);
+    }
+  }
+
   void onRefused(int peer) {
+    forgetProgressOf(peer);
     if (raft != null) {
       raft.onRefused(peer);
     }

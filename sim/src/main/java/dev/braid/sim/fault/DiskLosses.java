@@ -17,9 +17,6 @@ import java.util.Map;
  * promise 1: no second one is, until the cluster has been whole again.
  */
 final class DiskLosses {
-  /** A leader calls a follower in sync for this long after it last was, even on another disk. */
-  private static final long IN_SYNC_NANOS = Clock.SECOND;
-
   private final World world;
   private final Target target;
   private final Dice dice;
@@ -46,7 +43,6 @@ final class DiskLosses {
   private boolean twoNodes;
 
   private long sparedUntil;
-  private long brokenAt;
 
   DiskLosses(World world, Target target, Dice dice, ActiveFaults active, ProcessFaults processes) {
     this.world = world;
@@ -70,7 +66,6 @@ final class DiskLosses {
     }
     boolean first = lost == null;
     lost = node;
-    brokenAt = world.now();
     switch (fault) {
       case DAMAGE -> damage(node);
       case READ_ERROR -> makeUnreadable(node);
@@ -269,9 +264,7 @@ final class DiskLosses {
 
   /** Notices when the lost disk has been made good. */
   void review() {
-    if (lost == null || damaged || twoDisks || !target.isWhole()) {
-      brokenAt = world.now();
-    } else if (world.now() - brokenAt > IN_SYNC_NANOS) {
+    if (lost != null && !damaged && !twoDisks && target.isWhole()) {
       world.say("the loss of " + lost + "'s disk is repaired");
       lost = null;
       stale = false;
