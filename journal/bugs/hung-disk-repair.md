@@ -1,6 +1,6 @@
 # hung-disk-repair
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -10,17 +10,17 @@ A new replica on a hung disk is never placed elsewhere, and then stops the log.
 
 ## Cause
 
-A node's disk hangs, as a network volume can, while its loop and its heartbeats go on. It stays up, so the controller gives it a new replica.
-
-That replica never leaves RECOVERING, and `Replica.stalledNanos` is 0 in that state, so it is never reported as stalled and never placed elsewhere. Its leader has made it a learner, and it answers no inquiry while it recovers. So each voter that restarts waits for it, and the second stops the log, though all three voters are running and intact.
+The new replica never left RECOVERING, in which state it counted as making progress, so it was never placed elsewhere. Its leader had already made it a learner, and it answers no inquiry while it recovers. So each voter that restarted waited for it, and the second stopped the log.
 
 ## Fix
 
-None yet.
+Time spent recovering, or behind a sync that does not end, is no progress (`OwnProgress`), so the replica is placed elsewhere after 30 s; a voter too. And a leader adds a learner only once that has copied the log and taken an epoch, so until then no restart waits for it.
+
+A disk that hangs in the moment between that and the promotion still holds up restarts until its replica is placed elsewhere, as any silent witness does ([restart-beside-an-outage](restart-beside-an-outage.md)).
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

@@ -3,26 +3,24 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.World;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A node's disk hangs, as a network volume can, while its loop and its heartbeats go on. It stays
- * up, so the controller gives it a new replica.
- *
- * <p>That replica never leaves RECOVERING, and {@code Replica.stalledNanos} is 0 in that state, so
- * it is never reported as stalled and never placed elsewhere. Its leader has made it a learner, and
- * it answers no inquiry while it recovers. So each voter that restarts waits for it, and the second
- * stops the log, though all three voters are running and intact.
+ * up, so the controller gives it a new replica. That never ends its recovery, and answers no
+ * inquiry. It must be placed elsewhere, and no voter that restarts may wait for it.
  */
 class HungDiskRepairTest {
   private static final long HOUR = 3_600 * SECOND;
@@ -35,7 +33,6 @@ class HungDiskRepairTest {
 
   @ParameterizedTest(name = "the disk hangs: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "hung-disk-repair", cases = "true")
   void aLostReplicaGoesElsewhereIfItsNewHomeHasAHungDisk(boolean hangs) {
     begin(hangs);
     node(6).destroy();
@@ -48,7 +45,6 @@ class HungDiskRepairTest {
 
   @ParameterizedTest(name = "the disk hangs: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "hung-disk-repair", cases = "true")
   void aLogWhoseVotersAllRunHasALeader(boolean hangs) {
     begin(hangs);
     cluster.admin().call(new Operation.DrainNode(6, true), Result.Done.class);
@@ -64,6 +60,32 @@ class HungDiskRepairTest {
     assertThat(cluster.nodes())
         .as("where node 6 reports %s", node(6).broker().report().replicas())
         .anyMatch(node -> node.leads(LOG));
+  }
+
+  @Test
+  void votersThatRestartDoNotWaitForANewReplicaThatNeverBegan() {
+    begin(true);
+    cluster.admin().call(new Operation.DrainNode(6, true), Result.Done.class);
+    cluster.await(
+        "node 2 is chosen", () -> info().wanted().stream().anyMatch(it -> it.node() == 2));
+    world.runFor(2 * SECOND);
+
+    List.of(node(3), node(6)).forEach(voter -> voter.machine().kill());
+    List.of(node(3), node(6)).forEach(SimNode::start);
+    world.runFor(5 * SECOND);
+
+    assertThat(cluster.nodes()).anyMatch(node -> node.leads(LOG));
+  }
+
+  @Test
+  void aVoterWhoseDiskHangsIsReplaced() {
+    begin(false);
+    node(6).machine().disk().stall(HOUR);
+    SimProducer producer = cluster.producer("orders");
+    IntStream.range(0, 100).forEach(i -> producer.send("m" + i, ""));
+    world.runFor(120 * SECOND);
+
+    assertThat(info().voters()).noneMatch(voter -> voter.node() == 6);
   }
 
   private void begin(boolean hangs) {

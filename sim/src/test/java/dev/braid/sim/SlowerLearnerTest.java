@@ -11,13 +11,15 @@ import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.World;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A node is lost for good under steady traffic, and its replacement is 40 ms further away than the
- * other two, or takes 40 ms to sync. A follower is sent one batch at a time, so it is up to two round
- * trips behind, and never has all that the leader had a tick ago. It must be promoted all the same.
+ * other two, or takes 40 ms to sync. A follower is sent one batch at a time, so it is up to two
+ * round trips behind, and never has all that the leader had a tick ago. It must be promoted all the
+ * same.
  */
 class SlowerLearnerTest {
   private static final String TOPIC = "orders";
@@ -48,6 +50,26 @@ class SlowerLearnerTest {
     }
 
     assertThat(logsOn(lost)).as("logs that still have the lost voter").isEmpty();
+  }
+
+  /** Its promotion would time out every time, and each time cost an election. */
+  @Test
+  void aLearnerWhoseSyncsTakeSecondsIsPlacedElsewhere() {
+    SimNode lost = cluster.nodes().getLast();
+    lost.destroy();
+    SimNode slow = cluster.addNode();
+    cluster.await("a replica is placed on it", () -> isBeingReplaced(lost));
+    slow.machine().disk().steadySyncTime(3 * SECOND);
+    cluster.addNode();
+    world.runFor(300 * SECOND);
+
+    assertThat(logsOn(lost)).as("logs that still have the lost voter").isEmpty();
+  }
+
+  private boolean isBeingReplaced(SimNode lost) {
+    return cluster.nodes().getFirst().broker().view().logs().stream()
+        .anyMatch(
+            log -> log.id() <= 3 && log.wanted().stream().noneMatch(it -> it.node() == lost.id()));
   }
 
   private List<LogInfo> logsOn(SimNode node) {

@@ -73,7 +73,7 @@ public sealed interface PeerMessage {
    * Update}.
    *
    * @param answered whether the controller has lately answered one, which shows a round trip
-   * @param stalled the logs whose new replicas on the sender have long made no progress
+   * @param stalled the logs whose replicas on the sender have long made no progress
    */
   @Tag(10)
   record Heartbeat(

@@ -296,7 +296,7 @@ final class ControllerLeader {
     hints.review();
     changes.addAll(adoptions.endedLeases());
     Set<Integer> lost = liveness.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);
-    if (directory.version() != tidyVersion || !lost.isEmpty()) {
+    if (directory.version() != tidyVersion || !lost.isEmpty() || stalled.hasAnyStalledLately()) {
       changes.addAll(rearrange(lost));
     }
     return changes;
@@ -315,7 +315,7 @@ final class ControllerLeader {
                 .decide());
     boolean moving = !directory.logs().stream().allMatch(LogInfo::isSettled);
     tidyVersion =
-        move.isEmpty() && changes.isEmpty() && lost.isEmpty() && !moving ? directory.version() : 0;
+        move.isEmpty() && changes.isEmpty() && lost.isEmpty() && !moving && !stalled.hasAnyStalledLately() ? directory.version() : 0;
     lost.removeIf(id -> liveness.isHeard(id, node.nanos()));
     directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
     lost.forEach(id -> changes.add(new Change.NodeRemoved(id)));

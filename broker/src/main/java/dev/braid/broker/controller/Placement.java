@@ -34,6 +34,10 @@ final class Placement {
   private final Set<Integer> lost;
   private final Set<Integer> leaderless;
   private final StalledRepairs stalled;
+
+  /** These get a new replica only if one must move. */
+  private final Set<Integer> troubled;
+
   private final List<NodeStatus> available;
   private final boolean zoned;
   private final boolean founding;
@@ -55,6 +59,7 @@ final class Placement {
     this.lost = lost;
     this.leaderless = leaderless;
     this.stalled = stalled;
+    this.troubled = stalled.nodesThatStalledLately();
     this.founding = directory.logsOfLanes().isEmpty();
     this.available = directory.nodes().stream().filter(NodeStatus::isAvailable).toList();
     this.zoned =
@@ -129,10 +134,15 @@ final class Placement {
     if (gone.isPresent() && log.term() == 0 && log.id() != Ids.CONTROLLER_LOG) {
       // It needs every founder in order to form, and is given no lanes until it has.
       var _ = found(log.id());
-    } else if (gone.isPresent() && outgoing.filter(it -> mayStay(log, it, gone.get())).isPresent()) {
+    } else if (gone.isPresent()
+        && outgoing.filter(it -> mayStay(log, it, gone.get())).isPresent()) {
       want(log, gone.get(), outgoing.get());
-    } else {
-      replaceOne(log);
+    } else if (!replaceOne(log) && outgoing.isPresent() && needNotMove(log, outgoing.get())) {
+      // A move that was optional, and cannot end, would keep all others of this log from beginning.
+      log.wanted().stream()
+          .filter(it -> !log.voters().contains(it) && isStalled(log, it))
+          .findFirst()
+          .ifPresent(it -> want(log, it, outgoing.get()));
     }
   }
 
@@ -144,28 +154,44 @@ final class Placement {
     return !log.voters().contains(gone) || fits(outgoing.node(), others(log, gone));
   }
 
-  private void replaceOne(LogInfo log) {
+  /** Says whether it did. */
+  private boolean replaceOne(LogInfo log) {
     // Mid-way through a replacement, only the newcomer may be given up on.
     for (ReplicaId replica : log.wanted().reversed()) {
       boolean changeable = log.isSettled() || (log.term() > 0 && !log.voters().contains(replica));
-      if (changeable
-          && (isLeaving(replica.node())
-              || isStalled(log, replica)
-              || !fits(replica.node(), others(log, replica)))) {
-        Optional<Integer> node = bestBeside(others(log, replica), it -> mayFill(log, it));
-        if (node.isPresent()) {
-          replace(log, replica, node.get());
-          return;
-        }
+      Optional<Integer> node = changeable ? newHomeOf(log, replica) : Optional.empty();
+      if (node.isPresent()) {
+        replace(log, replica, node.get());
+        return true;
       }
     }
+    return false;
   }
 
-  /** With no leader, a new replica would stall anywhere. */
+  /** Empty if it need not move, or has nowhere to go. */
+  private Optional<Integer> newHomeOf(LogInfo log, ReplicaId replica) {
+    List<Integer> others = others(log, replica);
+    boolean must = isLeaving(replica.node()) || !fits(replica.node(), others);
+    boolean votes = log.voters().contains(replica);
+    if (!must && !isStalled(log, replica)) {
+      return Optional.empty();
+    }
+    // In a cluster that is full all over, a voter that has stalled would be no better off
+    // elsewhere.
+    IntPredicate mayTry = it -> votes ? must : !stalled.hasStalledLately(log.id(), it);
+    return bestBeside(others, it -> mayFill(log, it) && !troubled.contains(it))
+        .or(() -> bestBeside(others, it -> mayFill(log, it) && mayTry.test(it)));
+  }
+
+  private boolean needNotMove(LogInfo log, ReplicaId voter) {
+    List<Integer> others =
+        log.voters().stream().filter(it -> !it.equals(voter)).map(ReplicaId::node).toList();
+    return isAvailable(voter.node()) && fits(voter.node(), others);
+  }
+
+  /** With no leader, a replica would stall anywhere. */
   private boolean isStalled(LogInfo log, ReplicaId replica) {
-    return !log.voters().contains(replica)
-        && !leaderless.contains(log.id())
-        && stalled.isStalled(log.id(), replica.node());
+    return !leaderless.contains(log.id()) && stalled.isStalled(log.id(), replica.node());
   }
 
   private boolean evenLeads(LogInfo log) {
@@ -195,7 +221,8 @@ final class Placement {
       if (counts.get(replica.node()) < (leading ? fewestLeads : fewestReplicas) + 2) {
         continue;
       }
-      Optional<Integer> node = bestBeside(others(log, replica), it -> mayFill(log, it));
+      Optional<Integer> node =
+          bestBeside(others(log, replica), it -> mayFill(log, it) && !troubled.contains(it));
       if (node.isPresent()
           && log.wanted().stream().allMatch(it -> isAvailable(it.node()))
           && counts.get(replica.node()) >= counts.getOrDefault(node.get(), 0) + 2) {
@@ -254,7 +281,6 @@ final class Placement {
 
   private boolean mayFill(LogInfo log, int node) {
     return fillsLike(log).getOrDefault(node, 0) < FILLS_PER_NODE
-        && !stalled.hasStalledLately(log.id(), node)
         && log.replicas().stream().noneMatch(replica -> replica.node() == node);
   }
 

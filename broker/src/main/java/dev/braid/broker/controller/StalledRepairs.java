@@ -4,10 +4,13 @@ import dev.braid.protocol.port.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * The new replicas that say they are getting nowhere, as when their disk is full or their leader
- * cannot reach them. Only heard, and never committed: a new controller soon hears it again.
+ * The replicas that say they are getting nowhere, as when their disk is full or hangs, or a new
+ * one's leader cannot reach it. Only heard, and never committed: a new controller soon hears it
+ * again.
  */
 final class StalledRepairs {
   /** Without this, a log could pass back and forth between two nodes that cannot take it. */
@@ -26,6 +29,14 @@ final class StalledRepairs {
 
   boolean isStalled(int log, int node) {
     return logsByNode.getOrDefault(node, List.of()).contains(log);
+  }
+
+  boolean hasAnyStalledLately() {
+    return !stalledAt.isEmpty();
+  }
+
+  Set<Integer> nodesThatStalledLately() {
+    return stalledAt.keySet().stream().map(Attempt::node).collect(Collectors.toSet());
   }
 
   boolean hasStalledLately(int log, int node) {

@@ -248,15 +248,17 @@ public final class Replicas {
         .toList();
   }
 
-  /** The logs whose new replicas here are getting nowhere, and had better be placed elsewhere. */
+  /** The logs whose replicas here are getting nowhere, and had better be placed elsewhere. */
   List<Integer> stalled() {
     return hosted.keySet().stream().filter(this::isStalled).toList();
   }
 
   private boolean isStalled(int log) {
     Hosted here = hosted.get(log);
-    return here.replica.stalledNanos() > STALL_NANOS
-        && node.directory().log(log).filter(it -> !it.voters().contains(here.id)).isPresent();
+    boolean votes = node.directory().log(log).filter(it -> it.voters().contains(here.id)).isPresent();
+    // A voter is given no less time than if its node were down.
+    long patience = votes ? node.tuning().replaceAfterMillis() * Clock.MILLISECOND : 0;
+    return here.replica.stalledNanos() > Math.max(STALL_NANOS, patience);
   }
 
   /** Four voters last for one commit, which is not worth a change to every node's directory. */

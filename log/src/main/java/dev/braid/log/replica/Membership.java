@@ -56,6 +56,7 @@ final class Membership {
       wanted.stream()
           .filter(it -> !members.voters().contains(it))
           .findFirst()
+          .filter(this::hasCopiedTheLog)
           .ifPresent(it -> change(MemberChange.Step.ADD_LEARNER, it));
       return;
     }
@@ -81,6 +82,14 @@ final class Membership {
     }
   }
 
+  /**
+   * It takes its first epoch once it has. Any sooner, each voter that restarted would wait for the
+   * testimony of a disk that may never answer.
+   */
+  private boolean hasCopiedTheLog(ReplicaId newcomer) {
+    return context.epochs().of(newcomer) != 0;
+  }
+
   private boolean hasSurplusVoter(Members members) {
     return !wanted.isEmpty() && members.voters().size() > wanted.size();
   }
@@ -90,7 +99,8 @@ final class Membership {
    * lags. A leader hands over rather than remove itself.
    */
   private Optional<ReplicaId> outgoing(Members members) {
-    List<ReplicaId> unwanted = members.voters().stream().filter(it -> !wanted.contains(it)).toList();
+    List<ReplicaId> unwanted =
+        members.voters().stream().filter(it -> !wanted.contains(it)).toList();
     long most = unwanted.stream().mapToLong(it -> machinesWithout(it, members)).max().orElse(0);
     return unwanted.stream()
         .filter(it -> machinesWithout(it, members) == most && !it.equals(context.self()))

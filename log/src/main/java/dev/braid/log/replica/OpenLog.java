@@ -144,10 +144,9 @@ final class OpenLog implements Raft.Owner {
     epochs.whenSaved(() -> tail.whenDurable(() -> context.send(to, testimony)));
   }
 
-  /** Whether it is an append that follows on from this log, and the disk has room for entries. */
-  boolean canTake(LogMessage message) {
-    return message instanceof LogMessage.Append append
-        && hasJoined()
+  /** Whether it follows on from this log, and the disk has room for entries. */
+  boolean canTake(LogMessage.Append append) {
+    return hasJoined()
         && tail.holds(append.previous())
         && !space().isFull();
   }

@@ -129,7 +129,7 @@ public final class Replica {
   }
 
   public long stalledNanos() {
-    return recovering ? 0 : progress.stalledNanos();
+    return progress.stalledNanos(directive.info().voters().contains(context.self()));
   }
 
   /** Takes a message that was sent in that epoch of its sender's. */
@@ -230,7 +230,7 @@ public final class Replica {
       return;
     }
     recovering = false;
-    progress.onRecovered();
+    progress.onProgress();
     termWhileEmpty = recovery.term();
     if (recovery.isDamaged()) {
       LOG.warn(
