@@ -1,6 +1,6 @@
 # moved-controller
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ Each of the two must hear from the other before it takes part (`Inquiry`), but d
 
 ## Fix
 
-None yet.
+While the controller is silent, a node that gets a heartbeat from one of its replicas at a new address passes that address on to the others (`DirectoryCopy.passOnAddress`). They treat it as any claim to an ID: it is used only if the old address does not answer.
 
 ## Cost
 
-None yet.
+Protocol: one new message between nodes, `Moved`.
 
 ## Test
 

@@ -3,7 +3,6 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
@@ -20,12 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two replicas of the controller, on nodes that are not seeds, restart on their own disks at new
- * addresses. Every node runs, every disk is intact, and all three seeds answer.
- *
- * <p>Each of the two must hear from the other before it takes part ({@code Inquiry}), but dials the
- * address in its saved directory ({@code Peers.lineTo}). Only the controller can commit a new
- * address, and it has no majority without them. Other nodes learn both addresses from their
- * heartbeats ({@code Peers.learn}), and pass neither on. So the controller never starts again.
+ * addresses. Each must hear from the other before it takes part, but its saved directory has the
+ * old address, and the controller cannot commit a new one without them. So other nodes pass them
+ * on.
  */
 class MovedControllerTest {
   private final SimCluster cluster = SimCluster.start(3);
@@ -33,7 +29,6 @@ class MovedControllerTest {
 
   @ParameterizedTest(name = "{0} of the two have a new address")
   @ValueSource(ints = {0, 1, 2})
-  @KnownBug(value = "moved-controller", cases = "2")
   void theControllerRestartsWhenItsReplicasHaveMoved(int moved) {
     for (int i = 0; i < 4; i++) {
       cluster.addNode(); // These are not seeds.

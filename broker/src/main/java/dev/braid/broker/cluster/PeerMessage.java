@@ -87,6 +87,10 @@ public sealed interface PeerMessage {
       List<Adopted> adopted)
       implements PeerMessage {}
 
+  /** A replica of the controller is at a new address, which only the controller could commit. */
+  @Tag(13)
+  record Moved(Introduce node) implements PeerMessage {}
+
   /**
    * The changes that follow version {@code since}, or else the whole directory.
    *

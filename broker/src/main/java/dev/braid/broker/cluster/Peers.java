@@ -213,7 +213,7 @@ public final class Peers {
     } else if (line.address.equals(node.address())) {
       line.redialAt = 0;
     } else {
-      if (!peer.equals(line.claimant)) {
+      if (line.claimant == null || !node.equals(line.claimant.node())) {
         LOG.warn(
             "node {} was at {}, and a node at {} now has its ID",
             node.id(),

@@ -13,6 +13,7 @@ import dev.braid.log.store.SmallFile;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
@@ -233,6 +234,9 @@ public final class DirectoryCopy {
           .sendToAddress(
               heartbeat.node().address(), new PeerMessage.Fenced(fence.incarnationOf(from)));
     }
+    if (!isAnswered()) {
+      passOnAddress(heartbeat);
+    }
     replicas
         .controller()
         .filter(Controller::isLeading)
@@ -247,6 +251,21 @@ public final class DirectoryCopy {
                             heartbeat.version(),
                             controller() == node.id() ? Ids.NO_NODE : controller(),
                             List.of())));
+  }
+
+  /** Two of the controller's replicas that have both moved could not otherwise find each other. */
+  private void passOnAddress(PeerMessage.Heartbeat heartbeat) {
+    NodeInfo sender = heartbeat.node();
+    List<Integer> holders =
+        directory.log(Ids.CONTROLLER_LOG).stream()
+            .flatMap(log -> log.replicas().stream())
+            .map(ReplicaId::node)
+            .toList();
+    if (holders.contains(sender.id())
+        && directory.node(sender.id()).filter(it -> !it.info().address().equals(sender.address())).isPresent()) {
+      var moved = new PeerMessage.Introduce(sender, fence.clusterId(), heartbeat.incarnation(), 0);
+      node.peers().sendToAll(holders, new PeerMessage.Moved(moved));
+    }
   }
 
   void onUpdate(int from, PeerMessage.Update update) {

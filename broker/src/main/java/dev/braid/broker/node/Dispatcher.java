@@ -165,6 +165,7 @@ public final class Dispatcher {
       }
       case PeerMessage.Forward forward -> onForward(from, forward);
       case PeerMessage.Introduce introduce -> node.peers().learn(introduce);
+      case PeerMessage.Moved moved -> node.peers().learn(moved.node());
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
       case PeerMessage.WallClock reading -> node.clock().onReading(from, reading.millis());
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
