@@ -1,6 +1,6 @@
 # ignored-node
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ With no directory, it sends a heartbeat to each seed at every tick (`DirectoryCo
 
 ## Fix
 
-None yet.
+An answer to a heartbeat holds changes only if it will go to the address that the heartbeat came from (`Peers.answer`). Otherwise it is empty, which is enough to find out whether the live node still answers.
 
 ## Cost
 
-None yet.
+A node that takes over an ID at a new address gets its directory one heartbeat later.
 
 ## Test
 

@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -13,13 +12,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A second node is started with a live one's ID, in a cluster with 20,000 lanes. The guarantees say
- * that it is ignored.
- *
- * <p>With no directory, it sends a heartbeat to each seed at every tick ({@code
- * DirectoryCopy.tick}). Each seed encodes the whole directory for each heartbeat, and sends it to
- * the live node of that ID ({@code DirectoryCopy.onHeartbeat}, {@code
- * ControllerLeader.onHeartbeat}), on the connection that carries its logs. That never ends.
+ * A second node is started with a live one's ID, in a cluster with 20,000 lanes. With no directory,
+ * it sends a heartbeat to each seed at every tick. The answers go to the live node of that ID, on
+ * the connection that carries its logs, so they must not hold the whole directory.
  */
 class UnansweredNodeTest {
   private final World world = new World(1);
@@ -27,7 +22,6 @@ class UnansweredNodeTest {
 
   @ParameterizedTest(name = "a second node has its ID: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "ignored-node", cases = "true")
   void aNodeThatIsIgnoredCostsLittle(boolean twin) {
     cluster.awaitWhole();
     cluster.admin().createTopic("orders", 20_000, TopicSettings.DEFAULT.withSplitting(false));

@@ -154,6 +154,19 @@ public final class Peers {
     return line;
   }
 
+  /**
+   * Answers a heartbeat with what its sender lacks of this directory. What is sent to a second node
+   * with a live one's ID goes to the live one, again and again, so that is told of no change.
+   */
+  public void answer(
+      PeerMessage.Heartbeat heartbeat, Directory source, int controller, List<PeerMessage.Load> quietest) {
+    NodeInfo to = heartbeat.node();
+    Line line = lineTo(to.id());
+    Address reached = to.id() == self.id() ? self.address() : line == null ? null : line.address;
+    long since = to.address().equals(reached) ? heartbeat.version() : source.version();
+    send(to.id(), PeerMessage.Update.from(source, since, controller, quietest));
+  }
+
   /** Sends to every replica of the log, so that it needs no word of who leads. */
   public void sendToLeader(PeerMessage.ToLeader message) {
     directory

@@ -87,9 +87,7 @@ final class ControllerLeader {
     if (!liveness.hear(heartbeat.node(), heartbeat.incarnation(), node.nanos())
         || heartbeat.incarnation() != directory.incarnationOf(from)) {
       // Its news does not count, but it must learn which disk is admitted.
-      node.peers()
-          .send(
-              from, PeerMessage.Update.from(directory, heartbeat.version(), node.id(), List.of()));
+      node.peers().answer(heartbeat, directory, node.id(), List.of());
       propose();
       return;
     }
@@ -103,8 +101,7 @@ final class ControllerLeader {
     heartbeat.loads().forEach(hints::hear);
     heartbeat.news().stream().filter(directory::isNews).forEach(news::add);
     List<PeerMessage.Load> quietest = hints.takeFor(from, node.nanos());
-    node.peers()
-        .send(from, PeerMessage.Update.from(directory, heartbeat.version(), node.id(), quietest));
+    node.peers().answer(heartbeat, directory, node.id(), quietest);
     propose();
   }
 
@@ -315,7 +312,13 @@ final class ControllerLeader {
                 .decide());
     boolean moving = !directory.logs().stream().allMatch(LogInfo::isSettled);
     tidyVersion =
-        move.isEmpty() && changes.isEmpty() && lost.isEmpty() && !moving && !stalled.hasAnyStalledLately() ? directory.version() : 0;
+        move.isEmpty()
+                && changes.isEmpty()
+                && lost.isEmpty()
+                && !moving
+                && !stalled.hasAnyStalledLately()
+            ? directory.version()
+            : 0;
     lost.removeIf(id -> liveness.isHeard(id, node.nanos()));
     directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
     lost.forEach(id -> changes.add(new Change.NodeRemoved(id)));

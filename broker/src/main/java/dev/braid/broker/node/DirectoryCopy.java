@@ -244,13 +244,11 @@ public final class DirectoryCopy {
             it -> it.onHeartbeat(heartbeat),
             () ->
                 node.peers()
-                    .send(
-                        from,
-                        PeerMessage.Update.from(
-                            directory,
-                            heartbeat.version(),
-                            controller() == node.id() ? Ids.NO_NODE : controller(),
-                            List.of())));
+                    .answer(
+                        heartbeat,
+                        directory,
+                        controller() == node.id() ? Ids.NO_NODE : controller(),
+                        List.of()));
   }
 
   /** Two of the controller's replicas that have both moved could not otherwise find each other. */
@@ -262,7 +260,10 @@ public final class DirectoryCopy {
             .map(ReplicaId::node)
             .toList();
     if (holders.contains(sender.id())
-        && directory.node(sender.id()).filter(it -> !it.info().address().equals(sender.address())).isPresent()) {
+        && directory
+            .node(sender.id())
+            .filter(it -> !it.info().address().equals(sender.address()))
+            .isPresent()) {
       var moved = new PeerMessage.Introduce(sender, fence.clusterId(), heartbeat.incarnation(), 0);
       node.peers().sendToAll(holders, new PeerMessage.Moved(moved));
     }
