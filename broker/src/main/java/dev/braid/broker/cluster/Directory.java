@@ -42,8 +42,14 @@ public final class Directory {
     public static final int RETENTION = 0;
   }
 
-  /** The disk that may act as a node, since this version. */
-  public record Admission(int node, long incarnation, long version) {}
+  /**
+   * The disk that may act as a node, since this version.
+   *
+   * @param version {@link #RETIRED} once the node has been drained, and is no longer listed
+   */
+  public record Admission(int node, long incarnation, long version) {
+    static final long RETIRED = 0;
+  }
 
   /** The whole of a directory. */
   public record Image(
@@ -173,11 +179,7 @@ public final class Directory {
           fenceVersion = replaced == null ? fenceVersion : version;
         }
       }
-      case Change.NodeRemoved removed -> {
-        admissions.remove(removed.node());
-        nodes.remove(removed.node());
-        nodesVersion = version;
-      }
+      case Change.NodeRemoved removed -> remove(removed.node());
       case Change.LogPlaced placed ->
           logs.merge(
               placed.log(),
@@ -198,6 +200,20 @@ public final class Directory {
           Change.GroupOvertaken _ -> {}
       default -> changeCatalog(change);
     }
+  }
+
+  private void remove(int node) {
+    boolean drained = node(node).filter(NodeStatus::draining).isPresent();
+    admissions.computeIfPresent(
+        node, (_, it) -> drained ? new Admission(node, it.incarnation, Admission.RETIRED) : null);
+    nodes.remove(node);
+    nodesVersion = version;
+  }
+
+  /** Whether the node is unlisted, and was drained on that disk. */
+  public boolean isRetired(int node, long incarnation) {
+    return !nodes.containsKey(node)
+        && new Admission(node, incarnation, Admission.RETIRED).equals(admissions.get(node));
   }
 
   private LogInfo asLed(LogInfo log, Change.LogLed led) {

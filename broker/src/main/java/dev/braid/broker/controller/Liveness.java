@@ -89,6 +89,9 @@ final class Liveness {
     List<Change> changes = new ArrayList<>();
     for (Heard last : heard.values()) {
       Optional<NodeStatus> known = directory.node(last.info.id());
+      boolean draining =
+          known.filter(NodeStatus::draining).isPresent()
+              || directory.isRetired(last.info.id(), last.incarnation);
       if (isAlive(last, now) && last.incarnation > directory.incarnationOf(last.info.id())) {
         known.ifPresent(
             it -> LOG.warn("node {} has another disk, and its last one is fenced", it.id()));
@@ -100,12 +103,11 @@ final class Liveness {
               "node {} sends heartbeats, but does not answer at {}",
               last.info.id(),
               last.info.address());
-          changes.add(new Change.NodeChanged(new NodeStatus(last.info, false, false)));
+          changes.add(new Change.NodeChanged(new NodeStatus(last.info, false, draining)));
         }
       } else if (known.filter(it -> it.up() && it.info().equals(last.info)).isEmpty()) {
         LOG.info("node {} is up at {}", last.info.id(), last.info.address());
         coldUntil = now + NodeContext.COLD_NANOS;
-        boolean draining = known.filter(NodeStatus::draining).isPresent();
         changes.add(new Change.NodeChanged(new NodeStatus(last.info, true, draining)));
       }
     }
