@@ -21,6 +21,15 @@ public record Tuning(
     long producerWindowMillis,
     long replaceAfterMillis,
     long diskReserveBytes) {
+  /** Ten years, which stands for never. Far longer would overflow as nanoseconds. */
+  private static final long LONGEST_MILLIS = 3_650 * 86_400_000L;
+
+  public Tuning {
+    mergeQuietMillis = Math.min(mergeQuietMillis, LONGEST_MILLIS);
+    producerWindowMillis = Math.min(producerWindowMillis, LONGEST_MILLIS);
+    replaceAfterMillis = Math.min(replaceAfterMillis, LONGEST_MILLIS);
+  }
+
   public static final Tuning DEFAULT =
       new Tuning(1, 4_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, 256 << 20);
 
