@@ -18,7 +18,7 @@ A leader had a like flaw. The controller can want two changes at once, if it cal
 
 The outgoing replica stays only if it fits (`Placement.mayStay`); otherwise the move ends, and then the lost voter is replaced. And the leader itself removes the voter that leaves the rest on the most machines (`Membership.outgoing`).
 
-A node that restarts with another's `machine` is still replaced only afterwards, and health reports it meanwhile.
+For a node that restarts with another's `machine`, see [returns-on-a-peers-machine](returns-on-a-peers-machine.md).
 
 ## Cost
 

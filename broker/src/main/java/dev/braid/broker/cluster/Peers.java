@@ -159,7 +159,10 @@ public final class Peers {
    * with a live one's ID goes to the live one, again and again, so that is told of no change.
    */
   public void answer(
-      PeerMessage.Heartbeat heartbeat, Directory source, int controller, List<PeerMessage.Load> quietest) {
+      PeerMessage.Heartbeat heartbeat,
+      Directory source,
+      int controller,
+      List<PeerMessage.Load> quietest) {
     NodeInfo to = heartbeat.node();
     Line line = lineTo(to.id());
     Address reached = to.id() == self.id() ? self.address() : line == null ? null : line.address;
@@ -276,14 +279,26 @@ public final class Peers {
   }
 
   /** A message has come from the node's admitted incarnation. */
-  public void onHeard(int node) {
-    Line line = byNode.get(node);
+  public void onHeard(NodeInfo node) {
+    Line line = byNode.get(node.id());
     if (line != null) {
       line.unansweredSince = 0;
+      line.machine = node.machine();
       if (line.provisional) {
-        followDirectory(node);
+        followDirectory(node.id());
       }
     }
+  }
+
+  /** As the node last said, which may be ahead of the directory. An unknown one is on its own. */
+  public String machineOf(int node) {
+    Line line = byNode.get(node);
+    if (node == self.id()) {
+      return self.machine();
+    } else if (line != null && line.machine != null) {
+      return line.machine;
+    }
+    return directory.node(node).map(it -> it.info().machine()).orElse("node " + node);
   }
 
   private void onSeedAnswered(Address seed, Reply.Welcome welcome) {
@@ -313,6 +328,9 @@ public final class Peers {
     private PeerMessage.Introduce claimant;
 
     private long claimedAt;
+
+    /** Null until the node has been heard. */
+    private String machine;
 
     /** It leads to a disk that is not admitted, because the one that is does not answer. */
     private boolean provisional;

@@ -125,7 +125,7 @@ public final class Replicas {
             node.host(),
             node.settings().log(),
             node.marks(),
-            this::machineOf,
+            node.peers()::machineOf,
             (to, epoch, message) ->
                 node.peers()
                     .send(
@@ -144,11 +144,6 @@ public final class Replicas {
     }
     hosted.put(log, new Hosted(id, replica));
     replica.start();
-  }
-
-  /** A node that the directory does not list is taken to have a machine of its own. */
-  private String machineOf(int id) {
-    return node.directory().node(id).map(it -> it.info().machine()).orElse("node " + id);
   }
 
   private void drop(int log) {
@@ -255,7 +250,8 @@ public final class Replicas {
 
   private boolean isStalled(int log) {
     Hosted here = hosted.get(log);
-    boolean votes = node.directory().log(log).filter(it -> it.voters().contains(here.id)).isPresent();
+    boolean votes =
+        node.directory().log(log).filter(it -> it.voters().contains(here.id)).isPresent();
     // A voter is given no less time than if its node were down.
     long patience = votes ? node.tuning().replaceAfterMillis() * Clock.MILLISECOND : 0;
     return here.replica.stalledNanos() > Math.max(STALL_NANOS, patience);

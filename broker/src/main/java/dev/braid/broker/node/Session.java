@@ -146,7 +146,7 @@ public final class Session implements Client {
       node.peers().onDialled(introduced);
     }
     if (fence.isAdmitted(introduced)) {
-      node.peers().onHeard(peer);
+      node.peers().onHeard(introduced.node());
     }
     dispatcher.onPeerMessage(peer, message);
   }

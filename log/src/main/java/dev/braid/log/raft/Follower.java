@@ -14,6 +14,9 @@ public final class Follower {
   boolean loading;
   private boolean intact;
 
+  /** Another follower is on its machine, so the two together are one copy. */
+  boolean sharesItsMachine;
+
   /** The last entries that it was due were not sent, because its disk is full. */
   boolean noRoom;
 
@@ -34,6 +37,10 @@ public final class Follower {
   /** A connection keeps its order, so an answer to anything later settles them too. */
   void onAnswer(long flow) {
     unansweredTerm = flow >= unansweredFlow ? 0 : unansweredTerm;
+  }
+
+  public void setSharesItsMachine(boolean shares) {
+    sharesItsMachine = shares;
   }
 
   public void forgetAnswers() {

@@ -353,7 +353,7 @@ public final class Raft {
     if (isLeader() && appended.term() == state.term()) {
       follower(from).onAppended(appended, context.nanos());
     }
-    if (isLeader() && wouldCommitOnAMinority()) {
+    if (isLeader() && (wouldCommitOnAMinority() || follower(from).sharesItsMachine)) {
       context.marks().hit("log.commit_awaits_three");
       tail.whenDurable(() -> countCopy(from, appended));
     } else {

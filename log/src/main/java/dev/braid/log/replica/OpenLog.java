@@ -130,9 +130,35 @@ final class OpenLog implements Raft.Owner {
   }
 
   void receive(ReplicaId from, LogMessage.OfRaft message) {
-    if (raft != null) {
-      raft.receive(from, message);
+    if (raft == null) {
+      return;
+    } else if (message instanceof LogMessage.Appended) {
+      if (shareAMachine(from, context.self())) {
+        return;
+      }
+      raft.follower(from).setSharesItsMachine(sharesAMachineWithAVoter(from));
     }
+    raft.receive(from, message);
+  }
+
+  /**
+   * A node may come back on the machine of a fellow voter. A follower on its leader's machine is
+   * not counted, and two on another are counted only once the leader's own copy is synced. The
+   * controller's log holds no messages, and must form in order to report such a cluster.
+   */
+  private boolean shareAMachine(ReplicaId one, ReplicaId other) {
+    return context.log() != Ids.CONTROLLER_LOG
+        && one.node() != other.node()
+        && context.machineOf().apply(one.node()).equals(context.machineOf().apply(other.node()));
+  }
+
+  private boolean sharesAMachineWithAVoter(ReplicaId follower) {
+    for (ReplicaId voter : applier.members().voters()) {
+      if (shareAMachine(follower, voter)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Once synced, or a power cut could leave the asker waiting for an entry that nobody has. */
@@ -146,14 +172,14 @@ final class OpenLog implements Raft.Owner {
 
   /** Whether it follows on from this log, and the disk has room for entries. */
   boolean canTake(LogMessage.Append append) {
-    return hasJoined()
-        && tail.holds(append.previous())
-        && !space().isFull();
+    return hasJoined() && tail.holds(append.previous()) && !space().isFull();
   }
 
   private void forgetProgressOf(int node) {
     if (leadership != null) {
-      applier.members().all().stream().filter(it -> it.node() == node).forEach(leadership.followers()::forget);
+      applier.members().all().stream()
+          .filter(it -> it.node() == node)
+          .forEach(leadership.followers()::forget);
     }
   }
 

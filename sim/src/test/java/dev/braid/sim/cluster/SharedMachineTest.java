@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes 3 and 4 share a machine. A replica is moving from 3 to 4 when another machine fails. If the
- * controller kept the outgoing replica in place of the lost one, two of the log's three voters would
- * be on one machine, and would acknowledge messages between them.
+ * controller kept the outgoing replica in place of the lost one, two of the log's three voters
+ * would be on one machine, and would acknowledge messages between them.
  */
 class SharedMachineTest {
   private static final String TOPIC = "orders";
@@ -38,6 +38,10 @@ class SharedMachineTest {
   void aLogsVotersAreOnDistinctMachines(boolean moving) {
     loseAMachine(moving);
 
+    requireDistinctMachines();
+  }
+
+  private void requireDistinctMachines() {
     ClusterView view = cluster.admin().view();
     for (LogInfo log : view.logs()) {
       assertThat(log.voters().stream().map(voter -> machineOf(view, voter.node())))
@@ -59,10 +63,36 @@ class SharedMachineTest {
     assertThat(sends).allMatch(Sent::isSaved);
   }
 
+  /** Each log has its leader on another of the three nodes. */
+  @ParameterizedTest(name = "with its old disk: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNodeThatReturnsOnAPeersMachineIsNoSecondCopy(boolean withDisk) {
+    cluster.admin().createTopic(TOPIC, 3, TopicSettings.DEFAULT.withSplitting(false));
+    SimProducer producer = cluster.producer(TOPIC);
+    failing.machine().kill();
+    SimNode moved = nodeBeside(third, failing.id());
+    if (withDisk) {
+      moved.machine().disk().restore(failing.machine().disk().backUp());
+    }
+    moved.start();
+    world.runFor(20 * SECOND);
+
+    other.machine().disk().stall(500 * MILLISECOND);
+    List<Sent> sends = IntStream.range(0, 60).mapToObj(i -> producer.send("m" + i, "")).toList();
+    world.runFor(300 * MILLISECOND);
+    assertThat(sends).as("while only one machine syncs").noneMatch(Sent::isSaved);
+    world.runFor(10 * SECOND);
+    assertThat(sends).allMatch(Sent::isSaved);
+
+    cluster.addNode();
+    world.runFor(60 * SECOND);
+    requireDistinctMachines();
+  }
+
   private SimProducer loseAMachine(boolean moving) {
     cluster.admin().createTopic(TOPIC, 3, TopicSettings.DEFAULT.withSplitting(false));
     SimProducer producer = cluster.producer(TOPIC);
-    SimNode fourth = newNodeBeside(third);
+    SimNode fourth = nodeBeside(third, 4);
     if (moving) {
       // The controller evens out replicas by itself, and the fault strikes during the first move.
       cluster
@@ -84,13 +114,13 @@ class SharedMachineTest {
     return producer;
   }
 
-  private SimNode newNodeBeside(SimNode neighbour) {
-    Machine process = world.machine("n4");
+  private SimNode nodeBeside(SimNode neighbour, int id) {
+    Machine process = world.machine(id == 4 ? "n4" : "moved");
     process.disk().onDurable(bytes -> cluster.history().onSynced(neighbour.id(), bytes));
     return new SimNode(
         process,
         new BrokerSettings(
-            new NodeInfo(4, process.address(), neighbour.zone(), neighbour.machine().toString()),
+            new NodeInfo(id, process.address(), neighbour.zone(), neighbour.machine().toString()),
             cluster.nodes().stream().map(node -> node.machine().address()).toList(),
             0,
             LogSettings.DEFAULT,
