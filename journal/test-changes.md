@@ -415,3 +415,4 @@ Not yet checked by someone else.
 | `PastBug.REUSED_ID` | Its mutant also switches epochs off | They now stop the same bug by themselves |
 | `Fault` | Two more kinds, so every seed draws another plan | `CLONED_DISK` and `READMITTED_DISK` |
 | `DiskLosses.review` | No longer waits a second after the cluster is whole | Stricter: `false-in-sync` is fixed |
+| `healthy-after-a-failed-restart.sh` | It waits with `health --node ID`, where the tester's first version had `health` | It follows the runbook, which changed |

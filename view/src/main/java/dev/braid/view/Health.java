@@ -86,6 +86,17 @@ public record Health(
     return new Health(status, problems, notes(now), nodes, logs);
   }
 
+  /** A node that stays down is replaced and then unlisted, so the cluster is well without it. */
+  public Health expecting(int node) {
+    if (nodes.stream().anyMatch(it -> it.id() == node && it.storedBytes() != null)) {
+      return this;
+    }
+    List<String> more = new ArrayList<>(problems);
+    more.add("node " + node + " is not running in this cluster");
+    return new Health(
+        status == Status.HEALTHY ? Status.DEGRADED : status, more, notes, nodes, logs);
+  }
+
   public String text() {
     Table<LogRow> logTable =
         new Table<>(logs)

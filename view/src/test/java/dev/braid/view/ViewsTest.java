@@ -100,6 +100,14 @@ class ViewsTest {
   }
 
   @Test
+  void aNodeThatIsExpectedMustBeRunningThoughItIsNoLongerListed() {
+    Health health = Health.of(new Snapshot(view(1), List.of(report(1, Role.LEADER, 1, 1))));
+    assertThat(health.expecting(1).status()).isEqualTo(Health.Status.HEALTHY);
+    assertThat(health.expecting(2).status()).isEqualTo(Health.Status.DEGRADED);
+    assertThat(health.expecting(2).text()).contains("node 2 is not running");
+  }
+
+  @Test
   void aKeyCannotSteerTheTerminal() {
     assertThat(HotKey.table(List.of(new HotKey("pay", "a\u001b[2J\n", 1, 1)))).contains("a?[2J?");
   }

@@ -103,8 +103,15 @@ final class ClusterCommand {
   }
 
   @Command(description = "Shows nodes, logs and whatever is wrong. Ends with 1 unless healthy.")
-  int health(@Mixin ClusterOptions cluster) {
-    Health health = cluster.ask(admin -> Health.check(admin, cluster.seeds()));
+  int health(
+      @Option(
+              names = "--node",
+              paramLabel = "ID",
+              description = "Also require that this node is running, as after its restart.")
+          Integer node,
+      @Mixin ClusterOptions cluster) {
+    Health found = cluster.ask(admin -> Health.check(admin, cluster.seeds()));
+    Health health = node == null ? found : found.expecting(node);
     cluster.print(health, health.text());
     return health.status() == Health.Status.HEALTHY ? 0 : 1;
   }
