@@ -5,6 +5,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.MemberChange;
@@ -226,6 +227,38 @@ class MembershipTest {
     restarted.forEach(Node::start);
     cluster.world.runFor(SECOND);
     restarted.forEach(node -> node.run(node.replica::vouch));
+
+    cluster.write(1);
+  }
+
+  /**
+   * The leader's removal of node 3 reaches nobody, and node 2 is elected by four voters. Two of
+   * those share a zone, which is lost before node 2 has committed anything.
+   */
+  @ParameterizedTest(name = "nodes {0}")
+  @ValueSource(strings = {"3", "3 4"})
+  @KnownBug(value = "zone-lost-in-a-promotion", cases = "3 4")
+  void writesGoOnAfterAZoneIsLostJustAfterAnElection(String lost) {
+    beginReplacement();
+    Node old = cluster.node(1);
+    Node heir = cluster.node(2);
+    boolean[] removing = {false};
+    cluster.lose =
+        letter -> {
+          removing[0] |= carries(letter, Step.REMOVE);
+          boolean rival =
+              letter.message() instanceof LogMessage.RequestVote && letter.from() != heir;
+          boolean append = letter.message() instanceof LogMessage.Append;
+          return removing[0] && (letter.from() == old || rival || append);
+        };
+    cluster.await(
+        "node 2 is elected",
+        () ->
+            heir.replica.report().leader() == 2
+                && heir.replica.report().lastIndex() == old.replica.report().lastIndex());
+    Arrays.stream(lost.split(" "))
+        .forEach(id -> cluster.node(Integer.parseInt(id)).machine.losePower());
+    cluster.heal();
 
     cluster.write(1);
   }

@@ -3,9 +3,12 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.World;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,5 +33,32 @@ class SlowFoundingTest {
     fifth.start();
 
     cluster.awaitWhole();
+  }
+
+  /** The other two founders have heard from it, and have the controller's log. */
+  @ParameterizedTest(name = "it is replaced under its own ID: {0}")
+  @ValueSource(booleans = {true, false})
+  @KnownBug(value = "disk-lost-at-founding", cases = "false")
+  void aClusterIsFoundedThoughAFounderIsDestroyedMeanwhile(boolean sameId) {
+    World world = new World(1);
+    SimCluster cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);
+    List<SimNode> survivors = List.copyOf(cluster.nodes().subList(0, 2));
+    SimNode third = cluster.nodes().getLast();
+    world.runUntil(() -> survivors.stream().allMatch(SlowFoundingTest::hasALog), 10 * SECOND);
+
+    third.destroy();
+    if (sameId) {
+      cluster.replace(third);
+    } else {
+      cluster.addNode();
+    }
+    world.runFor(60 * SECOND);
+
+    cluster.awaitWhole();
+  }
+
+  private static boolean hasALog(SimNode node) {
+    return node.broker().report().replicas().stream()
+        .anyMatch(it -> it.detail().startsWith("restarted") || it.role() == Role.FOLLOWER);
   }
 }
