@@ -184,8 +184,9 @@ public final class ProducerCore implements Link.Listener {
 
   private void onWelcome(Link link, Reply.Welcome welcome) {
     router.onWelcome(link);
-    if (!stamps.areSet()) {
-      stamps.set(welcome.wallMillis());
+    boolean first = !stamps.areSet();
+    stamps.onWelcome(welcome.node(), welcome.wallMillis());
+    if (first) {
       List.copyOf(outboxes.values()).forEach(transmitter::pump);
     }
   }

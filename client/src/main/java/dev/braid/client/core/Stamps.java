@@ -2,6 +2,7 @@ package dev.braid.client.core;
 
 import dev.braid.protocol.port.Clock;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -9,25 +10,36 @@ import java.util.Map;
  * might be too old for its lane to say whether the send was saved.
  */
 final class Stamps {
+  /** Enough to outvote one: a node that has yet to hear from a peer gives its own clock. */
+  private static final int WITNESSES = 3;
+
   private final Clock clock;
+
+  /** By node, from the first few that have welcomed this producer. */
+  private final Map<Integer, Long> welcomeOffsetsMillis = new HashMap<>();
 
   /** For the logs that have said that their clocks differ from the rest. */
   private final Map<Integer, Long> logOffsetsMillis = new HashMap<>();
 
   private long offsetMillis;
-  private boolean set;
 
   Stamps(Clock clock) {
     this.clock = clock;
   }
 
   boolean areSet() {
-    return set;
+    return !welcomeOffsetsMillis.isEmpty();
   }
 
-  void set(long brokersMillis) {
-    set = true;
-    offsetMillis = brokersMillis - monotonicMillis();
+  /** The first welcome counts until there are enough for a median. */
+  void onWelcome(int node, long brokersMillis) {
+    if (welcomeOffsetsMillis.size() < WITNESSES) {
+      welcomeOffsetsMillis.put(node, brokersMillis - monotonicMillis());
+      List<Long> sorted = welcomeOffsetsMillis.values().stream().sorted().toList();
+      if (sorted.size() % 2 == 1) {
+        offsetMillis = sorted.get(sorted.size() / 2);
+      }
+    }
   }
 
   void correct(int log, long logMillis) {
