@@ -4,8 +4,12 @@
   <parent><groupId>dev.braid</groupId><artifactId>braid</artifactId><version>0.1.0</version></parent>
   <artifactId>braid-sim</artifactId>
   <description>The real brokers and clients in a simulated world, under faults, with every promise checked.</description>
-  <!-- Left to itself, the heap of a busy machine grows to a quarter of its memory. -->
-  <properties><argLine>-Xmx6g</argLine></properties>
+  <properties>
+    <!-- Classes run side by side, in one JVM for every four cores. -->
+    <forkCount>0.25C</forkCount>
+    <!-- Left to itself, the heap of a busy machine grows to a quarter of its memory. -->
+    <argLine>-Xmx6g</argLine>
+  </properties>
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-sim-world</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-broker</artifactId><version>${project.version}</version></dependency>
