@@ -156,7 +156,7 @@ public final class Intake {
         || queue.heldProducers.contains(arrival.producer)
         || planner.isHoldingBack(lane, meter, arrival.position, queue.messages)) {
       hold(arrival);
-    } else if (term.replica().availableBytes() == 0) {
+    } else if (term.replica().availableBytes() <= term.proposals().queuedBytes()) {
       arrival.pushBack("the disks of log " + term.log() + " are full");
     } else if ((term.proposals().queuedBytes() > (queue.deferred > 0 ? LOG_HEAVY_BYTES : LOG_BYTES))
         || queue.bytes > LANE_BYTES
