@@ -138,7 +138,7 @@ final class ParentGate {
     if (child.askParentsAt != Long.MAX_VALUE) {
       child.askParentsAt = Long.MAX_VALUE;
       term.mark("group.parked_too_much");
-      LOG.error(
+      LOG.warn(
           "group {} has parked more in the parents of lane {} than that can inherit; seek it",
           child.group.name(),
           child.lane.id());
