@@ -16,6 +16,14 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `Shoppers` | Half of the producers with short deadlines resend for 10 s | So that the seeds judge resends. The other half fail as before |
 | `DeletedTopicTest.aNewProducerOfARecreatedTopic…` | It goes on once the directory has dropped the topic, not once the delete is answered | That answer, while a log was cut off, was [send-after-delete](bugs/send-after-delete.md). The faults, their times and the assertion are the same |
 
+## Round three: storage
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `EvictionTest` | Passes `null` for `Archive`'s new guard | It swaps no segment |
+| `CompactionTest.aFullFollowerTakesItsPeersCompactedSegments` | Renamed `aFullFollowerCompactsByWhatItsPeersRetain`. Its mark, `log.compacted_by_peer`, now counts rewrites on a peer's word, and not fetches | A full follower no longer fetches. The steps and assertions are the same |
+| Every seed | `LATE_REPAIR` is a new fault, and a log's first leader draws one more random number, so each seed tells another story. `Copies` is a new check | [repair-during-merge](bugs/repair-during-merge.md), [frames-in-messages](bugs/frames-in-messages.md) |
+
 ## Weaker, and now mended
 
 | Commit | Change | What was lost | Mended by |

@@ -139,6 +139,21 @@ class TightDiskTest {
     assertThat(cluster.nodes()).allMatch(node -> node.machine().disk().usedBytes() < segment);
   }
 
+  /** What a segment retains is over a quarter of the free space, and under half. */
+  @Test
+  void aFullFollowerWithLittleOfItsReserveLeftFreesItsShare() {
+    start(SMALL, Tuning.DEFAULT);
+    createTopics("audit", "clicks");
+    write(300, 20_000, "clicks");
+    long used = disk.usedBytes();
+    disk.leaveFree(220 * KIB);
+    world.runFor(2 * SECOND);
+    delete("clicks");
+    world.runFor(60 * SECOND);
+
+    assertThat(disk.usedBytes()).isLessThan(used * 6 / 10);
+  }
+
   /** Six replicas each need a file of 1 MiB, and the disk has room for three. */
   @Test
   void norDoTheyAllRepairAtOnce() {
