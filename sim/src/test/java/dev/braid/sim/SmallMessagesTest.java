@@ -1,10 +1,12 @@
 package dev.braid.sim;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.Tuning;
 import dev.braid.client.core.Send;
-import dev.braid.log.Segment;
+import dev.braid.log.LogSettings;
 import dev.braid.log.disk.Files;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
@@ -17,28 +19,49 @@ import org.junit.jupiter.api.Test;
 
 /** A segment's index is on the heap until it has closed, and may be nearly as large as it is. */
 class SmallMessagesTest {
-  private static final int MESSAGES = 300_000;
+  private static final long MOST_INDEX_BYTES = 7_000_000;
 
   private int saved;
 
   @Test
   void aSegmentClosesByItsMessagesLongBeforeItsBytes() {
     SimCluster cluster = SimCluster.start(1);
+    save(cluster, 300_000);
+
+    assertThat(largestIndexBytes(cluster)).isBetween(1L, MOST_INDEX_BYTES);
+  }
+
+  /** A merge holds the index of its result on the heap. */
+  @Test
+  void suchSegmentsAreNotMergedAgain() {
+    LogSettings large = new LogSettings(1 << 30, 32_768, 4 << 20, 100 << 20, 4 << 20, false);
+    SimCluster cluster = SimCluster.start(1, large, Tuning.DEFAULT);
+    save(cluster, 900_000);
+    cluster.world().runFor(90 * SECOND);
+
+    assertThat(largestIndexBytes(cluster)).isBetween(1L, MOST_INDEX_BYTES);
+  }
+
+  private void save(SimCluster cluster, int messages) {
     cluster.admin().createTopic("ticks", 1, TopicSettings.DEFAULT.withSplitting(false));
     SimProducer producer = cluster.producer("ticks");
-    for (int i = 0; i < MESSAGES; i++) {
+    for (int i = 0; i < messages; i++) {
       byte[] record = Records.encode(new MessageId(7, i), Message.of("" + i % 97, "", new byte[0]));
       producer.core().send(new Counted(record));
       if (i % 200 == 0) {
         cluster.world().runFor(5 * MILLISECOND);
       }
     }
-    cluster.await("all are saved", () -> saved == MESSAGES);
+    cluster.await("all are saved", () -> saved == messages);
+  }
 
+  private static long largestIndexBytes(SimCluster cluster) {
     SimDisk disk = cluster.nodes().getFirst().machine().disk();
-    assertThat(
-            disk.folders().stream().map(it -> ((Files) disk.open(it)).size(Segment.indexFile(1))))
-        .anyMatch(bytes -> bytes > 0 && bytes < 7_000_000);
+    return disk.folders().stream()
+        .map(it -> (Files) disk.open(it))
+        .flatMap(
+            files -> files.list().stream().filter(it -> it.endsWith(".index")).map(files::size))
+        .reduce(0L, Math::max);
   }
 
   private final class Counted extends Send {

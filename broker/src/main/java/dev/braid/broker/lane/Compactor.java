@@ -49,6 +49,9 @@ public final class Compactor {
   /** A merged segment is rewritten as each of its runs expires, so it is kept small. */
   private static final int MERGED_SIZE_DIVISOR = 8;
 
+  /** A merge holds its whole index on the heap, and every replica of a node may merge at once. */
+  private static final long MERGED_INDEX_BYTES = 4 << 20;
+
   /**
    * Every failover and seal leaves a few refused appends. Up to this fraction of a segment, they
    * are not worth a rewrite, and go with their lanes' messages.
@@ -354,6 +357,7 @@ public final class Compactor {
       List<Segment> block = Segment.overlapping(segments, number, number + span);
       if (number + span <= archive.durable().nextSegment()
           && Segment.bytesOf(block) <= most
+          && block.stream().mapToLong(Segment::indexBytes).sum() <= MERGED_INDEX_BYTES
           && block.stream()
               .map(usages::get)
               .allMatch(it -> !it.stale && loop.nanos() - it.seenAt > graceNanos)) {
