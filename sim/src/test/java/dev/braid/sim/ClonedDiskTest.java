@@ -12,6 +12,7 @@ import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -63,5 +64,23 @@ class ClonedDiskTest {
     cluster.awaitWhole();
     cluster.finish();
     assertThat(cluster.admin().read(lane)).hasSameSizeAs(sends);
+  }
+
+  /** The copy's inquiries never end, since the answers go to the live node. */
+  @Test
+  void aCopyBesideTheLiveNodeHoldsUpNoRepair() {
+    SimNode original = cluster.nodes().getLast();
+    world.runFor(5 * SECOND);
+    SimNode clone = cluster.replace(original);
+    clone.machine().kill();
+    clone.machine().disk().restore(original.machine().disk().backUp());
+    clone.start();
+    cluster.reinstate(original);
+    world.runFor(10 * SECOND);
+
+    cluster.nodes().get(1).destroy();
+    cluster.addNode();
+
+    cluster.awaitWhole();
   }
 }

@@ -283,7 +283,7 @@ public final class Peers {
     Line line = byNode.get(node.id());
     if (line != null) {
       line.unansweredSince = 0;
-      line.machine = node.machine();
+      line.machine = line.address.equals(node.address()) ? node.machine() : line.machine;
       if (line.provisional) {
         followDirectory(node.id());
       }

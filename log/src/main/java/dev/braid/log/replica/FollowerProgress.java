@@ -5,8 +5,10 @@ import dev.braid.log.ReplicaContext;
 import dev.braid.log.raft.Raft;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -21,6 +23,8 @@ final class FollowerProgress {
   /** One slow sync is not worth an operator's notice. */
   private static final long OUT_OF_SYNC_NANOS = Clock.SECOND;
 
+  private static final int REMEMBERED_INQUIRIES = 64;
+
   /** The last entry that the leader had at some time. */
   private record Target(long index, long setAt) {}
 
@@ -34,6 +38,8 @@ final class FollowerProgress {
 
   /** The time as of which each follower has every entry. */
   private final Map<ReplicaId, Long> completeAsOf = new TreeMap<>();
+
+  private final Set<Long> inquiries = new HashSet<>();
 
   FollowerProgress(ReplicaContext context, Raft raft) {
     this.context = context;
@@ -61,6 +67,17 @@ final class FollowerProgress {
     }
     completeAsOf.values().removeIf(at -> now - at > OUT_OF_SYNC_NANOS);
     inSyncSince.keySet().retainAll(completeAsOf.keySet());
+  }
+
+  /**
+   * Whether an inquiry shows a new process. A copy of a live node's disk, which is never answered,
+   * asks for ever under one nonce.
+   */
+  boolean isNewInquiry(long nonce) {
+    if (inquiries.size() >= REMEMBERED_INQUIRIES) {
+      inquiries.clear();
+    }
+    return inquiries.add(nonce);
   }
 
   /** Its process has ended, and what that said may not be true of the next one's disk. */

@@ -163,7 +163,9 @@ final class OpenLog implements Raft.Owner {
 
   /** Once synced, or a power cut could leave the asker waiting for an entry that nobody has. */
   void testify(ReplicaId to, long nonce, boolean lost, EpochFile epochs) {
-    forgetProgressOf(to.node());
+    if (leadership != null && leadership.followers().isNewInquiry(nonce)) {
+      forgetProgressOf(to.node());
+    }
     var testimony =
         new LogMessage.Testimony(
             nonce, tail.term(), tail.last(), applier.views(), lost, context.epochs().all());
