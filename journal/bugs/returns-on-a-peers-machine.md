@@ -20,7 +20,7 @@ The controller's own log is exempt: it holds no messages, and must form in order
 
 ## Cost
 
-Such a log stops when either machine fails, and a follower on its leader's machine stays behind. Each answer to an append costs a few comparisons of names.
+Such a log stops when either machine fails, until it is back or [another has joined](shared-machine-never-heals.md), and a follower on its leader's machine stays behind. Each answer to an append costs a few comparisons of names.
 
 ## Test
 

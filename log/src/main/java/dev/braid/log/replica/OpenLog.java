@@ -72,8 +72,11 @@ final class OpenLog implements Raft.Owner {
   private int lateTicks;
   private long workedAt;
 
-  /** Not null just while this replica serves as leader. */
+  /** Not null just while this replica leads, and has committed an entry of its term. */
   private Leadership leadership;
+
+  /** Whether the state machine leads too. Until then, it only repairs its log. */
+  private boolean serving;
 
   private int servingTerm;
   private boolean settling;
@@ -133,7 +136,7 @@ final class OpenLog implements Raft.Owner {
     if (raft == null) {
       return;
     } else if (message instanceof LogMessage.Appended) {
-      if (shareAMachine(from, context.self())) {
+      if (serving && shareAMachine(from, context.self()) && applier.members().voters().size() < 4) {
         return;
       }
       raft.follower(from).setSharesItsMachine(sharesAMachineWithAVoter(from));
@@ -143,8 +146,9 @@ final class OpenLog implements Raft.Owner {
 
   /**
    * A node may come back on the machine of a fellow voter. A follower on its leader's machine is
-   * not counted, and two on another are counted only once the leader's own copy is synced. The
-   * controller's log holds no messages, and must form in order to report such a cluster.
+   * not counted while that serves (unless four voters need three copies), and two on another are
+   * counted only once the leader's own copy is synced. The controller's log holds no messages, and
+   * must form in order to report such a cluster.
    */
   private boolean shareAMachine(ReplicaId one, ReplicaId other) {
     return context.log() != Ids.CONTROLLER_LOG
@@ -152,9 +156,17 @@ final class OpenLog implements Raft.Owner {
         && context.machineOf().apply(one.node()).equals(context.machineOf().apply(other.node()));
   }
 
-  private boolean sharesAMachineWithAVoter(ReplicaId follower) {
+  /** Whether all that it has applied is on a second machine, or needs to be on none. */
+  private boolean mayServe() {
+    return !sharesAMachineWithAVoter(context.self())
+        || applier.members().voters().stream()
+            .filter(it -> !it.equals(context.self()) && !shareAMachine(it, context.self()))
+            .anyMatch(it -> raft.matchIndex(it) >= appliedIndex());
+  }
+
+  private boolean sharesAMachineWithAVoter(ReplicaId replica) {
     for (ReplicaId voter : applier.members().voters()) {
-      if (shareAMachine(follower, voter)) {
+      if (shareAMachine(replica, voter)) {
         return true;
       }
     }
@@ -235,7 +247,7 @@ final class OpenLog implements Raft.Owner {
   }
 
   boolean isServing() {
-    return leadership != null;
+    return serving;
   }
 
   long availableBytes() {
@@ -251,7 +263,7 @@ final class OpenLog implements Raft.Owner {
   }
 
   boolean canPropose() {
-    return leadership != null
+    return serving
         && !leadership.isHandingOver()
         && raft.isAtRest()
         && applier.isDone()
@@ -311,6 +323,9 @@ final class OpenLog implements Raft.Owner {
       leadership = new Leadership(context, raft, tail);
       leadership.reviewSpace(applier.members(), space());
       servingTerm = tail.term();
+    }
+    if (leadership != null && !serving && mayServe()) {
+      serving = true;
       context.marks().hit("log.elected");
       LOG.info("log {}: leading in term {}", context.log(), servingTerm);
       machine.onLeading();
@@ -329,8 +344,9 @@ final class OpenLog implements Raft.Owner {
   }
 
   private void stepDown() {
-    if (leadership != null) {
-      leadership = null;
+    leadership = null;
+    if (serving) {
+      serving = false;
       machine.onDeposed();
     }
   }

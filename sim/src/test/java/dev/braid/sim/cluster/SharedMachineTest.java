@@ -89,6 +89,34 @@ class SharedMachineTest {
     requireDistinctMachines();
   }
 
+  /** The two that are left may not save a message between them, but must add a third. */
+  @ParameterizedTest(name = "machines join before the loss: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLogThatIsLeftOnOneMachineIsRepaired(boolean early) {
+    cluster.admin().createTopic(TOPIC, 3, TopicSettings.DEFAULT.withSplitting(false));
+    SimProducer producer = cluster.producer(TOPIC);
+    failing.machine().kill();
+    SimNode moved = nodeBeside(third, failing.id());
+    moved.machine().disk().restore(failing.machine().disk().backUp());
+    moved.start();
+    world.runFor(20 * SECOND);
+    if (early) {
+      IntStream.range(0, 2).forEach(_ -> cluster.addNode());
+    }
+
+    other.machine().losePower();
+    List<Sent> sends = IntStream.range(0, 60).mapToObj(i -> producer.send("m" + i, "")).toList();
+    if (!early) {
+      world.runFor(10 * SECOND);
+      assertThat(sends).as("on one machine").noneMatch(Sent::isSaved);
+      IntStream.range(0, 2).forEach(_ -> cluster.addNode());
+    }
+    world.runFor(90 * SECOND);
+
+    assertThat(sends).allMatch(Sent::isSaved);
+    requireDistinctMachines();
+  }
+
   private SimProducer loseAMachine(boolean moving) {
     cluster.admin().createTopic(TOPIC, 3, TopicSettings.DEFAULT.withSplitting(false));
     SimProducer producer = cluster.producer(TOPIC);
