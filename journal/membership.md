@@ -40,7 +40,7 @@ A leader reports nothing while it has four voters, so the directory, and the aud
 
 ## What it costs
 
-- If the learner fails between its promotion and its answer, writes wait up to 1 s and an election. A learner whose fsyncs all take over 1 s is never promoted.
+- If the learner fails between its promotion and its answer, writes wait up to 1 s and an election. A learner whose fsyncs all take over 1 s is never promoted, and is [placed elsewhere](bugs/slower-learner.md).
 - A restarted voter must hear from its log's learner too. The learner may have stood for election on a promotion that nobody else has, and hold a vote that a rolled-back
   disk has forgotten. Spin does not check this: `restart.pml` has no learner.
 - A zone that is lost while an election has *also* interrupted the promotion can leave two of four voters. The log then waits for the zone.

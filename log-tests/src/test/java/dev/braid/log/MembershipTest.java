@@ -263,6 +263,21 @@ class MembershipTest {
     cluster.write(1);
   }
 
+  /**
+   * Nodes 2 and 3 are a majority, and enough for the newcomer to copy the log and take an epoch.
+   */
+  @Test
+  void aLeaderThatMissedTheNewcomersInquiryStillAddsIt() {
+    beginReplacement();
+    Node fresh = cluster.node(4);
+    cluster.lose = letter -> letter.from() == fresh && letter.to() == cluster.node(1);
+    cluster.world.runFor(5 * SECOND);
+    assertThat(fresh.epoch()).isNotZero();
+    cluster.heal();
+
+    cluster.await("the replacement", () -> cluster.node(1).replica.voters().contains(fresh.id));
+  }
+
   /** The controller can want two changes at once, if it calls one off that was already made. */
   @ParameterizedTest(name = "the first newcomer is on the machine of node {0}")
   @ValueSource(ints = {2, 3})
