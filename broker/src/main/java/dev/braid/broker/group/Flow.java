@@ -10,7 +10,6 @@ import dev.braid.broker.lane.Pages;
 import dev.braid.broker.lane.Slice;
 import dev.braid.broker.lane.Stretch;
 import dev.braid.broker.lead.Term;
-import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
@@ -56,9 +55,6 @@ sealed class Flow permits ReplayFlow {
   /** A message that others have overtaken is stuck once it has held up progress for this long. */
   private static final long STRAGGLER_NANOS = 500 * Clock.MILLISECOND;
 
-  /** A longer gap between ticks means that this node has stalled, and has statuses yet to read. */
-  private static final long STALL_NANOS = Limits.LEASE_NANOS / 4;
-
   // How long it may have pages and consume nothing.
   private static final long PAUSING_NANOS = 60 * Clock.MILLISECOND;
   private static final long STUCK_NANOS = 100 * Clock.MILLISECOND;
@@ -75,6 +71,7 @@ sealed class Flow permits ReplayFlow {
   final Credit credit = new Credit();
 
   final ShareEstimate share;
+  private final SliceLease lease;
 
   private State state = State.ACTIVE;
 
@@ -114,14 +111,6 @@ sealed class Flow permits ReplayFlow {
   private long receivedAt;
   private int resends;
   private long urgedAt = -1;
-  private long leasedStamp;
-
-  /** Until when its worker may be handling it; 0 if it has never been leased. */
-  private long heldUntil;
-
-  /** The time of the last {@link #watchWorker}. Only that lets a hold run out. */
-  private long watchedAt;
-
   private long handledAt;
   private long consumedAt;
   private long announcedAt;
@@ -147,8 +136,7 @@ sealed class Flow permits ReplayFlow {
     this.handled = slice.offset();
     this.committed = handled;
     this.consumed = handled;
-    this.watchedAt = term.nanos();
-    this.heldUntil = inherited && worker != 0 ? term.nanos() + Limits.LEASE_WAIT_NANOS : 0;
+    this.lease = new SliceLease(inherited && worker != 0, term.nanos());
   }
 
   /** Null if it has no worker, or that worker is not known here. */
@@ -199,18 +187,11 @@ sealed class Flow permits ReplayFlow {
 
   /** At each tick. A worker that is still heard from may be in a call, whatever its lease says. */
   void watchWorker() {
-    long now = term.nanos();
-    Member member = member();
-    if (heldUntil != 0 && now - watchedAt > STALL_NANOS) {
-      heldUntil = now + Limits.LEASE_WAIT_NANOS;
-    } else if (heldUntil != 0 && member != null) {
-      heldUntil = Math.max(heldUntil, member.heardAt() + Limits.LEASE_WAIT_NANOS);
-    }
-    watchedAt = now;
+    lease.watch(member(), term.nanos());
   }
 
   boolean isVacant() {
-    return watchedAt >= heldUntil;
+    return lease.hasEnded();
   }
 
   /** Whether its worker has stopped taking work, or gone. */
@@ -250,7 +231,7 @@ sealed class Flow permits ReplayFlow {
       client = member.client();
       client.send(assignment());
       received = handled;
-      leasedStamp = 0;
+      lease.onNewConnection();
       knownToWorker = false;
       announcedAt = term.nanos();
       rewindTo(handled);
@@ -289,17 +270,11 @@ sealed class Flow permits ReplayFlow {
    * newer one.
    */
   long renew() {
-    Member.Heard heard = announce() ? member().heardBy(term.proposals().confirmedAt()) : null;
-    if (heard == null || heard.status().stampNanos() <= leasedStamp) {
-      return 0;
-    }
-    leasedStamp = heard.status().stampNanos();
-    heldUntil = Math.max(heldUntil, heard.at() + Limits.LEASE_WAIT_NANOS);
-    return leasedStamp;
+    return lease.renew(announce() ? member().heardBy(term.proposals().confirmedAt()) : null);
   }
 
   boolean awaitsFirstLease() {
-    return leasedStamp == 0 && announce();
+    return !lease.isSent() && announce();
   }
 
   void revoke() {
@@ -342,7 +317,7 @@ sealed class Flow permits ReplayFlow {
             .overtaken()
             .filter(it -> range.contains(it.position()) && it.offset() <= feed.lane.end());
     state = State.RETURNED;
-    heldUntil = 0;
+    lease.onReturn();
   }
 
   /**
