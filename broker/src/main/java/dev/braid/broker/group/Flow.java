@@ -108,6 +108,12 @@ sealed class Flow permits ReplayFlow {
    */
   private long emptyTo;
 
+  /** Neither this leader nor an earlier one has sent anything from this offset on. */
+  private long mostSent;
+
+  /** Its worker has claimed more than that, as after a restore of every node from a backup. */
+  private boolean disbelieved;
+
   private long receivedAt;
   private int resends;
   private long urgedAt = -1;
@@ -136,6 +142,7 @@ sealed class Flow permits ReplayFlow {
     this.handled = slice.offset();
     this.committed = handled;
     this.consumed = handled;
+    this.mostSent = feed.lane.end();
     this.lease = new SliceLease(inherited && worker != 0, term.nanos());
   }
 
@@ -194,10 +201,11 @@ sealed class Flow permits ReplayFlow {
     return lease.hasEnded();
   }
 
-  /** Whether its worker has stopped taking work, or gone. */
+  /** Whether its worker has stopped taking work, or gone, or is not believed. */
   boolean isAbandoned() {
     Member member = member();
-    return (member != null && !member.status().taking())
+    return disbelieved
+        || (member != null && !member.status().taking())
         || (isVacant() && (member == null || !member.isLive(term.nanos())));
   }
 
@@ -285,7 +293,8 @@ sealed class Flow permits ReplayFlow {
   }
 
   void onProgress(long nowHandled, long nowConsumed, long nowReceived) {
-    if (Math.max(nowHandled, Math.max(nowConsumed, nowReceived)) > feed.lane.end()) {
+    disbelieved |= Math.max(nowHandled, Math.max(nowConsumed, nowReceived)) > mostSent;
+    if (disbelieved) {
       return;
     }
     knownToWorker = true;
@@ -315,7 +324,7 @@ sealed class Flow permits ReplayFlow {
     overtaken =
         returned
             .overtaken()
-            .filter(it -> range.contains(it.position()) && it.offset() <= feed.lane.end());
+            .filter(it -> !disbelieved && range.contains(it.position()) && it.offset() <= mostSent);
     state = State.RETURNED;
     lease.onReturn();
   }
@@ -402,6 +411,7 @@ sealed class Flow permits ReplayFlow {
       receivedAt = received == sent ? term.nanos() : receivedAt;
       consumedAt = consumed == sent ? term.nanos() : consumedAt;
       sent = to;
+      mostSent = Math.max(mostSent, to);
       credit.spend(to, bytes, term.nanos());
     }
   }
