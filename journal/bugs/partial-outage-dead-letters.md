@@ -6,9 +6,9 @@
 
 ## How it showed
 
-An outage of a handler's database dead-letters good messages, if the handler needs no database for some others.
+An outage of a handler's database dead-letters good messages, if the handler needs no database for most others.
 
-The handler ignored one message in five, and so kept succeeding for 30 s while the other four failed.
+It first showed with a handler that ignored one message in five, which is fixed.
 
 ## Cause
 
@@ -16,12 +16,12 @@ The handler ignored one message in five, and so kept succeeding for 30 s while t
 
 ## Fix
 
-None yet. The refused work counts no attempt while failures of new messages outnumber successes (`CallOutcomes.excessFailures`).
+No attempt counts while a worker's new messages have lately failed more often than its calls have succeeded (`CallOutcomes`). **Still open:** an outage that spares half of the calls or more still looks like bad messages, as the guarantees say: nothing in a worker can tell the two apart.
 
 ## Cost
 
-None yet.
+After a run of bad messages, a worker needs up to 16 successes before attempts count again.
 
 ## Test
 
-`DeadLetterTest.anOutageThatSparesSomeMessagesDeadLettersNothing`.
+`DeadLetterTest.anOutageThatSparesSomeMessagesDeadLettersNothing`. `anOutageThatSparesMostMessagesDeadLettersNothing` is marked.

@@ -7,7 +7,8 @@ import dev.braid.protocol.port.Clock;
  * What a worker's calls say about why they fail. Guarded by its {@link Inbox}.
  *
  * <p>If new messages fail one after another, the worker or its database is at fault. If a message
- * fails, another succeeds, and the first fails again, no single outage explains it.
+ * fails, another succeeds, and the first fails again, no single outage explains it; unless most new
+ * messages are failing, since an outage may spare some.
  */
 final class CallOutcomes {
   /** So many new messages must fail in a row, with no success between them. */
@@ -16,7 +17,13 @@ final class CallOutcomes {
   /** After this long a worker that lost its slices for failing is tried again. */
   private static final long REMEMBER_NANOS = 10 * Clock.SECOND;
 
+  /** So many successes make up for any number of failures before them. */
+  private static final int MAX_EXCESS_FAILURES = 16;
+
   private long calls;
+
+  /** By how many the failures of new messages have lately outnumbered successful calls. */
+  private int excessFailures;
 
   /** The number of the last call to begin, among those that have succeeded. */
   private long latestSuccess;
@@ -27,19 +34,21 @@ final class CallOutcomes {
 
   void onBegun(HandlerCall call) {
     call.number = ++calls;
-    call.latestSuccess = latestSuccess;
+    call.latestSuccess = excessFailures == 0 ? latestSuccess : 0;
   }
 
   void onSucceeded(HandlerCall call, long now) {
     latestSuccess = Math.max(latestSuccess, call.number);
     lastSuccessAt = now;
     streak = 0;
+    excessFailures = Math.max(0, excessFailures - 1);
   }
 
   /** Before its attempt count is raised. */
   void onFailedAlone(HandlerCall call, Pending message, long now) {
     if (message.delivery.attempt() == 1) {
       streak = Math.min(streak + 1, FAILING_STREAK);
+      excessFailures = Math.min(excessFailures + 1, MAX_EXCESS_FAILURES);
     }
     if (message.failures > 0 && hasSucceededBetween(message, call)) {
       message.countedFailures++;

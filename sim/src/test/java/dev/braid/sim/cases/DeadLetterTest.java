@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A group with a dead-letter topic. The checker sees to order, gaps and IDs in every test. */
@@ -284,11 +285,20 @@ class DeadLetterTest {
 
   /** The handler ignores one kind of message, for which it needs no database. */
   @Test
-  @KnownBug("partial-outage-dead-letters")
   void anOutageThatSparesSomeMessagesDeadLettersNothing() {
+    failForAWhile(delivery -> delivery.id().counter() % 5 != 0);
+  }
+
+  @Test
+  @KnownBug("partial-outage-dead-letters")
+  void anOutageThatSparesMostMessagesDeadLettersNothing() {
+    failForAWhile(delivery -> delivery.id().counter() % 5 == 0);
+  }
+
+  private void failForAWhile(Predicate<Delivery> needsDatabase) {
     deadLetterAfter(3);
     shop.run(2);
-    ledger.throwOn(delivery -> delivery.id().counter() % 5 != 0);
+    ledger.throwOn(needsDatabase);
     shop.run(30);
     ledger.throwOn(_ -> false);
     shop.run(1);
