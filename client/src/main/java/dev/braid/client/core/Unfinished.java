@@ -1,5 +1,6 @@
 package dev.braid.client.core;
 
+import dev.braid.protocol.model.Message;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -11,7 +12,15 @@ import java.util.Map;
  * handler that takes one message at a time therefore never uses the map.
  */
 final class Unfinished {
-  private final Map<Long, Pending> lastByPosition = new HashMap<>();
+  /** Sub-keys may share a position; and if they are not UTF-8, their strings. */
+  private record Queue(long position, String key, String subKey) {
+    static Queue of(Pending pending) {
+      Message message = pending.delivery.message();
+      return new Queue(pending.position, message.key(), message.subKey());
+    }
+  }
+
+  private final Map<Queue, Pending> lastByQueue = new HashMap<>();
   private Pending first;
   private Pending last;
   private long bytes;
@@ -25,10 +34,10 @@ final class Unfinished {
       last = message;
       return;
     }
-    if (lastByPosition.isEmpty()) {
-      lastByPosition.put(last.position, last);
+    if (lastByQueue.isEmpty()) {
+      lastByQueue.put(Queue.of(last), last);
     }
-    message.predecessor = lastByPosition.put(message.position, message);
+    message.predecessor = lastByQueue.put(Queue.of(message), message);
     if (message.isBlocked()) {
       message.predecessor.successor = message;
       blocked++;
@@ -44,8 +53,8 @@ final class Unfinished {
     if (message.successor != null) {
       message.successor.predecessor = null;
       blocked--;
-    } else if (!lastByPosition.isEmpty()) {
-      lastByPosition.remove(message.position);
+    } else if (!lastByQueue.isEmpty()) {
+      lastByQueue.remove(Queue.of(message));
     }
     if (message.earlier == null) {
       first = message.later;
