@@ -1,6 +1,6 @@
 # unreturned-slice
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -12,15 +12,15 @@ Trigger: it reports one failure, so that its slice is cut, and then handles the 
 
 ## Cause
 
-`Recalls` keeps a rejoined flow until it is vacant, and `Flow.watchWorker` extends its hold at every status. `Recalls.areDone` is one answer for all of a log's groups, and `Adoptions.endedLeases` ends no departure until every log has given it. So `Directory.mayStart` stays false, even for a topic that has no lane in that log.
+A log gave one answer for all its groups: whether every slice that it had dropped or rejoined was back. No group could start after a seek until every log said so. And a worker that went on reporting held even a rejoined slice for ever.
 
 ## Fix
 
-None yet.
+A log names each departed group whose slices are back (`Recalls.ended`), so a group waits only for its own predecessor. A rejoined or finished slice has nothing left in a call, so its lease now runs out whatever its worker says.
 
 ## Cost
 
-None yet.
+`PeerMessage.Adopted` has a list where it had a flag.
 
 ## Test
 

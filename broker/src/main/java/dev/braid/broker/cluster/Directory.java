@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 public final class Directory {
   /** A group that was deleted at this version, and whose workers may still hold leases. */
   public record Departure(int topic, String group, long version) {
-    boolean isOf(GroupInfo other) {
+    public boolean isOf(GroupInfo other) {
       return topic == other.topic() && group.equals(other.name());
     }
   }

@@ -37,9 +37,9 @@ public sealed interface PeerMessage {
    * A log has committed the directory's topics and groups as of this version.
    *
    * @param sealsKnown whether the directory has heard of all its seals, and so of their children
-   * @param recalled whether the workers of every group that it has dropped have let go
+   * @param recalled the versions of the departures whose workers have let go of its slices
    */
-  record Adopted(int log, long version, boolean sealsKnown, boolean recalled) {}
+  record Adopted(int log, long version, boolean sealsKnown, List<Long> recalled) {}
 
   /**
    * The first message on a connection, and sent again whenever any of it changes. The receiver's

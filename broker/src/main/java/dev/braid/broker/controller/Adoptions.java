@@ -6,9 +6,13 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** How far each log has adopted the directory's catalog, as heard in one term of the controller. */
 final class Adoptions {
@@ -18,7 +22,8 @@ final class Adoptions {
   /** The versions that logs had adopted at moments when the directory knew of all their seals. */
   private final Map<Integer, Long> withSealsKnown = new HashMap<>();
 
-  private final Map<Integer, Long> recalled = new HashMap<>();
+  /** By the version of a departure: the logs that have its slices back. */
+  private final Map<Long, Set<Integer>> recalled = new HashMap<>();
 
   Adoptions(Directory directory) {
     this.directory = directory;
@@ -27,8 +32,8 @@ final class Adoptions {
   /** Says whether it may confirm something that could not be confirmed before. */
   boolean hear(PeerMessage.Adopted adopted) {
     versions.merge(adopted.log(), adopted.version(), Math::max);
-    if (adopted.recalled()) {
-      recalled.merge(adopted.log(), adopted.version(), Math::max);
+    for (long departure : adopted.recalled()) {
+      recalled.computeIfAbsent(departure, _ -> new HashSet<>()).add(adopted.log());
     }
     boolean news =
         adopted.sealsKnown() && adopted.version() > withSealsKnown.getOrDefault(adopted.log(), 0L);
@@ -58,22 +63,28 @@ final class Adoptions {
   }
 
   OptionalInt firstLogBehind(long version) {
-    return firstLogBehind(versions, version);
+    return formedLogs().filter(log -> versions.getOrDefault(log, 0L) < version).findFirst();
   }
 
   /** A log that has yet to form has no lanes, and gets none by an older directory than this. */
-  private OptionalInt firstLogBehind(Map<Integer, Long> heard, long version) {
-    return directory.logsOfLanes().stream()
-        .filter(log -> log.term() > 0)
-        .mapToInt(LogInfo::id)
-        .filter(log -> heard.getOrDefault(log, 0L) < version)
-        .findFirst();
+  private IntStream formedLogs() {
+    return directory.logsOfLanes().stream().filter(log -> log.term() > 0).mapToInt(LogInfo::id);
+  }
+
+  private boolean isRecalled(Directory.Departure departure) {
+    return formedLogs().allMatch(recalled.getOrDefault(departure.version(), Set.of())::contains);
   }
 
   /** The dropped groups whose slices every log has got back, or seen their workers fall silent. */
   List<Change> endedLeases() {
+    recalled
+        .keySet()
+        .retainAll(
+            directory.departures().stream()
+                .map(Directory.Departure::version)
+                .collect(Collectors.toSet()));
     return directory.departures().stream()
-        .filter(departure -> firstLogBehind(recalled, departure.version()).isEmpty())
+        .filter(this::isRecalled)
         .<Change>map(Change.LeasesEnded::new)
         .toList();
   }

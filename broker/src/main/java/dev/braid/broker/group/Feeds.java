@@ -302,9 +302,9 @@ public final class Feeds {
     flow.feed.pump(flow);
   }
 
-  /** Whether no worker may still be handling a slice of a group that this log has dropped. */
-  public boolean hasRecalledAll() {
-    return recalls.areDone();
+  /** The versions of the departures whose workers can no longer be handling a slice of this log. */
+  public List<Long> recalled() {
+    return recalls.ended();
   }
 
   public void onAwait(int from, PeerMessage.Await question) {

@@ -194,7 +194,8 @@ sealed class Flow permits ReplayFlow {
 
   /** At each tick. A worker that is still heard from may be in a call, whatever its lease says. */
   void watchWorker() {
-    lease.watch(member(), term.nanos());
+    // A live group's slice is replaced only once all that it was sent has been handled.
+    lease.watch(isReplaced() && feed.cursor() != null ? null : member(), term.nanos());
   }
 
   boolean isVacant() {

@@ -1,14 +1,17 @@
 package dev.braid.broker.group;
 
+import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.GroupInfo;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * The slices that a log has rejoined, or dropped with their groups, until their workers have let
- * go. When no log has any, a group that was sought or re-created can start without waiting out a
- * lease.
+ * go. When no log has any of its predecessor's, a group that was sought or re-created can start
+ * without waiting out a lease.
  */
 final class Recalls {
   private final Term term;
@@ -39,7 +42,21 @@ final class Recalls {
     byGrant.values().forEach(Flow::revoke);
   }
 
-  boolean areDone() {
-    return byGrant.isEmpty() && term.nanos() >= inheritedUntil;
+  /** The versions of the departures that this log has adopted, and whose workers have let go. */
+  List<Long> ended() {
+    if (term.nanos() < inheritedUntil) {
+      return List.of();
+    }
+    List<GroupInfo> held =
+        byGrant.values().stream()
+            .filter(flow -> flow.feed.cursor() == null)
+            .map(flow -> flow.feed.group)
+            .distinct()
+            .toList();
+    return term.directory().departures().stream()
+        .filter(it -> it.version() <= term.lanes().catalog().version())
+        .filter(it -> held.stream().noneMatch(it::isOf))
+        .map(Directory.Departure::version)
+        .toList();
   }
 }

@@ -201,7 +201,7 @@ final class Leader {
         term.log(),
         term.lanes().catalog().version(),
         housekeeper.areSealsKnown(),
-        feeds.hasRecalledAll());
+        feeds.recalled());
   }
 
   Stream<NodeReport.OfQuota> quotas() {

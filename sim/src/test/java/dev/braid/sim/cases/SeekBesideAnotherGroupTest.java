@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.HandlerLimits;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.HandlerHealth;
@@ -40,7 +39,6 @@ class SeekBesideAnotherGroupTest {
   /** An export takes ten minutes. Its group is deleted, and the call runs on. */
   @ParameterizedTest(name = "a call of the other group is under way: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "unreturned-slice", cases = "true")
   void besideALongCall(boolean inCall) {
     shop.admin.createTopic(OTHER, 1, TopicSettings.DEFAULT);
     SimGroup exporter = shop.cluster.group(OTHER, "exporter");
@@ -58,7 +56,6 @@ class SeekBesideAnotherGroupTest {
   /** It needs only the right to consume its own topic, and a seal of one of that topic's lanes. */
   @ParameterizedTest(name = "it ignores Revoke: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "unreturned-slice", cases = "true")
   void besideAWorkerThatKeepsAFinishedSlice(boolean deaf) {
     shop.admin.createTopic(OTHER, 1, TopicSettings.DEFAULT.withSplitting(false));
     shop.admin.call(

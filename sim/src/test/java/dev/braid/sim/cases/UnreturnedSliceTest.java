@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.HandlerHealth;
@@ -44,7 +43,6 @@ class UnreturnedSliceTest {
   }
 
   @Test
-  @KnownBug("unreturned-slice")
   void aSoughtGroupStartsBesideAWorkerThatDoesNot() {
     assertASoughtGroupStarts(false);
   }
