@@ -1,6 +1,6 @@
 # slow-commits-grant-no-lease
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -12,15 +12,15 @@ Trigger: each commit of a log takes over half a second, as when the disks of two
 
 ## Cause
 
-A lease may answer only a status that came before the committed entry was proposed, and `Member.heardBy` remembers only the last two. A worker sends one every 250 ms, so both are too new, and `Flow.renew` grants no lease until a commit happens to be quick.
+A lease may answer only a status that came before the committed entry was proposed, and a leader remembered only a worker's last two. With slow commits both were too new.
 
 ## Fix
 
-None yet.
+It keeps a sample of those of the last 2 s, which is a lease's length (`Member.heardBy`). Commits that take longer than a lease still cannot confirm one.
 
 ## Cost
 
-None yet.
+Up to ten more statuses in a node's heap for each worker.
 
 ## Test
 

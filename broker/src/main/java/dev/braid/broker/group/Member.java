@@ -1,9 +1,11 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Request;
+import java.util.ArrayDeque;
 
 /** A worker, as one node knows it from its statuses. */
 public final class Member {
@@ -19,12 +21,18 @@ public final class Member {
   private static final long MOST_COST_NANOS = 60 * Clock.SECOND;
   private static final double SATURATED = 0.97;
 
+  private static final long SAMPLE_NANOS = 200 * Clock.MILLISECOND;
+
   /** A status, and when it came. */
   record Heard(Request.Status status, long at) {}
 
   private Client client;
   private Heard latest;
   private Heard earlier;
+
+  /** Oldest first: a sample of those that a lease could still answer, when commits are slow. */
+  private final ArrayDeque<Heard> older = new ArrayDeque<>();
+
   private long unsaturatedAt;
 
   // Kept apart, since a status may already show them: each may only make a move less likely.
@@ -39,6 +47,12 @@ public final class Member {
       return; // From a connection that it has since replaced.
     }
     client = from;
+    if (earlier != null && (older.isEmpty() || earlier.at - older.getLast().at >= SAMPLE_NANOS)) {
+      older.add(earlier);
+    }
+    while (!older.isEmpty() && now - older.getFirst().at > Limits.LEASE_NANOS) {
+      older.removeFirst();
+    }
     earlier = latest;
     latest = new Heard(status, now);
     unsaturatedAt = earlier == null || status.busy() < SATURATED ? now : unsaturatedAt;
@@ -69,8 +83,10 @@ public final class Member {
   Heard heardBy(long nanos) {
     if (latest.at <= nanos) {
       return latest;
+    } else if (earlier != null && earlier.at <= nanos) {
+      return earlier;
     }
-    return earlier != null && earlier.at <= nanos ? earlier : null;
+    return older.reversed().stream().filter(it -> it.at <= nanos).findFirst().orElse(null);
   }
 
   boolean isLive(long now) {

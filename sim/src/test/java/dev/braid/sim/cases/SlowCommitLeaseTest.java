@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.sim.check.Sent;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,7 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowCommitLeaseTest {
   @ParameterizedTest(name = "syncs of {0} ms")
   @ValueSource(ints = {200, 800})
-  @KnownBug(value = "slow-commits-grant-no-lease", cases = "800")
   void deliveryTakesOnlyAFewCommits(int syncMillis) {
     Shop shop = Shop.byHand(3, 3);
     Crew ledger = shop.ledger(2, MILLISECOND);
