@@ -1,6 +1,6 @@
 # slices-never-rejoin
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -12,15 +12,15 @@ Trigger: a handler with concurrent calls of 100 ms, and steady traffic that load
 
 ## Cause
 
-`Feed.rejoin` stops the lane for 20 ms, and gives up unless every joining slice has handled all that it was sent by then. That seldom happens, and `Balancer` tries the same run again for ever. At 32 isolated slices `Failures.decide` isolates no more, and at 64 `DeadLetters.beginReplay` begins no more replays.
+Slices rejoin at an offset that all of them have handled, and the lane stopped for only 20 ms to let them reach it. With calls of 100 ms and steady traffic, some call was always under way.
 
 ## Fix
 
-None yet.
+If an isolated slice is among them, each attempt waits twice as long as the last, until one succeeds.
 
 ## Cost
 
-None yet.
+For each such rejoining, the lane's delivery pauses a few times, for up to about as long as a call takes.
 
 ## Test
 

@@ -36,6 +36,8 @@ final class Feed {
   /** How long the quicker slices may wait for the slower, in order to rejoin. */
   private static final long REJOIN_NANOS = 20 * Clock.MILLISECOND;
 
+  private static final int MAX_REJOIN_DOUBLINGS = 10;
+
   final Lane lane;
   final GroupInfo group;
   final BacklogReader backlog;
@@ -67,6 +69,11 @@ final class Feed {
 
   /** The flows that are to become one at {@link #stopAt}. */
   private List<Flow> joining = List.of();
+
+  private long rejoins;
+
+  /** How many attempts to rejoin an isolated slice have begun since one last succeeded. */
+  private int rejoinDoublings;
 
   private boolean started;
 
@@ -276,16 +283,27 @@ final class Feed {
     move(flow, 0);
   }
 
-  /** Stops every slice at one offset, where these adjacent ones can become one. */
+  /**
+   * Stops every slice at one offset, where these adjacent ones can become one. Isolated slices
+   * count towards a limit, so for those each attempt waits twice as long, until it outlasts a call.
+   */
   void rejoin(List<Flow> adjacent) {
-    long stop = lane.end();
+    if (stopAt != NO_STOP) {
+      return;
+    }
+    long attempt = ++rejoins;
+    long patienceNanos = REJOIN_NANOS;
+    if (adjacent.stream().anyMatch(flow -> flow.range.width() == 1)) {
+      patienceNanos <<= rejoinDoublings;
+      rejoinDoublings = Math.min(rejoinDoublings + 1, MAX_REJOIN_DOUBLINGS);
+    }
     joining = List.copyOf(adjacent);
-    stopAt = stop;
+    stopAt = lane.end();
     reslicedAt = term.nanos();
     term.schedule(
-        REJOIN_NANOS,
+        patienceNanos,
         () -> {
-          if (stopAt == stop && flows.stream().noneMatch(Flow::isReplaced)) {
+          if (attempt == rejoins && flows.stream().noneMatch(Flow::isReplaced)) {
             stopAt = NO_STOP;
             pump();
           }
@@ -306,6 +324,7 @@ final class Feed {
         && joining.stream().allMatch(it -> it.handled() == stopAt && it.isActive())) {
       // They have handled all that they were sent, so their leases need not be waited out.
       term.mark("group.rejoined");
+      rejoinDoublings = 0;
       Range joined = new Range(joining.getFirst().range.start(), joining.getLast().range.end());
       reslice(joining, List.of(succeed(joining.getFirst(), joined, 0)));
     }

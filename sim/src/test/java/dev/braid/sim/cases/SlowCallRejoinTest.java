@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ParkedSubKey;
@@ -34,7 +33,6 @@ class SlowCallRejoinTest {
 
   @ParameterizedTest(name = "calls of {0} ms")
   @ValueSource(ints = {5, 100})
-  @KnownBug(value = "slices-never-rejoin", cases = "100")
   void everyReleasedSubKeyIsReplayed(int callMillis) {
     Crew ledger = hire(callMillis);
     shop.admin.call(
@@ -65,7 +63,6 @@ class SlowCallRejoinTest {
   /** Forty messages, one after another, each fail for two seconds and are then handled. */
   @ParameterizedTest(name = "calls of {0} ms")
   @ValueSource(ints = {5, 100})
-  @KnownBug(value = "slices-never-rejoin", cases = "100")
   void isolatedSlicesRejoinOnceNothingFails(int callMillis) {
     Crew ledger = hire(callMillis);
     Set<String> failing = new HashSet<>();
