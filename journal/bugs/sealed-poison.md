@@ -6,22 +6,22 @@
 
 ## How it showed
 
-A poison message just before a split is never dead-lettered, so the whole sale waits.
-
-Trigger: a lane is sealed shortly after it has stored a poison message, and the group's workers have no other lane with traffic. A topic of one lane is the plain case.
+A poison message that is the last before a split is never dead-lettered if its workers have no other traffic, so the whole sale waits for an operator.
 
 ## Cause
 
-An attempt counts only after another message has succeeded (`CallOutcomes.onFailedAlone`). Every other message is in the children, and `ParentGate` holds those until the poison message is dead-lettered. Each waits for the other.
+An attempt counts only after another message has succeeded. In a sealed lane the other messages are soon all in the children, which wait for the poison message. Each waits for the other.
 
 ## Fix
 
-None yet.
+In a sealed lane, once one attempt has counted, they all do. That mends the case that was found, in which messages followed the poison before the seal.
+
+**Still open:** if none did, and the workers have no other lane with traffic, no attempt ever counts. The handler then fails on all that it is given, exactly as in an outage. Dead-lettering the message would break the promise that an outage dead-letters nothing, and trying a child's message would break promise 3. The message is reported as stuck, and `group dead-letter` frees the lane.
 
 ## Cost
 
-None yet.
+A message in a sealed lane that fails twice with a success between, and then meets an outage, may be dead-lettered.
 
 ## Test
 
-`SealedPoisonTest`.
+`SealedPoisonTest`, of which `aPoisonMessageThatIsTheLastOfItsLaneIsDeadLettered` is still marked.

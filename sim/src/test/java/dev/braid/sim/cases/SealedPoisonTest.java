@@ -8,6 +8,7 @@ import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,7 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SealedPoisonTest {
   @ParameterizedTest(name = "a sale follows: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "sealed-poison", cases = "true")
   void aPoisonMessageJustBeforeASaleIsDeadLettered(boolean sale) {
     Shop shop = new Shop(3, 1);
     Crew ledger = shop.ledger(8, MILLISECOND);
@@ -49,5 +49,24 @@ class SealedPoisonTest {
             "undelivered, of %d messages of other keys; stuck: %s",
             others.count(), shop.cursorOf(shop.startingLanes.getFirst()).stuck())
         .isZero();
+  }
+
+  /** Nothing can succeed between its attempts, so it looks just like an outage. */
+  @Test
+  @KnownBug("sealed-poison")
+  void aPoisonMessageThatIsTheLastOfItsLaneIsDeadLettered() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.ledger(2, MILLISECOND);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "orders.dead", 2), Result.Done.class);
+    ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
+    shop.producers.getFirst().send("shop", "bad");
+    shop.run(0.1);
+
+    shop.admin.split(shop.startingLanes.getFirst().id(), 2);
+    Traffic others = shop.everyone().burst(100);
+    shop.run(120);
+
+    assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
   }
 }
