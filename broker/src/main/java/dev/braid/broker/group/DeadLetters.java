@@ -17,6 +17,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -102,9 +103,9 @@ final class DeadLetters {
   /** Takes whatever step has become possible. */
   void pump() {
     Parking parking = parking();
+    askChildren(parking);
     if (feed.hasFinished(Range.ALL)) {
       writers.clear();
-      askChildren(parking);
       return;
     }
     if (writers.size() > parking.subKeys().size()) {
@@ -146,7 +147,7 @@ final class DeadLetters {
         new Parking.Release(release.parked(), release.from()),
         () -> {
           // The group may have been dropped, or have finished the lane, earlier in the same entry.
-          if (feed.cursor() == null || feed.hasFinished(Range.ALL)) {
+          if (feed.cursor() == null || feed.lane.hasPassedOn(feed.group, release.parked())) {
             done.accept(
                 Result.Failed.of(
                     Problem.Code.INVALID, "the group has left lane " + feed.lane.id()));
@@ -166,14 +167,16 @@ final class DeadLetters {
    * answered.
    */
   private void askChildren(Parking parking) {
-    if (!parking.awaitsChildren() || term.nanos() < askChildrenAt) {
+    if (!feed.lane.isSealed() || !parking.awaitsChildren() || term.nanos() < askChildrenAt) {
       return;
     }
     askChildrenAt = term.nanos() + ASK_CHILDREN_NANOS;
     List<LaneInfo> awaited =
         feed.lane.seal().orElseThrow().children().stream()
             .filter(
-                child -> !heirs.contains(child.id()) && !parking.within(child.range()).isEmpty())
+                child ->
+                    !heirs.contains(child.id()) && feed.hasFinished(feed.group.awaitedBy(child)))
+            .filter(child -> !parking.within(child.range()).isEmpty())
             .toList();
     for (LaneInfo child : awaited) {
       term.node()
@@ -182,7 +185,7 @@ final class DeadLetters {
               new PeerMessage.AwaitInherited(
                   child.log(), child.id(), feed.group.id(), feed.lane.id()));
     }
-    if (awaited.isEmpty()) {
+    if (awaited.isEmpty() && feed.hasFinished(Range.ALL)) {
       term.mark("group.parked_inherited");
       propose(new Parking.Inherited(), () -> {});
     }
@@ -204,7 +207,14 @@ final class DeadLetters {
             _ -> committed.run());
   }
 
+  /** Those that no child is known to have taken over. */
   List<ParkedSubKey> report() {
-    return parking().inherited() ? List.of() : parking().subKeys();
+    List<ParkedSubKey> own =
+        new ArrayList<>(parking().inherited() ? List.of() : parking().subKeys());
+    feed.lane.seal().stream()
+        .flatMap(seal -> seal.children().stream())
+        .filter(child -> heirs.contains(child.id()))
+        .forEach(child -> own.removeAll(parking().within(child.range())));
+    return own;
   }
 }

@@ -49,7 +49,7 @@ final class ParentGate {
     }
     child.askParentsAt =
         term.nanos() + (child.team().isLive() ? ASK_NANOS : ASK_FOR_STOPPED_GROUP_NANOS);
-    Range range = child.group.settings().strict() ? Range.ALL : child.lane.info().range();
+    Range range = child.group.awaitedBy(child.lane.info());
     for (long parent : child.waitingFor) {
       term.node()
           .peers()
@@ -99,7 +99,7 @@ final class ParentGate {
    */
   private boolean isGroupDeleted(int group) {
     Command.Adopt catalog = term.lanes().catalog();
-    return group <= catalog.lastId() && catalog.groups().stream().noneMatch(it -> it.id() == group);
+    return group <= catalog.lastId() && catalog.group(group).isEmpty();
   }
 
   /**

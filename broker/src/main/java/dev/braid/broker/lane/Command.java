@@ -56,6 +56,10 @@ public sealed interface Command {
     public Optional<TopicInfo> topic(int id) {
       return topics.stream().filter(topic -> topic.id() == id).findAny();
     }
+
+    public Optional<GroupInfo> group(int id) {
+      return groups.stream().filter(group -> group.id() == id).findAny();
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
@@ -37,12 +38,11 @@ public record Cursor(
         .offset();
   }
 
-  /** With any sub-key parked, every range waits for the whole lane, so that the list is final. */
+  /** If that is a sealed lane's end, the list of the range's parked sub-keys is final too. */
   public boolean hasReached(long offset, Range range) {
-    Range awaited = parking.isEmpty() ? range : Range.ALL;
-    return parking.isSettledAt(offset)
+    return parking.isSettledAt(offset, range)
         && slices.stream()
-            .allMatch(slice -> slice.offset() >= offset || !slice.range().overlaps(awaited));
+            .allMatch(slice -> slice.offset() >= offset || !slice.range().overlaps(range));
   }
 
   /**
@@ -58,12 +58,13 @@ public record Cursor(
         group, true, sinceMillis, regranted.slices, Parking.inheriting(parked, offset()));
   }
 
-  /** No sub-key is released from a lane that the group has finished: its children have the list. */
-  Cursor changeParking(Command.ChangeParking command, boolean finished, LongSupplier newId) {
+  /** No sub-key is released here once it has been passed on to a child. */
+  Cursor changeParking(
+      Command.ChangeParking command, LongPredicate isPassedOn, LongSupplier newId) {
     Cursor resliced =
         command.reslice().map(it -> reslice(it.grants(), it.slices(), newId)).orElse(this);
     if ((command.reslice().isPresent() && resliced == this)
-        || (finished && command.change() instanceof Parking.Release)) {
+        || (command.change() instanceof Parking.Release release && isPassedOn.test(release.id()))) {
       return this;
     }
     return new Cursor(

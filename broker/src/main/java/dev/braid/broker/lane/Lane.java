@@ -3,6 +3,7 @@ package dev.braid.broker.lane;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.store.Entry;
+import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.Seal;
@@ -212,6 +213,17 @@ public final class Lane {
     long offset = cursor.offset();
     return index.firstOnHeap(
         run -> run.endOffset() > offset && run.lastMillis() >= cursor.sinceMillis());
+  }
+
+  /** Whether a child may have inherited a parked sub-key, having nothing more to wait for here. */
+  public boolean hasPassedOn(GroupInfo group, long parked) {
+    Cursor cursor = cursor(group.id());
+    return seal().stream()
+        .flatMap(it -> it.children().stream())
+        .filter(
+            child ->
+                cursor.parking().within(child.range()).stream().anyMatch(it -> it.id() == parked))
+        .anyMatch(child -> cursor.hasReached(end(), group.awaitedBy(child)));
   }
 
   /** Every group has handled everything below this. */

@@ -10,7 +10,6 @@ import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
-import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.Seal;
 import java.util.ArrayList;
@@ -259,7 +258,7 @@ public final class Lanes {
         cursor ->
             cursor.changeParking(
                 command,
-                lane.isSealed() && cursor.hasReached(lane.end(), Range.ALL),
+                id -> lane.hasPassedOn(catalog.group(command.group()).orElseThrow(), id),
                 grants::next));
   }
 

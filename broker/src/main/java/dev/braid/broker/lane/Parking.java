@@ -103,9 +103,11 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
     return within(range).stream().filter(it -> it.state() == State.REPLAYING).findAny();
   }
 
-  /** Whether every dead letter below an offset is acknowledged, and no replay is due. */
-  boolean isSettledAt(long offset) {
-    return subKeys.stream().allMatch(it -> it.state() == State.PARKED && it.offset() >= offset);
+  /** Whether every dead letter of a range below an offset is acknowledged, and no replay is due. */
+  boolean isSettledAt(long offset, Range range) {
+    return subKeys.stream()
+        .filter(it -> it.state() != State.PARKED || it.offset() < offset)
+        .noneMatch(it -> range.contains(it.subKey().position()));
   }
 
   Parking apply(Change change, LongSupplier newId) {

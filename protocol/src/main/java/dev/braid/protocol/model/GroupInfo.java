@@ -23,6 +23,11 @@ public record GroupInfo(
         id, topic, name, settings, deadLetters, new RetentionHold(maxLagMillis, overtaken));
   }
 
+  /** The part of each parent that the group must finish before it reads this child. */
+  public Range awaitedBy(LaneInfo child) {
+    return settings.strict() ? Range.ALL : child.range();
+  }
+
   public boolean isOvertaken() {
     return hold.overtaken();
   }
