@@ -1,6 +1,6 @@
 # run-of-bad-orders
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -10,15 +10,15 @@ One merchant's bad orders stop other merchants.
 
 ## Cause
 
-A slice reads no further than 128 failing sub-keys, so nothing succeeds or is counted. With other lanes to succeed in, it recovers: the first two cases are controls.
+A slice reads no further than 128 failing sub-keys. With a longer run, nothing succeeded, so it looked like an outage, in which the whole slice moves and nothing is isolated.
 
 ## Fix
 
-None yet.
+A worker says if most of a slice's failing sub-keys are of one key, and the leader gives that key a slice of its own. That key's sound orders still wait behind its 128 failing ones, and a run of bad orders that is spread over many keys still looks like an outage.
 
 ## Cost
 
-None yet.
+`Request.Failed` has one more field. An outage may cut a lane's busiest keys into slices of their own, up to 64, until its load lets them rejoin.
 
 ## Test
 

@@ -131,7 +131,7 @@ final class DeadLetters {
       flow.amendment =
           new Flow.Amendment(
               reslice -> with(reslice, new Parking.BeginReplay(parked.id())), () -> {});
-      feed.isolate(flow, position, 0);
+      feed.isolate(flow, Range.only(position), 0);
     }
   }
 

@@ -9,10 +9,12 @@ import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +36,9 @@ import java.util.function.Function;
 final class Failures {
   /** Beyond this many slices of one position, a stuck message holds up the slice that it is in. */
   static final int MAX_ISOLATED_SLICES = 32;
+
+  /** No failing key is cut out of a lane that has this many slices of several keys. */
+  private static final int MAX_SHARED_SLICES = 64;
 
   /** After this many attempts a message is stuck, and after each as many it changes workers. */
   private static final int ATTEMPTS_PER_WORKER = 3;
@@ -149,7 +154,8 @@ final class Failures {
     }
   }
 
-  void onFailure(Flow flow, Failure failure) {
+  void onFailure(Flow flow, Request.Failed report) {
+    Failure failure = report.failure();
     SubKey subKey = failure.subKey();
     flow.onProgress(failure.offset(), failure.offset() + 1, failure.offset() + 1);
     if (flow.nextOffset() != failure.offset()
@@ -165,8 +171,26 @@ final class Failures {
     }
     message.update(flow, failure);
     if (flow.isActive() && flow.member() != null) {
-      decide(flow, message);
+      Optional<Long> key = report.failingKey().filter(position -> mayIsolateKey(flow, position));
+      if (key.isPresent()) {
+        isolateKey(flow, key.get());
+      } else {
+        decide(flow, message);
+      }
     }
+  }
+
+  private boolean mayIsolateKey(Flow flow, long position) {
+    return flow.range.contains(position)
+        && !flow.range.isWithinOneKey()
+        && feed.flows().stream().filter(it -> !it.range.isWithinOneKey()).count()
+            < MAX_SHARED_SLICES;
+  }
+
+  /** Its failures would stop the slice from reading on, and so look like an outage for ever. */
+  private void isolateKey(Flow flow, long position) {
+    term.mark("group.failing_key_isolated");
+    feed.isolate(flow, Position.keyRange(position), 0);
   }
 
   /** A report may be false, and whatever is parked or skipped for it is committed. */
@@ -192,7 +216,7 @@ final class Failures {
         && flow.range.width() > 1
         && feed.isolatedSlices() < MAX_ISOLATED_SLICES) {
       term.mark("group.failure_isolated");
-      feed.isolate(flow, message.position, other);
+      feed.isolate(flow, Range.only(message.position), other);
     } else if (other != 0) {
       term.mark("group.failure_moved");
       feed.move(flow, other);

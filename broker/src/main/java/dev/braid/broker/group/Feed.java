@@ -259,13 +259,14 @@ final class Feed {
     replace(flow, List.of(new Cuts.Piece(flow.range, flow.share.value())), List.of(worker));
   }
 
-  /**
-   * Gives a position a slice of its own, for this worker. The rest stays with the flow's worker.
-   */
-  void isolate(Flow flow, long position, long worker) {
+  /** Gives a range a slice of its own, for this worker. The rest stays with the flow's worker. */
+  void isolate(Flow flow, Range isolated, long worker) {
     Range range = flow.range;
     long[] bounds =
-        LongStream.of(range.start(), position, position + 1, range.end()).distinct().toArray();
+        LongStream.of(range.start(), isolated.start(), isolated.end(), range.end())
+            .map(bound -> Math.clamp(bound, range.start(), range.end()))
+            .distinct()
+            .toArray();
     List<Cuts.Piece> pieces =
         IntStream.range(1, bounds.length)
             .mapToObj(i -> new Range(bounds[i - 1], bounds[i]))
@@ -274,7 +275,7 @@ final class Feed {
     replace(
         flow,
         pieces,
-        pieces.stream().map(it -> it.range().contains(position) ? worker : flow.worker).toList());
+        pieces.stream().map(it -> it.range().overlaps(isolated) ? worker : flow.worker).toList());
   }
 
   /** Takes a slice back from its worker, and then proposes a command that includes its reslice. */

@@ -274,7 +274,7 @@ public final class Feeds {
   public void onFailed(Request.Status joined, Request.Failed failed) {
     Flow flow = heldBy(joined, failed.grant());
     if (flow != null) {
-      flow.feed.failures.onFailure(flow, failed.failure());
+      flow.feed.failures.onFailure(flow, failed);
     }
   }
 

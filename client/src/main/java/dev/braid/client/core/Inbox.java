@@ -131,7 +131,9 @@ public final class Inbox {
               delivery.attempt(),
               message.countedFailures,
               error);
-      reports.send(message.slice.node, new Request.Failed(message.slice.grant, failure));
+      reports.send(
+          message.slice.node,
+          new Request.Failed(message.slice.grant, failure, Retries.failingKeyOf(message.slice)));
     }
   }
 

@@ -1,10 +1,14 @@
 package dev.braid.client.core;
 
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 
 /**
@@ -25,6 +29,8 @@ final class Retries {
    */
   private static final int MAX_FAILING_SUB_KEYS = 128;
 
+  private static final int MANY_FAILING_SUB_KEYS = 8;
+
   /** Parts of failed batches, the smallest first, so that the bisection is depth first. */
   private final ArrayDeque<Pending> suspects = new ArrayDeque<>();
 
@@ -33,6 +39,22 @@ final class Retries {
 
   static boolean isAtLimit(HeldSlice slice) {
     return slice.failingSubKeys >= MAX_FAILING_SUB_KEYS;
+  }
+
+  /** A position of the key that has most of a slice's failing sub-keys, if those are many. */
+  static Optional<Long> failingKeyOf(HeldSlice slice) {
+    if (slice.oneKey || slice.failingSubKeys < MANY_FAILING_SUB_KEYS) {
+      return Optional.empty();
+    }
+    Map<Long, Integer> byKey = new HashMap<>();
+    for (Pending it = slice.unfinished.first(); it != null; it = it.later) {
+      if (it.failures > 0
+          && byKey.merge(Position.keyStart(it.position), 1, Integer::sum)
+              > slice.failingSubKeys / 2) {
+        return Optional.of(it.position);
+      }
+    }
+    return Optional.empty();
   }
 
   void onFailed(List<Pending> messages, long now) {

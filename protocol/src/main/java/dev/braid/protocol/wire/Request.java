@@ -153,7 +153,16 @@ public sealed interface Request {
   @Tag(15)
   record Tunnel(int node) implements Request {}
 
-  /** The handler has thrown on the slice's oldest unhandled message. */
+  /**
+   * The handler has thrown on the slice's oldest unhandled message.
+   *
+   * @param failingKey if many of the slice's sub-keys are failing, and most are of one key: a
+   *     position of that key
+   */
   @Tag(20)
-  record Failed(long grant, Failure failure) implements Request {}
+  record Failed(long grant, Failure failure, Optional<Long> failingKey) implements Request {
+    public Failed(long grant, Failure failure) {
+      this(grant, failure, Optional.empty());
+    }
+  }
 }

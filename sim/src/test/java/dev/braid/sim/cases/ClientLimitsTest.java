@@ -44,9 +44,6 @@ class ClientLimitsTest {
    */
   @ParameterizedTest(name = "{0} bad orders, policy: {1}, {2} lanes")
   @CsvSource({"100, true, 1", "200, false, 8", "200, true, 1", "200, false, 1"})
-  @KnownBug(
-      value = "run-of-bad-orders",
-      cases = {"200, true, 1", "200, false, 1"})
   void oneMerchantsRunOfBadOrdersStopsNoOtherMerchant(int orders, boolean policy, int lanes) {
     Shop shop = new Shop(3, lanes);
     Crew ledger = shop.ledger(4, MILLISECOND);
