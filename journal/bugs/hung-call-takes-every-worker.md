@@ -6,20 +6,22 @@
 
 ## How it showed
 
-One message that hangs its handler stops other keys.
+One message that hangs its handler stops other keys, now only in a group of one or two workers.
 
 ## Cause
 
-A timed-out call keeps its place among a worker's calls, and the message goes round.
+A call that has timed out cannot be stopped, and keeps its place among its worker's calls. The message went to each worker in turn, until all were full.
 
 ## Fix
 
-None yet.
+Once a message has stopped two workers, and as many as are still working, it gets a slice of its own and is sent to nobody (`Failures.isHeldBack`). It is tried again when one of those recovers or goes, or more workers join. It is reported as stuck, and can be skipped or dead-lettered.
+
+**Still open:** a group of one or two workers still stops until a third starts: only a second timeout tells a bad message from a bad worker. A new leader counts again.
 
 ## Cost
 
-None yet.
+A sound message whose calls hung on two bad workers waits for them, where another worker could have taken it.
 
 ## Test
 
-`ClientLimitsTest.oneMessageThatHangsItsHandlerStopsNoOtherKey`.
+`ClientLimitsTest.oneMessageThatHangsItsHandlerStopsNoOtherKey`. `aHungMessageStopsNoOtherKeyOfTwoWorkers` is marked.

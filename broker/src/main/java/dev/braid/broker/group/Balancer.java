@@ -59,6 +59,8 @@ final class Balancer {
         feed.proceed(flow);
       } else if (wanted) {
         feed.move(flow, 0);
+      } else {
+        feed.failures.isolateIfHeldBack(flow);
       }
     }
     if (feed.isReleased()) {

@@ -17,8 +17,10 @@ import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,6 +56,9 @@ final class Failures {
     final long firstWorker;
     boolean failedOnAnother;
 
+    /** The workers on which a call with it has timed out. */
+    final Set<Long> hungWorkers = new HashSet<>();
+
     // The last report, and what had been counted before its grant.
     Failure failure;
     long grant;
@@ -78,6 +83,10 @@ final class Failures {
       }
       failedOnAnother |= flow.worker != firstWorker;
       failure = latest;
+      hungWorkers.removeIf(worker -> flow.feed.team().member(worker) == null);
+      if (latest.error().equals(Failure.TIMEOUT)) {
+        hungWorkers.add(flow.worker);
+      }
     }
 
     int counted() {
@@ -136,6 +145,39 @@ final class Failures {
         .mapToLong(TimedOut::below)
         .max()
         .orElse(0);
+  }
+
+  /**
+   * Whether the flow's next message has hung at least two workers and half of the group, and so is
+   * sent to no other until one of those recovers or is replaced. One proves nothing against it.
+   */
+  boolean isHeldBack(Flow flow) {
+    return !failing.isEmpty() && of(flow).filter(this::hasHungEnough).isPresent();
+  }
+
+  private boolean hasHungEnough(Failing message) {
+    long hung =
+        message.hungWorkers.stream()
+            .map(feed.team()::member)
+            .filter(it -> it != null && it.isConnected(term.nanos()) && !it.status().taking())
+            .count();
+    return hung >= Math.max(2, feed.team().live().size());
+  }
+
+  /** Lets the rest of a slice go on without a message that is held back. */
+  void isolateIfHeldBack(Flow flow) {
+    if (isHeldBack(flow) && mayIsolate(flow)) {
+      isolate(flow, of(flow).orElseThrow(), 0);
+    }
+  }
+
+  private boolean mayIsolate(Flow flow) {
+    return flow.range.width() > 1 && feed.isolatedSlices() < MAX_ISOLATED_SLICES;
+  }
+
+  private void isolate(Flow flow, Failing message, long worker) {
+    term.mark("group.failure_isolated");
+    feed.isolate(flow, Range.only(message.position), worker);
   }
 
   boolean isAnyStuck() {
@@ -212,11 +254,8 @@ final class Failures {
       park(flow, message.failure, "the group's policy", _ -> {});
     } else if (message.failure.attempts() - message.earlierAttempts < ATTEMPTS_PER_WORKER) {
       return;
-    } else if (!workerAtFault
-        && flow.range.width() > 1
-        && feed.isolatedSlices() < MAX_ISOLATED_SLICES) {
-      term.mark("group.failure_isolated");
-      feed.isolate(flow, Range.only(message.position), other);
+    } else if (!workerAtFault && mayIsolate(flow)) {
+      isolate(flow, message, other);
     } else if (other != 0) {
       term.mark("group.failure_moved");
       feed.move(flow, other);

@@ -353,7 +353,10 @@ sealed class Flow permits ReplayFlow {
   /** Sends what is in memory, as far as credit allows. What is on disk is sent as a backlog. */
   void pump() {
     behind = false;
-    if (!feed.maySend() || !announce() || !member().status().taking()) {
+    if (!feed.maySend()
+        || !announce()
+        || !member().status().taking()
+        || feed.failures.isHeldBack(this)) {
       return;
     }
     long limit = feed.limit();

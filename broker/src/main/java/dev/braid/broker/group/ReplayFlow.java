@@ -111,7 +111,7 @@ final class ReplayFlow extends Flow {
           () -> {});
     } else if (page == null && replayed < parked.letters()) {
       reader.seek(parked, replayed, this::onFound);
-    } else if (page != null && announce() && isDueToSend()) {
+    } else if (page != null && announce() && isDueToSend() && !feed.failures.isHeldBack(this)) {
       sentTo = member().client();
       sentAt = term.nanos();
       sentTo.send(new Reply.Deliver(grant, page, true));

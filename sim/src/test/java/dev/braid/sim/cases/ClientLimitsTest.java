@@ -14,6 +14,7 @@ import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.SimWorker;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,10 +24,20 @@ class ClientLimitsTest {
   /** A timed-out call keeps its place among a worker's calls, and the message goes round. */
   @ParameterizedTest(name = "the call takes {0} s")
   @ValueSource(ints = {20, 36_000})
-  @KnownBug(value = "hung-call-takes-every-worker", cases = "36000")
   void oneMessageThatHangsItsHandlerStopsNoOtherKey(int seconds) {
+    hangOneMessage(4, seconds);
+  }
+
+  /** The second worker must be tried, since the first may have been at fault. */
+  @Test
+  @KnownBug("hung-call-takes-every-worker")
+  void aHungMessageStopsNoOtherKeyOfTwoWorkers() {
+    hangOneMessage(2, 36_000);
+  }
+
+  private static void hangOneMessage(int workers, int seconds) {
     Shop shop = Shop.byHand(3, 8);
-    Crew ledger = shop.ledger(4, MILLISECOND);
+    Crew ledger = shop.ledger(workers, MILLISECOND);
     for (SimWorker worker : ledger.workers) {
       worker.delaying(it -> it.message().key().equals("buggy") ? seconds * SECOND : 0);
     }
