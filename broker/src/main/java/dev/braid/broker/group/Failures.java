@@ -138,6 +138,11 @@ final class Failures {
     timedOut.add(new TimedOut(flow.range, flow instanceof ReplayFlow, below));
   }
 
+  /** The flow was returned unasked, as it is when a failing message takes too much of a buffer. */
+  void onEviction(Flow flow) {
+    of(flow).filter(_ -> mayIsolate(flow)).ifPresent(message -> isolate(flow, message, 0));
+  }
+
   /** Below this offset, the flow's messages must each have a call of their own. */
   long aloneBelow(Flow flow) {
     return timedOut.stream()

@@ -259,9 +259,13 @@ final class Feed {
     replace(flow, List.of(new Cuts.Piece(flow.range, flow.share.value())), List.of(worker));
   }
 
-  /** Gives a range a slice of its own, for this worker. The rest stays with the flow's worker. */
+  /**
+   * Gives a range a slice of its own, for this worker. The rest stays with the flow's worker,
+   * unless that has returned it.
+   */
   void isolate(Flow flow, Range isolated, long worker) {
     Range range = flow.range;
+    long ofRest = flow.isActive() ? flow.worker : 0;
     long[] bounds =
         LongStream.of(range.start(), isolated.start(), isolated.end(), range.end())
             .map(bound -> Math.clamp(bound, range.start(), range.end()))
@@ -275,7 +279,7 @@ final class Feed {
     replace(
         flow,
         pieces,
-        pieces.stream().map(it -> it.range().overlaps(isolated) ? worker : flow.worker).toList());
+        pieces.stream().map(it -> it.range().overlaps(isolated) ? worker : ofRest).toList());
   }
 
   /** Takes a slice back from its worker, and then proposes a command that includes its reslice. */

@@ -265,6 +265,8 @@ public final class Feeds {
       flow.onReturn(returned);
       if (returned.timedOutBelow() > flow.nextOffset()) {
         flow.feed.failures.onTimeout(flow, returned.timedOutBelow());
+      } else if (flow.successors().isEmpty()) {
+        flow.feed.failures.onEviction(flow);
       }
       flow.feed.move(flow, 0);
       proceed(flow);

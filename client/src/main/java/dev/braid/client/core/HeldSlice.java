@@ -74,6 +74,9 @@ final class HeldSlice {
   /** How many of its sub-keys begin with a message that has failed alone. */
   int failingSubKeys;
 
+  /** The size of those messages. */
+  long failingBytes;
+
   /** Whether it is in the {@link Scheduler}'s run queue, and its virtual finish time there. */
   boolean queued;
 
@@ -81,6 +84,9 @@ final class HeldSlice {
 
   /** The leader waits for its progress to reach this offset. */
   private long urgentOffset = Long.MAX_VALUE;
+
+  /** Until then, a page of it that did not fit may come again. */
+  private long awaitsRoomUntil;
 
   private long unreportedNanos;
   private long unreportedBytes;
@@ -94,6 +100,7 @@ final class HeldSlice {
     this.pages = new PageQueue(assign.offset());
     this.oneKey = assign.range().isWithinOneKey();
     this.leasedAt = now;
+    this.awaitsRoomUntil = now;
   }
 
   /** Adds the failures under earlier grants, which are known only for the slice's first message. */
@@ -166,6 +173,25 @@ final class HeldSlice {
   /** Whether it has yet to pass a message that failed under an earlier grant. */
   boolean isRetrying() {
     return assign.attempts() > 0 && handled() == assign.offset();
+  }
+
+  /**
+   * Whether its oldest message has failed twice under this grant, and nothing of it is in a call.
+   */
+  boolean isBackingOff() {
+    return inCalls == 0 && unfinished.first() != null && unfinished.first().failures >= 2;
+  }
+
+  boolean isIsolated() {
+    return assign.range().width() == 1;
+  }
+
+  void awaitRoomUntil(long nanos) {
+    awaitsRoomUntil = nanos;
+  }
+
+  boolean awaitsRoom(long now) {
+    return now < awaitsRoomUntil;
   }
 
   boolean isReadyToReturn(long now) {

@@ -5,7 +5,6 @@ import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.HandlerHealth;
-import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
@@ -41,6 +40,7 @@ public final class Inbox {
   private final Reports reports;
   private final HandlerTimer timer;
   private final Scheduler scheduler;
+  private final PageAdmission admission;
   private final CallOutcomes outcomes = new CallOutcomes();
   private final Map<Long, HeldSlice> slices = new LinkedHashMap<>();
 
@@ -62,6 +62,7 @@ public final class Inbox {
     this.reports = reports;
     this.timer = new HandlerTimer(limits);
     this.scheduler = new Scheduler(limits, timer);
+    this.admission = new PageAdmission(limits.bufferBytes(), scheduler, slices.values());
     shareBuffer();
   }
 
@@ -193,7 +194,8 @@ public final class Inbox {
 
   synchronized void deliver(Reply.Deliver deliver) {
     HeldSlice slice = slices.get(deliver.grant());
-    if (slice == null || !makeRoom(slice, deliver.page())) {
+    long now = clock.nanos();
+    if (slice == null || !admission.admit(slice, deliver.page(), now, this::evict)) {
       return;
     }
     long before = slice.bytes();
@@ -206,39 +208,17 @@ public final class Inbox {
     if (deliver.urgent()) {
       slice.reportOnReaching(deliver.page().to());
     }
-    long now = clock.nanos();
     scheduler.offer(slice, now);
     returnOrReport(slice, now);
   }
 
-  /**
-   * Credit keeps the buffer from filling, but a page may overrun its slice's credit, and credit
-   * shrinks as slices are added. A full buffer drops pages, and their leaders send them again.
-   */
-  private boolean makeRoom(HeldSlice slice, Page page) {
-    if (!hasRoom(slice, page) && !slice.pages.isEarly(page)) {
-      for (HeldSlice other : slices.values()) {
-        scheduler.charge(other.pages.queuedBytes() - other.pages.bytes());
-        other.pages.dropEarlyPages();
-      }
-    }
-    return hasRoom(slice, page);
-  }
-
-  /** Messages that keep failing are never freed, so they may take only half of the buffer. */
-  private boolean hasRoom(HeldSlice slice, Page page) {
-    long retrying = slice.isRetrying() ? retryingBytes() : 0;
-    return scheduler.heldBytes() < limits.bufferBytes()
-        && (retrying == 0 || retrying + page.items().length <= limits.bufferBytes() / 2);
-  }
-
-  private long retryingBytes() {
-    return slices.values().stream().filter(HeldSlice::isRetrying).mapToLong(HeldSlice::bytes).sum();
+  private void evict(HeldSlice slice) {
+    advance(slice, HeldSlice.State.STOPPING);
   }
 
   /** Each slice has an equal share: half for its pages, and half for its unfinished messages. */
   private void shareBuffer() {
-    int half = Math.max(1, limits.bufferBytes() / (slices.size() + 1) / 2);
+    int half = Math.max(1, admission.shareBytes() / 2);
     creditBytes = Math.min(half, MAX_CREDIT_BYTES);
     scheduler.limitSlicesTo(half);
   }

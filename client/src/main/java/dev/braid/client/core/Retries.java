@@ -76,7 +76,9 @@ final class Retries {
 
   /** Every message that is itself at fault comes through here, once for each attempt. */
   private void onFailedAlone(Pending message, long now) {
-    message.slice.failingSubKeys += message.failures == 0 ? 1 : 0;
+    if (message.failures == 0) {
+      countAsFailing(message, 1);
+    }
     message.retryAt =
         now + (FIRST_BACKOFF_NANOS << Math.min(message.delivery.attempt() - 1, MAX_DOUBLINGS));
     message.delivery = message.delivery.afterFailures(1);
@@ -85,7 +87,14 @@ final class Retries {
   }
 
   void onHandled(Pending message) {
-    message.slice.failingSubKeys -= message.failures > 0 ? 1 : 0;
+    if (message.failures > 0) {
+      countAsFailing(message, -1);
+    }
+  }
+
+  private static void countAsFailing(Pending message, int sign) {
+    message.slice.failingSubKeys += sign;
+    message.slice.failingBytes += (long) sign * message.bytes;
   }
 
   /** A message of a failed call is free to be tried again. */

@@ -47,7 +47,10 @@ final class Scheduler {
   private int running;
   private int timedOut;
 
-  /** The most that one slice's unfinished messages may hold, give or take one of them. */
+  /**
+   * The most that one slice's unfinished messages may hold, but for those that are failing, give or
+   * take one.
+   */
   private long sliceBytes;
 
   /** The size of all the slices' pages and unfinished messages. */
@@ -94,7 +97,7 @@ final class Scheduler {
   private boolean mayRead(HeldSlice slice, long now) {
     return !slice.pages.isEmpty()
         && !Retries.isAtLimit(slice)
-        && slice.unfinished.bytes() < sliceBytes
+        && slice.unfinished.bytes() - slice.failingBytes < sliceBytes
         && slice.unfinished.blocked() < MAX_BLOCKED
         && (slice.state() == HeldSlice.State.ACTIVE
             ? slice.mayCall(now)
