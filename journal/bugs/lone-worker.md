@@ -6,22 +6,24 @@
 
 ## How it showed
 
-One worker handles 483 of 40,000 messages of a 20,000-lane topic, with no error.
-
-Trigger: a topic has 20,000 lanes, which is the limit, and its group has one worker, as with `braid consume`. There is no fault, and the handler does nothing. Effect: the worker handles a few hundred messages, and then none for a minute or more, with a core busy. It reports no error. Other clients on its thread stand still with it.
+One worker reads a topic of 20,000 lanes very slowly. It used to stop after 483 of 40,000 messages, with no error.
 
 ## Cause
 
-`WorkerCore.onReply` answers each `Assign` with a status, for which `Inbox` goes through all its slices two or three times. So taking n slices costs n squared, on the loop. The leases wait behind the assignments and run out, the slices are given up, and the leaders assign them again. The simulator does not see it, since computing is free there.
+A worker built a status for each assignment, and until its handler's cost was known, for each report too. A status goes through every slice, so taking n slices cost n squared, and leases ran out before they were read.
+
+On the nodes, a tick over 6,667 lanes lasted until the next was due, which left clients half a millisecond between ticks. Each tick also asked again for every recalled slice. So statuses were read too late for a lease, and more slices were recalled.
 
 ## Fix
 
-None yet.
+Assignments that arrive together get one status. A long tick is followed by as long a rest, and a slice is asked for again once a second.
+
+**Still open:** the worker now goes on steadily, but lanes that must be read from disk take their turns at a few hundred messages a second, on a leader that is mostly busy with its ticks. On a crowded machine, three runs had handled 40,000 after 29 s, 35,171 after 41 s and, with only the worker's part of the fix, 31,770 after 90 s.
 
 ## Cost
 
-None yet.
+A leader with thousands of lanes ticks less often.
 
 ## Test
 
-`LoneWorkerIT`.
+`LoneWorkerIT`, which now often passes.

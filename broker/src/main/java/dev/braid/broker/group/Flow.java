@@ -95,6 +95,8 @@ sealed class Flow permits ReplayFlow {
   long waitedAt;
 
   private Client client;
+  private Client revokedOn;
+  private long revokedAt;
 
   // handled <= consumed <= sent, and received <= sent: see Request.Progress.
   private long handled;
@@ -286,10 +288,15 @@ sealed class Flow permits ReplayFlow {
     return !lease.isSent() && announce();
   }
 
+  /** Asks for it back; on one connection, no more often than a page is resent. */
   void revoke() {
     Member member = member();
-    if (member != null && state != State.RETURNED) {
-      member.client().send(new Reply.Revoke(grant));
+    if (member != null
+        && state != State.RETURNED
+        && (member.client() != revokedOn || term.nanos() - revokedAt > RESEND_NANOS)) {
+      revokedOn = member.client();
+      revokedAt = term.nanos();
+      revokedOn.send(new Reply.Revoke(grant));
     }
   }
 

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 /** The duties of a log's leader, wired together for one term. */
 final class Leader {
   private static final long KEEP_NANOS = Clock.SECOND;
+  private static final long LONGEST_REST_NANOS = 200 * Clock.MILLISECOND;
 
   private final Term term;
   private final LogDelay delay;
@@ -90,6 +91,7 @@ final class Leader {
   }
 
   private void tick() {
+    long began = term.nanos();
     housekeeper.adopt();
     feeds.tick();
     planner.tick();
@@ -99,7 +101,17 @@ final class Leader {
       keepAt = term.nanos() + KEEP_NANOS;
       housekeeper.tick();
     }
-    term.schedule(Ticks.untilNext(term.node().loop(), term.replica().isIdle()), this::tick);
+    long dueAt = began + Ticks.untilNext(term.node().loop(), term.replica().isIdle());
+    term.node().loop().execute(() -> scheduleTick(began, dueAt)); // The clock stands in a task.
+  }
+
+  /**
+   * With thousands of lanes a tick may last until the next is due. Clients then get as long again,
+   * or their statuses would be too old for a lease by the time that they were read.
+   */
+  private void scheduleTick(long lastBegan, long dueAt) {
+    long now = term.nanos();
+    term.schedule(Math.max(dueAt - now, Math.min(now - lastBegan, LONGEST_REST_NANOS)), this::tick);
   }
 
   void onAppend(Client client, Request.Append append) {

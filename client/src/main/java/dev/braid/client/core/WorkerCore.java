@@ -14,9 +14,11 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A worker's side of its group. It tells every node that it is alive and how busy it is; whichever
@@ -61,6 +63,7 @@ public final class WorkerCore implements Link.Listener {
   private final Links links;
   private final Inbox inbox;
   private final Map<Integer, Long> toldAt = new HashMap<>();
+  private final Set<Integer> toTell = new HashSet<>();
   private List<Integer> nodes = List.of();
   private long nodesVersion;
   private int topicId;
@@ -178,7 +181,7 @@ public final class WorkerCore implements Link.Listener {
       if (paused) {
         inbox.revokeAll();
       }
-      tell(link.node(), status());
+      tellSoon(link.node());
     } else if (reply instanceof Reply.Revoke revoke) {
       inbox.revoke(link.node(), revoke.grant());
     } else if (reply instanceof Reply.Nodes news && news.version() > nodesVersion) {
@@ -333,6 +336,19 @@ public final class WorkerCore implements Link.Listener {
     nodes.forEach(node -> tell(node, broadcast));
   }
 
+  /**
+   * Once for all the assignments that have come together, since a status goes through every slice.
+   */
+  private void tellSoon(int node) {
+    if (toTell.add(node)) {
+      loop.execute(
+          () -> {
+            toTell.remove(node);
+            tell(node, status());
+          });
+    }
+  }
+
   private void tell(int node, Request.Status status) {
     links.seekBetterLink(node);
     Link link = links.to(node);
@@ -344,7 +360,7 @@ public final class WorkerCore implements Link.Listener {
   }
 
   private void report(int node, Request request) {
-    if (broadcast != null && broadcast.costNanos() == 0) {
+    if (broadcast != null && broadcast.costNanos() == 0 && inbox.costNanos() > 0) {
       tellAllIfNews(status()); // No backlog can be shared out until its cost is known.
     }
     Link link = links.to(node);
