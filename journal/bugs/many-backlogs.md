@@ -1,6 +1,6 @@
 # many-backlogs
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: round two's [refused work](../refused-work.md), and reproduced here
 
@@ -16,11 +16,11 @@ A slice's window (`Credit`) decays while it waits for its turn at the disk, so e
 
 ## Fix
 
-None yet. The refused work keeps the window while a slice waits (`Credit.onWaitingToRead`), and does not wait for reads in `pump`.
+The window is kept while a slice waits (`Credit.onWaitingToRead`), and a slice whose reads have reached the cached tail is sent from memory at once. Its worker puts the pages in order. This is round two's refused fix, reviewed.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

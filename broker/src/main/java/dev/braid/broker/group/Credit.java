@@ -67,6 +67,14 @@ final class Credit {
     return used() < 1 && !hasRoom(now) && now - inFlight.getFirst().sentAt < QUEUE_NANOS / 4;
   }
 
+  /**
+   * The slice is waiting for its turn to read the disk. That says nothing about the link, so the
+   * window does not shrink meanwhile, as in RFC 7661.
+   */
+  void onWaitingToRead(long now) {
+    decayedAt = inFlight.isEmpty() ? now : decayedAt;
+  }
+
   void spend(long to, int bytes, long now) {
     inFlight.add(new Debt());
     inFlight.getLast().sentAt = now;

@@ -370,7 +370,7 @@ sealed class Flow permits ReplayFlow {
     credit.setLimit(member().status().creditBytes());
     PageReader reader = feed.reader();
     while (scanned() < limit && reader.isInMemory(feed.lane, scanned())) {
-      if (reads > 0 || !hasRoom()) {
+      if (!hasRoom()) {
         return;
       }
       var request =
@@ -385,6 +385,9 @@ sealed class Flow permits ReplayFlow {
       }
     }
     behind = scanned() < limit;
+    if (behind) {
+      credit.onWaitingToRead(term.nanos());
+    }
     if (behind || feed.isWaitedOn()) {
       flush();
     }

@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Range;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +14,6 @@ class ManyBacklogsTest {
   private static final int MESSAGES_PER_SECOND = 3_000;
 
   @Test
-  @KnownBug("many-backlogs")
   void aGroupCatchesUpThoughEachLaneWaitsLongForItsTurnToRead() {
     Shop shop = Shop.byHand(3, 96);
     shop.cluster.nodes().forEach(node -> node.machine().disk().readTime(100 * MILLISECOND, 0));
