@@ -1,25 +1,25 @@
 # slow-release
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
 ## How it showed
 
-Releasing 125 sub-keys overran 60 s.
+Releasing 125 sub-keys overran 60 s, in seed 68863 at 5154804.
 
 ## Cause
 
-See [the earlier record](../swarm.md).
+Replaying that seed at 5154804 showed it. Sixty replays asked the dead-letter topic's leader for their pages at once. Its connection dropped the answers that did not fit in its queue, and each of those cost a timeout and a pause, 3 s in all. So only a few got through in each round.
 
 ## Fix
 
-None yet.
+A leader has one such read under way for each log, and the rest wait their turn.
 
 ## Cost
 
-None yet.
+A lost answer now delays the replays behind it too, by 2 s.
 
 ## Test
 
-None yet.
+`MassReleaseTest`, which took 50 s without the fix.

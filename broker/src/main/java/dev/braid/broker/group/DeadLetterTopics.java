@@ -12,6 +12,7 @@ import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,8 +27,13 @@ import java.util.function.Consumer;
 final class DeadLetterTopics {
   private static final long TIMEOUT_NANOS = 2 * Clock.SECOND;
 
+  private record Read(Operation.ReadLane request, Consumer<Result> done) {}
+
   private final Term term;
   private final Map<Long, Consumer<Result>> calls = new HashMap<>();
+
+  /** By log; the first is under way. Each replay has at most one here. */
+  private final Map<Integer, ArrayDeque<Read>> reads = new HashMap<>();
 
   DeadLetterTopics(Term term) {
     this.term = term;
@@ -50,11 +56,32 @@ final class DeadLetterTopics {
                 lane.log(), term.log(), begin(done), lane.topic(), lane.id(), records));
   }
 
+  /**
+   * Each log is sent one read at a time. Its connection would drop most of a burst of answers, and
+   * each of those would cost a timeout.
+   */
   void read(Operation.ReadLane read, Consumer<Result> done) {
+    int log = Ids.logOf(read.lane());
+    ArrayDeque<Read> queue = reads.computeIfAbsent(log, _ -> new ArrayDeque<>());
+    queue.add(new Read(read, done));
+    if (queue.size() == 1) {
+      sendRead(log, queue);
+    }
+  }
+
+  private void sendRead(int log, ArrayDeque<Read> queue) {
+    long call =
+        begin(
+            result -> {
+              Read ended = queue.remove();
+              if (!queue.isEmpty()) {
+                sendRead(log, queue);
+              }
+              ended.done.accept(result);
+            });
     term.node()
         .peers()
-        .sendToLeader(
-            new PeerMessage.ReadDeadLetters(Ids.logOf(read.lane()), term.log(), begin(done), read));
+        .sendToLeader(new PeerMessage.ReadDeadLetters(log, term.log(), call, queue.peek().request));
   }
 
   /** A random ID, since an answer may come for a call of an earlier term. */
