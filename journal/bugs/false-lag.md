@@ -16,7 +16,7 @@ A lane's lag counted only its slices: neither a parked sub-key's messages that w
 
 ## Fix
 
-`Lag` counts stuck slices and parked sub-keys from the lane's index, and adds released dead letters. Slices that move are still estimated. `GroupLag` adds the lanes that only their leaders know, and says "or more" if a seal's children are unknown or a log has yet to adopt the group.
+`Lag` counts stuck slices and parked sub-keys from the lane's index, and adds released dead letters. Slices that keep pace with each other are estimated ([slow-slice-lag](slow-slice-lag.md)). `GroupLag` adds the lanes that only their leaders know, and says "or more" if a seal's children are unknown or a log has yet to adopt the group.
 
 ## Cost
 

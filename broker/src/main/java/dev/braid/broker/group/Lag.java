@@ -14,20 +14,34 @@ import java.util.Map;
  * yet dead letters, and the dead letters that have been released.
  *
  * <p>A slice's part is estimated from its share of recent pages. That says nothing of a slice that
- * stands still while the others go on, so those are counted, as are parked sub-keys.
+ * is left behind while the others go on, so those are counted, as are parked sub-keys.
  */
 final class Lag {
   private static final long STEP_NANOS = 100 * Clock.MILLISECOND;
 
+  /** A slice this far behind, beside one that is not, has been left behind. */
+  private static final long BEHIND_MILLIS = 3_000;
+
   private final Term term;
   private final Feed feed;
 
-  /** By a slice's grant or a parked sub-key's ID, which never coincide; in the order of turns. */
-  private final LinkedHashMap<Long, RangeCount> counts = new LinkedHashMap<>();
+  /** In the order of their turns. A slice's outlasts its grant, which changes as it is retried. */
+  private final LinkedHashMap<Subject, RangeCount> counts = new LinkedHashMap<>();
 
   private long stepAt;
 
-  private record Owed(Range range, long from, long limit) {}
+  /** The range of a slice, with a parked ID of 0; or a parked sub-key. */
+  private record Subject(Range range, long parked) {
+    static Subject of(Flow flow) {
+      return new Subject(flow.range, 0);
+    }
+
+    static Subject of(ParkedSubKey parked) {
+      return new Subject(Range.only(parked.subKey().position()), parked.id());
+    }
+  }
+
+  private record Owed(long from, long limit) {}
 
   Lag(Term term, Feed feed) {
     this.term = term;
@@ -40,16 +54,18 @@ final class Lag {
       return;
     }
     stepAt = term.nanos() + STEP_NANOS;
-    if (counts.isEmpty() && feed.cursor().parking().isEmpty() && !feed.failures.isAnyStuck()) {
+    if (counts.isEmpty() && feed.cursor().parking().isEmpty() && feed.flows().size() == 1) {
       return;
     }
-    Map<Long, Owed> owed = toCount();
+    Map<Subject, Owed> owed = toCount();
     counts.keySet().retainAll(owed.keySet());
-    owed.forEach(
-        (id, it) ->
-            counts.computeIfAbsent(id, _ -> new RangeCount(feed.reader(), feed.lane, it.range)));
+    owed.keySet()
+        .forEach(
+            id ->
+                counts.computeIfAbsent(
+                    id, _ -> new RangeCount(feed.reader(), feed.lane, id.range)));
     if (!counts.isEmpty()) {
-      long id = counts.firstEntry().getKey();
+      Subject id = counts.firstEntry().getKey();
       counts.putLast(id, counts.get(id));
       stepAt = Long.MAX_VALUE;
       counts
@@ -58,22 +74,31 @@ final class Lag {
     }
   }
 
-  private Map<Long, Owed> toCount() {
-    Map<Long, Owed> owed = new LinkedHashMap<>();
+  private Map<Subject, Owed> toCount() {
+    Map<Subject, Owed> owed = new LinkedHashMap<>();
+    boolean anyIsLive = feed.flows().stream().anyMatch(flow -> !isBehind(flow));
     for (Flow flow : feed.flows()) {
       if (feed.flows().size() > 1
-          && (flow instanceof ReplayFlow || feed.failures.attemptsOf(flow) > 0)) {
-        owed.put(flow.grant, new Owed(flow.range, flow.handled(), feed.lane.end()));
+          && (flow instanceof ReplayFlow
+              || feed.failures.attemptsOf(flow) > 0
+              || (anyIsLive && isBehind(flow)))) {
+        owed.put(Subject.of(flow), new Owed(nextOf(flow), feed.lane.end()));
       }
     }
     for (ParkedSubKey parked : feed.cursor().parking().subKeys()) {
       long position = parked.subKey().position();
       long limit = feed.flowAt(position).handled(); // The rest count for the slice.
       if (parked.offset() < limit) {
-        owed.put(parked.id(), new Owed(Range.only(position), parked.offset(), limit));
+        owed.put(Subject.of(parked), new Owed(parked.offset(), limit));
       }
     }
     return owed;
+  }
+
+  private boolean isBehind(Flow flow) {
+    long next = nextOf(flow);
+    return next < feed.lane.end()
+        && term.logMillis() - feed.lane.index().millisAt(next) > BEHIND_MILLIS;
   }
 
   long messages() {
@@ -81,12 +106,13 @@ final class Lag {
     double total = flows.stream().mapToDouble(flow -> flow.share.value()).sum();
     double lag = 0;
     for (Flow flow : flows) {
-      long counted = counted(flow.grant, flow.handled());
+      long counted = counted(Subject.of(flow), flow.handled());
       double share = total == 0 ? 1 : flow.share.value() / total;
-      lag += counted > 0 ? counted : (feed.lane.end() - nextOf(flow)) * share;
+      boolean whole = counted > 0 && counts.get(Subject.of(flow)).hasEndedAPassOver(flow.handled());
+      lag += whole ? counted : Math.max((double) counted, (feed.lane.end() - nextOf(flow)) * share);
     }
     for (ParkedSubKey parked : feed.cursor().parking().subKeys()) {
-      lag += counted(parked.id(), parked.offset());
+      lag += counted(Subject.of(parked), parked.offset());
       lag += parked.state() == ParkedSubKey.State.PARKED ? 0 : parked.letters() - parked.replayed();
     }
     return Math.round(lag);
@@ -98,14 +124,14 @@ final class Lag {
     long offset = feed.flows().stream().mapToLong(this::nextOf).min().orElseThrow();
     long oldest = offset < feed.lane.end() ? feed.backlog.millisAt(offset) : now;
     for (ParkedSubKey parked : feed.cursor().parking().subKeys()) {
-      if (counted(parked.id(), parked.offset()) > 0) {
+      if (counted(Subject.of(parked), parked.offset()) > 0) {
         oldest = Math.min(oldest, feed.lane.index().millisAt(parked.offset()));
       }
     }
     return Math.max(0, now - oldest);
   }
 
-  private long counted(long id, long from) {
+  private long counted(Subject id, long from) {
     return counts.containsKey(id) ? counts.get(id).messagesFrom(from) : 0;
   }
 

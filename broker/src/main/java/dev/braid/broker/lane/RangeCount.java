@@ -25,7 +25,12 @@ public final class RangeCount {
 
   /** As far as it has counted. */
   public long messagesFrom(long from) {
-    return Math.max(from < last.to ? last.messages : 0, from < pass.to ? pass.messages : 0);
+    return Math.max(
+        hasEndedAPassOver(from) ? last.messages : 0, from < pass.to ? pass.messages : 0);
+  }
+
+  public boolean hasEndedAPassOver(long offset) {
+    return offset < last.to;
   }
 
   /** Makes one read, unless all is counted, and then calls back. One read at a time. */
