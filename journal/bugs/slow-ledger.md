@@ -22,4 +22,4 @@ None yet.
 
 ## Test
 
-None yet.
+`SlowLedgerIT` runs that workload. The test itself has not been run yet: the machine was too crowded for its result to mean anything.
