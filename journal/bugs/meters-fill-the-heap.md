@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A node that leads three logs, each with the 8,000 lanes that the controller allows, runs out of heap with no message at all.
+A node that leads three logs, each with the 8,000 lanes and 16,000 cursors that the controller allows, runs out of heap with no message at all. The lanes alone just fit.
 
 ## Cause
 

@@ -3,6 +3,7 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.BraidException;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.LocalNode;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Topics within the controller's limits, with no message and no group. */
+/** Topics within the controller's limits, with no message. */
 @Tag("slow")
 class ManyLanesIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
@@ -46,8 +47,15 @@ class ManyLanesIT {
   @Test
   void aNodeCanLeadThreeFullLogs() {
     cluster.start(1, Map.of("logs-per-node", "3"));
-    cluster.admin.createTopic("first", 12_000, TopicSettings.DEFAULT);
-    cluster.admin.createTopic("second", 12_000, TopicSettings.DEFAULT);
+    try {
+      for (String topic : List.of("first", "second")) {
+        cluster.admin.createTopic(topic, 12_000, TopicSettings.DEFAULT);
+        cluster.admin.ensureGroup(topic, "ledger", GroupSettings.DEFAULT);
+        cluster.admin.ensureGroup(topic, "fraud", GroupSettings.DEFAULT);
+      }
+    } catch (BraidException unanswered) {
+      throw new AssertionError("nodes that stopped: " + stopped(), unanswered);
+    }
     Wait.millis(15_000);
 
     assertThat(stopped()).as("nodes that stopped").isEmpty();
