@@ -86,10 +86,9 @@ class MajorityAliveTest {
     assertThat(sent.isSaved()).as("saved, 10 minutes after the delete").isTrue();
   }
 
-  /** There is no quota by default, and none for a principal (promise 9). */
+  /** No topic has a quota (promise 9). */
   @ParameterizedTest(name = "{0} rounds of clicks")
   @ValueSource(ints = {10, 200})
-  @KnownBug(value = "one-topic-fills-the-disks", cases = "200")
   void oneTopicsProducerStopsNoOtherTopic(int rounds) {
     SimCluster cluster = SimCluster.start(3, SMALL_SEGMENTS, SMALL_RESERVE);
     cluster.nodes().forEach(node -> node.machine().disk().leaveFree(20 * MIB));

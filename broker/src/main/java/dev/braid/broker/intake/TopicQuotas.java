@@ -29,6 +29,9 @@ final class TopicQuotas {
    */
   private static final int HELD_BYTES_PER_FREE_BYTE = 4;
 
+  /** Any other topic stops at this multiple, unless it is the cluster's only one. */
+  private static final int BYTES_PER_FREE_BYTE = 8;
+
   private static final class Usage {
     final TopicInfo topic;
     final Lane anyLane;
@@ -59,7 +62,7 @@ final class TopicQuotas {
   /** Why an append to this lane must wait; or null if it need not. */
   String objection(Lane lane, long producer) {
     Usage usage = byTopic.get(lane.info().topic());
-    if (usage != null && usage.storedBytes >= usage.quotaBytes) {
+    if (usage != null && usage.storedBytes >= quotaNow(usage)) {
       term.mark("intake.over_quota");
       return "topic " + usage.topic.name() + " is at its quota of bytes in log " + term.log();
     } else if (!mayRemember(lane, producer, deduplicationLimitOf(usage))) {
@@ -68,6 +71,14 @@ final class TopicQuotas {
       return "topic " + name + " has too many producers in log " + term.log();
     }
     return null;
+  }
+
+  /** It follows the free space at once. If there is none, the intake says that instead. */
+  private long quotaNow(Usage usage) {
+    long free = term.replica().availableBytes();
+    return free == 0 || term.lanes().catalog().topics().size() < 2
+        ? usage.quotaBytes
+        : Math.min(usage.quotaBytes, (long) ((double) BYTES_PER_FREE_BYTE * free));
   }
 
   /** A topic that is new to the log has yet to be counted. */
@@ -163,7 +174,7 @@ final class TopicQuotas {
                     usage.topic.id(),
                     term.log(),
                     usage.storedBytes,
-                    usage.quotaBytes,
+                    quotaNow(usage),
                     usage.anyLane.sequences().bytes(),
                     deduplicationLimitOf(usage)))
         .sorted(Comparator.comparingInt(NodeReport.OfQuota::topic));

@@ -1,0 +1,70 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimProducer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A topic that fills the disk must be refused before a larger topic that has stopped growing. */
+class LargerTopicTest {
+  private static final int FREE_BYTES = 10_000_000;
+  private static final int MESSAGE_BYTES = 10_000;
+
+  private final SimCluster cluster = SimCluster.start(3);
+
+  /** The control. */
+  @Test
+  void aLargeTopicIsWritableBesideAQuietOne() {
+    createTopics();
+    assertThat(write("payments", 600)).allMatch(Sent::isSaved);
+
+    write("clicks", 100);
+    assertPaymentsAreSaved();
+  }
+
+  @KnownBug("one-topic-fills-the-disks")
+  @Test
+  void aLargeTopicIsWritableBesideOneThatWritesAllItCan() {
+    createTopics();
+    assertThat(write("payments", 600)).allMatch(Sent::isSaved);
+
+    assertThat(write("clicks", 1_000)).anyMatch(sent -> !sent.isSaved());
+    assertPaymentsAreSaved();
+  }
+
+  private void createTopics() {
+    cluster.world().runFor(5 * SECOND);
+    TopicSettings settings = TopicSettings.DEFAULT.withSplitting(false);
+    cluster.admin().createTopic("clicks", 1, settings);
+    cluster.admin().createTopic("payments", 1, settings);
+    long free = Tuning.DEFAULT.diskReserveBytes() + FREE_BYTES;
+    cluster.nodes().forEach(node -> node.machine().disk().leaveFree(free));
+  }
+
+  private List<Sent> write(String topic, int messages) {
+    SimProducer producer = cluster.producer(topic);
+    List<Sent> sends = new ArrayList<>();
+    for (int i = 0; i < messages; i++) {
+      sends.add(producer.send("merchant", "order" + i, MESSAGE_BYTES));
+      cluster.world().runFor(20 * MILLISECOND);
+    }
+    return sends;
+  }
+
+  private void assertPaymentsAreSaved() {
+    SimProducer producer = cluster.producer("payments");
+    List<Sent> sends = IntStream.range(0, 50).mapToObj(i -> producer.send("m" + i, "")).toList();
+    cluster.world().runFor(5 * SECOND);
+    assertThat(sends.stream().filter(Sent::isSaved).count()).as("payments saved").isEqualTo(50);
+  }
+}
