@@ -12,8 +12,9 @@ import java.util.concurrent.Executor;
  * @param group how to create the group, if it does not exist
  * @param handlerTimeout how long a call may take before its messages go to other workers. The call
  *     is not interrupted, and counts towards {@code concurrency} until it ends
- * @param bufferBytes the most that it holds of messages that are waiting or in calls, by their
- *     encoded size. It may overrun this by one page, which is little more than the largest message
+ * @param bufferBytes the most that it holds of messages that are waiting or in calls, with an
+ *     estimate for the objects of those that it has decoded. It may overrun this by one page, which
+ *     is little more than the largest message
  * @param maxBatch the most messages in one call of a batch handler
  * @param concurrency the most calls under way at once
  * @param executor where calls run. By default, concurrent blocking calls get virtual threads (or a

@@ -7,8 +7,19 @@ import java.util.List;
 
 /** A message that has been read from its page, and has yet to be handled. */
 final class Pending {
+  /** About what the objects of a decoded message take, and those of each of its headers. */
+  private static final int OBJECT_BYTES = 320;
+
+  private static final int HEADER_OBJECT_BYTES = 112;
+
   final HeldSlice slice;
+
+  /** Its encoded size, which credit goes by. */
+  final int recordBytes;
+
+  /** The heap that it takes. */
   final int bytes;
+
   Delivery delivery;
 
   /** Of its key's and sub-key's bytes, which its strings do not keep unless they are UTF-8. */
@@ -44,11 +55,13 @@ final class Pending {
   /** How many calls had begun when it last failed. */
   long callsAtFailure;
 
-  Pending(HeldSlice slice, Delivery delivery, long position, int bytes) {
+  Pending(HeldSlice slice, Delivery delivery, long position, int recordBytes) {
     this.slice = slice;
     this.delivery = delivery;
     this.position = position;
-    this.bytes = bytes;
+    this.recordBytes = recordBytes;
+    this.bytes =
+        recordBytes + OBJECT_BYTES + HEADER_OBJECT_BYTES * delivery.message().headers().size();
   }
 
   boolean isBlocked() {

@@ -185,7 +185,7 @@ final class Scheduler {
       for (int i = 0; i < call.size(); i++) {
         Pending message = call.messages.get(i);
         message.slice.unfinished.remove(message);
-        message.slice.onHandled(message.bytes, workNanos);
+        message.slice.onHandled(message.recordBytes, workNanos);
         heldBytes -= message.bytes;
         retries.onHandled(message);
         if (message.successor != null && message.successor.call == null) {

@@ -12,8 +12,10 @@ import dev.braid.protocol.model.Records;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Calls that wait in an application's executor, which the simulator does not have. */
@@ -24,11 +26,7 @@ class InboxTest {
 
   private final FakeHost host = new FakeHost();
   private final List<Request> reports = new ArrayList<>();
-  private final Inbox inbox =
-      new Inbox(
-          host,
-          new HandlerLimits(1, 2, TIMEOUT_NANOS, 1 << 20),
-          (node, request) -> reports.add(request));
+  private Inbox inbox = withBatchesOf(1);
 
   @Test
   void aCallThatTimedOutInTheQueueIsNotMadeAfterItsSliceIsReturned() {
@@ -81,6 +79,28 @@ class InboxTest {
 
     assertThat(retried.value()).containsExactly(7);
     assertThat(retried.headers().get("iv")).containsExactly(1);
+  }
+
+  /** A header of four bytes on the wire is a string, an array and an entry of a map. */
+  @Test
+  void theBufferBoundsDecodedMessagesToo() {
+    inbox = withBatchesOf(10_000);
+    deliverOneMessage();
+    Map<String, byte[]> headers = new HashMap<>();
+    IntStream.range(0, 128).forEach(i -> headers.put(Integer.toHexString(i), new byte[0]));
+    for (int offset = 1; offset < 800; offset++) {
+      deliver(offset, new Message("shop", "order" + offset, headers, new byte[0]));
+    }
+
+    long leastHeapEach = 128 * 64;
+    assertThat(inbox.begin().size() * leastHeapEach).isBetween(leastHeapEach * 10, 1L << 20);
+  }
+
+  private Inbox withBatchesOf(int messages) {
+    return new Inbox(
+        host,
+        new HandlerLimits(messages, 2, TIMEOUT_NANOS, 1 << 20),
+        (node, request) -> reports.add(request));
   }
 
   private void deliverOneMessage() {
