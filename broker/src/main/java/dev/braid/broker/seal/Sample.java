@@ -3,11 +3,11 @@ package dev.braid.broker.seal;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Records;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -22,6 +22,10 @@ final class Sample {
   private static final int RECENT = 16;
   private static final int NAMES = 64;
   private static final int NAME_EVERY = 16;
+
+  /** Of all the names together, so a lane with long keys remembers fewer. */
+  private static final int NAME_CHARS = NAMES * 48;
+
   private static final int USUAL_KEYS = 32;
 
   /** A key has taken over once the others' share has fallen by this factor. */
@@ -30,7 +34,8 @@ final class Sample {
   /** It grows as it fills, since most of a large topic's lanes may see few messages. */
   private long[] positions = new long[1];
 
-  private final String[] names = new String[NAMES];
+  private final ArrayDeque<String> names = new ArrayDeque<>(0);
+  private int nameChars;
 
   /** Taken by time and not by count, so that a flood does not wash them out at once. */
   private final long[] usualKeys = new long[USUAL_KEYS];
@@ -40,12 +45,20 @@ final class Sample {
 
   void add(long position, byte[] record) {
     if (count % NAME_EVERY == 0) {
-      names[(int) (count / NAME_EVERY % NAMES)] = Records.key(record);
+      addName(Records.key(record));
     }
     if (count == positions.length && count < POSITIONS) {
       positions = Arrays.copyOf(positions, 2 * positions.length);
     }
     positions[(int) (count++ % POSITIONS)] = position;
+  }
+
+  private void addName(String name) {
+    names.add(name);
+    nameChars += name.length();
+    while (names.size() > NAMES || nameChars > NAME_CHARS) {
+      nameChars -= names.remove().length();
+    }
   }
 
   /** Counts the latest message's key among the usual ones. */
@@ -119,8 +132,7 @@ final class Sample {
 
   List<NodeReport.HotKey> hotKeys(double messagesPerSecond) {
     Map<String, Long> counts =
-        Arrays.stream(names)
-            .filter(Objects::nonNull)
+        names.stream()
             .collect(Collectors.groupingBy(key -> key, TreeMap::new, Collectors.counting()));
     double each =
         messagesPerSecond / Math.max(1, counts.values().stream().mapToLong(Long::longValue).sum());
