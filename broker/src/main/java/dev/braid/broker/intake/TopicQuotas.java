@@ -1,5 +1,6 @@
 package dev.braid.broker.intake;
 
+import dev.braid.broker.HeapBudget;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.LogInfo;
@@ -8,6 +9,7 @@ import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -39,6 +41,9 @@ final class TopicQuotas {
     long lagMillis;
     long quotaBytes;
 
+    /** How many older topics have lanes in the log. */
+    int rank;
+
     Usage(TopicInfo topic, Lane anyLane) {
       this.topic = topic;
       this.anyLane = anyLane;
@@ -50,13 +55,13 @@ final class TopicQuotas {
   private final RefusedBytes refused = new RefusedBytes();
   private long recountAt;
   private long catalogVersion;
-  private long deduplicationRoom;
-
-  /** What the log's room allows any one topic, whatever its own setting. */
-  private long deduplicationLimit;
+  private List<Usage> oldestFirst = List.of();
+  private int mostReplicas;
+  private DeduplicationShares shares;
 
   TopicQuotas(Term term) {
     this.term = term;
+    this.shares = divideRoom();
   }
 
   /** Why an append to this lane must wait; or null if it need not. */
@@ -65,7 +70,7 @@ final class TopicQuotas {
     if (usage != null && usage.storedBytes >= quotaNow(usage)) {
       term.mark("intake.over_quota");
       return "topic " + usage.topic.name() + " is at its quota of bytes in log " + term.log();
-    } else if (!mayRemember(lane, producer, deduplicationLimitOf(usage))) {
+    } else if (!mayRemember(lane, producer, usage)) {
       term.mark("intake.too_many_producers");
       String name = usage == null ? "#" + lane.info().topic() : usage.topic.name();
       return "topic " + name + " has too many producers in log " + term.log();
@@ -81,18 +86,24 @@ final class TopicQuotas {
         : Math.min(usage.quotaBytes, (long) ((double) BYTES_PER_FREE_BYTE * free));
   }
 
-  /** A topic that is new to the log has yet to be counted. */
+  /** A topic that is new to the log has yet to be counted, and has no usage. */
   private long deduplicationLimitOf(Usage usage) {
     return usage == null
-        ? deduplicationLimit
-        : Math.min(usage.topic.settings().deduplicationBytes(), deduplicationLimit);
+        ? shares.limit()
+        : Math.min(usage.topic.settings().deduplicationBytes(), shares.limit());
   }
 
-  private boolean mayRemember(Lane lane, long producer, long limitBytes) {
+  private long deduplicationCapOf(Usage usage) {
+    return shares.capOf(usage == null ? oldestFirst.size() : usage.rank);
+  }
+
+  private boolean mayRemember(Lane lane, long producer, Usage usage) {
     long bytes = lane.sequences().bytes();
-    return bytes < limitBytes
+    long limitBytes = deduplicationLimitOf(usage);
+    long capBytes = deduplicationCapOf(usage);
+    return bytes < Math.min(limitBytes, capBytes)
         || lane.nextSequence(producer) != 0
-        || (bytes < DEDUPLICATION_CEILING * limitBytes
+        || (bytes < Math.min(DEDUPLICATION_CEILING * limitBytes, capBytes)
             && (lane.sequences().knows(producer) || isRecentChild(lane)));
   }
 
@@ -125,17 +136,28 @@ final class TopicQuotas {
       term.lanes().all().forEach(lane -> count(lane, now));
       byTopic.values().forEach(usage -> usage.storedBytes += refused.of(usage.topic.id()));
       byTopic.values().forEach(usage -> usage.quotaBytes = quotaOf(usage));
-      deduplicationRoom = term.node().settings().heap().deduplicationBytes(mostReplicas());
+      oldestFirst =
+          byTopic.values().stream().sorted(Comparator.comparingInt(it -> it.topic.id())).toList();
+      for (int rank = 0; rank < oldestFirst.size(); rank++) {
+        oldestFirst.get(rank).rank = rank;
+      }
+      mostReplicas = countMostReplicas();
     }
-    deduplicationLimit =
-        DeduplicationShares.limit(
-            deduplicationRoom,
-            term.lanes().deduplicationBytes(),
-            byTopic.values().stream().mapToLong(it -> it.anyLane.sequences().bytes()).toArray());
+    shares = divideRoom();
+  }
+
+  /** What was admitted before a node gained a replica must not shut the modest topics out. */
+  private DeduplicationShares divideRoom() {
+    HeapBudget heap = term.node().settings().heap();
+    return new DeduplicationShares(
+        heap.deduplicationBytes(mostReplicas),
+        heap.deduplicationBytes(mostReplicas - 1),
+        term.lanes().deduplicationBytes(),
+        oldestFirst.stream().mapToLong(it -> it.anyLane.sequences().bytes()).toArray());
   }
 
   /** On any node of this log. Followers cannot refuse, and hold other logs' state too. */
-  private int mostReplicas() {
+  private int countMostReplicas() {
     Int2IntCounterMap replicas = new Int2IntCounterMap(0);
     for (LogInfo log : term.directory().logsOfLanes()) {
       log.replicas().forEach(replica -> replicas.incrementAndGet(replica.node()));
@@ -176,7 +198,7 @@ final class TopicQuotas {
                     usage.storedBytes,
                     quotaNow(usage),
                     usage.anyLane.sequences().bytes(),
-                    deduplicationLimitOf(usage)))
+                    Math.min(deduplicationLimitOf(usage), deduplicationCapOf(usage))))
         .sorted(Comparator.comparingInt(NodeReport.OfQuota::topic));
   }
 }

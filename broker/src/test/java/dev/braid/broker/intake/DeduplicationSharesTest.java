@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.HeapBudget;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,10 +38,39 @@ class DeduplicationSharesTest {
     assertThat(topics[greedy]).isGreaterThanOrEqualTo(HONEST_BYTES);
   }
 
+  /** The first is the modest one. Each newcomer shrinks the shares that the others have filled. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 40})
+  void topicsThatComeLaterLeaveAnOlderOneItsShare(int greedy) {
+    long[] topics = {0};
+    while (topics.length <= greedy) {
+      topics = Arrays.copyOf(topics, topics.length + 1);
+      fill(topics, topics.length - 1, Long.MAX_VALUE);
+    }
+    fill(topics, 0, Long.MAX_VALUE);
+
+    assertThat(topics[0]).isGreaterThan(ROOM / 4 / topics.length - 2 * STEP);
+    assertThat(Arrays.stream(topics).sum()).isLessThan(ROOM + ROOM / 50);
+  }
+
+  @Test
+  void aModestTopicGoesOnWhenItsNodeGainsAReplica() {
+    long[] topics = {0, 0};
+    fill(topics, 0, Long.MAX_VALUE);
+    var shares =
+        new DeduplicationShares(HeapBudget.DEFAULT.deduplicationBytes(4), ROOM, topics[0], topics);
+
+    assertThat(Math.min(shares.limit(), shares.capOf(1))).isGreaterThan(HONEST_BYTES);
+  }
+
   private static void fill(long[] topics, int topic, long wanted) {
-    while (topics[topic] < wanted
-        && topics[topic] < DeduplicationShares.limit(ROOM, Arrays.stream(topics).sum(), topics)) {
+    while (topics[topic] < Math.min(wanted, limitOf(topics, topic))) {
       topics[topic] += STEP;
     }
+  }
+
+  private static long limitOf(long[] topics, int topic) {
+    var shares = new DeduplicationShares(ROOM, ROOM, Arrays.stream(topics).sum(), topics);
+    return Math.min(shares.limit(), shares.capOf(topic));
   }
 }
