@@ -1,6 +1,11 @@
 package dev.braid.broker.cluster;
 
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A number of lanes, and of their cursors: a group has one in each lane of its topic. Both take
@@ -29,6 +34,16 @@ public record LaneCount(long lanes, long cursors) {
 
   public static LaneCount openIn(Directory directory) {
     return count(directory, topic -> directory.lineage().openLanes(topic).size());
+  }
+
+  /** Those of one log. It reads every open lane. */
+  public static LaneCount openIn(Directory directory, int log) {
+    Map<Integer, Integer> byTopic = new HashMap<>();
+    for (TopicInfo topic : directory.topics()) {
+      Stream<LaneInfo> open = directory.lineage().openLanes(topic.id()).stream();
+      byTopic.put(topic.id(), (int) open.filter(lane -> lane.log() == log).count());
+    }
+    return count(directory, byTopic::get);
   }
 
   private static LaneCount count(Directory directory, IntUnaryOperator lanesOf) {

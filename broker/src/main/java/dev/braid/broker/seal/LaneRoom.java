@@ -67,13 +67,22 @@ final class LaneRoom {
     return leftForHeat.minus(underWay).fits(LaneCount.of(lanes, parent.cursors().size()));
   }
 
-  /** Whether it takes children of another log's seal. A merge only makes room. */
+  /** Whether a lane may be moved by hand to that log, as far as the directory knows. */
+  boolean isLeftIn(int log, Lane moving) {
+    LaneCount left = LaneCount.LOG_CAPACITY.minus(LaneCount.openIn(term.directory(), log));
+    return left.fits(LaneCount.of(1, moving.cursors().size()));
+  }
+
+  /**
+   * Whether it takes children of another log's seal. A merge only makes room. Lanes move home in
+   * order to merge, so moves are taken for longer than splits are.
+   */
   boolean admits(Seal.Kind kind) {
-    LaneCount capacity = LaneCount.LOG_CAPACITY;
+    LaneCount forSplits = LaneCount.LOG_CAPACITY.withReserve();
     return switch (kind) {
       case MERGE -> true;
-      case MOVE -> isBelow(capacity);
-      case SPLIT -> isBelow(capacity.withReserve());
+      case MOVE -> isBelow(forSplits.withReserve());
+      case SPLIT -> isBelow(forSplits);
     };
   }
 

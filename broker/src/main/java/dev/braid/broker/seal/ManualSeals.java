@@ -58,10 +58,7 @@ public final class ManualSeals {
   }
 
   private void begin(Plan plan, Operation.OnLane operation, Consumer<Result> done) {
-    Optional<String> objection =
-        plan.kind() == Seal.Kind.MERGE
-            ? Optional.empty()
-            : room.objectionToCommand(plan.parents().getFirst(), plan.pieces().size());
+    Optional<String> objection = objectionTo(plan);
     objection.ifPresentOrElse(
         why ->
             done.accept(
@@ -69,6 +66,16 @@ public final class ManualSeals {
                     Problem.Code.INVALID,
                     why + ": merge some, delete a topic or group, or add nodes")),
         () -> sealer.begin(plan, child -> done.accept(resultOf(operation, child))));
+  }
+
+  private Optional<String> objectionTo(Plan plan) {
+    if (plan.kind() == Seal.Kind.MERGE) {
+      return Optional.empty();
+    }
+    Lane parent = plan.parents().getFirst();
+    return plan.kind() == Seal.Kind.MOVE && !room.isLeftIn(plan.candidates().getFirst(), parent)
+        ? Optional.of("log " + plan.candidates().getFirst() + " has no room for more lanes")
+        : room.objectionToCommand(parent, plan.pieces().size());
   }
 
   private Optional<Plan> planFor(Operation.OnLane operation, List<Lane> lanes) {
