@@ -1,10 +1,16 @@
 package dev.braid.sim;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
 import dev.braid.sim.raft.LogScenario;
 import dev.braid.sim.run.Outcome;
 import dev.braid.sim.run.Scenario;
 import dev.braid.sim.system.SystemScenario;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
@@ -29,9 +35,15 @@ final class Hunt {
   /** The outcome of one of the first seeds that find the bug, of those that are worth running. */
   Optional<String> search(long lastSeed, LongPredicate worthRunning) {
     AtomicLong next = new AtomicLong(1);
-    return Stream.generate(() -> next).limit(CORES).toList().parallelStream()
-        .flatMap(_ -> searchFrom(next, lastSeed, worthRunning).stream())
-        .findAny();
+    // Not a parallel stream, which would have only the four threads of JUnit's pool.
+    try (ExecutorService threads = Executors.newFixedThreadPool(CORES)) {
+      List<CompletableFuture<Optional<String>>> searches =
+          Stream.generate(
+                  () -> supplyAsync(() -> searchFrom(next, lastSeed, worthRunning), threads))
+              .limit(CORES)
+              .toList();
+      return searches.stream().flatMap(search -> search.join().stream()).findFirst();
+    }
   }
 
   private Optional<String> searchFrom(AtomicLong next, long lastSeed, LongPredicate worthRunning) {
