@@ -1,6 +1,6 @@
 # callback-across-threads
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ One producer's callback sends to another, whose buffer is full. `Producer.send` 
 
 ## Fix
 
-None yet.
+No call waits on any client thread, whichever producer or `Braid` it belongs to: `send` and `resend` are refused if there is no room, `flush`, `close` and an admin's operations throw, and `stats` uses its last count of connections.
 
 ## Cost
 
-None yet.
+API: a callback that flushed a producer of another thread now throws, as it always did with one thread.
 
 ## Test
 

@@ -51,6 +51,9 @@ final class BufferedProducer implements Producer {
   private final Runnable closer = this::close;
   private volatile CompletableFuture<Void> ready = new CompletableFuture<>();
 
+  /** As last counted. A callback on another thread may not wait for a new count. */
+  private volatile int connections;
+
   // Guarded by this.
   private final UnansweredSends<Pending> unanswered = new UnansweredSends<>();
   private final PausedSubKeys paused = new PausedSubKeys();
@@ -341,12 +344,12 @@ final class BufferedProducer implements Producer {
     return !reporting && (unanswered.oldest() == null || unanswered.oldest().admission >= next);
   }
 
-  /** False if the time ran out, the thread was interrupted, or it is the one being waited for. */
+  /** False if the time ran out, the thread was interrupted, or it is in a callback. */
   private boolean await(BooleanSupplier condition, long timeoutNanos) {
     try {
       for (long start = loop.nanos(); !condition.getAsBoolean(); ) {
         long left = timeoutNanos - (loop.nanos() - start);
-        if (left <= 0 || loop.isCurrentThread()) {
+        if (left <= 0 || Waits.isInCallback(loop)) {
           return false;
         }
         TimeUnit.NANOSECONDS.timedWait(this, left);
@@ -364,9 +367,11 @@ final class BufferedProducer implements Producer {
       // The loop may still be closing its connections, so they cannot be counted from here.
       return stats(0);
     } else if (loop.isCurrentThread()) {
-      return stats(core.connections());
+      connections = core.connections();
+      return stats(connections);
     }
-    return CompletableFuture.supplyAsync(() -> stats(core.connections()), loop).join();
+    CompletableFuture<Stats> fresh = CompletableFuture.supplyAsync(this::stats, loop);
+    return Waits.isInCallback(loop) ? stats(connections) : fresh.join();
   }
 
   private Stats stats(int connections) {

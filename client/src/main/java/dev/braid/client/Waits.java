@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import dev.braid.net.ClientThreads;
 import dev.braid.protocol.port.Loop;
 import java.time.Duration;
 
@@ -14,10 +15,14 @@ final class Waits {
     return (limit.compareTo(LONGEST) < 0 ? limit : LONGEST).toNanos();
   }
 
-  /** Callbacks run on the loop, so one that waited for the loop would stop all its clients. */
+  /** Callbacks run on loops, and one that waited would stop all the clients of its own. */
+  static boolean isInCallback(Loop loop) {
+    return loop.isCurrentThread() || ClientThreads.isCurrentThread();
+  }
+
   static void requireOff(Loop loop, String call) {
-    if (loop.isCurrentThread()) {
-      throw new IllegalStateException(call + " would wait for ever in a callback");
+    if (isInCallback(loop)) {
+      throw new IllegalStateException(call + " could wait for ever in a callback");
     }
   }
 }

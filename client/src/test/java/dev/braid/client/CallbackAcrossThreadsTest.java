@@ -2,7 +2,6 @@ package dev.braid.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Message;
 import java.io.IOException;
@@ -18,9 +17,8 @@ import org.junit.jupiter.api.Timeout;
  * One producer's callback sends to another, whose buffer is full. {@link Producer#send} promises
  * that a send made in a callback does not wait for room.
  *
- * <p>{@code BufferedProducer.await} refuses to wait only on its own loop. With {@code threads(2)}
- * the callback runs on the other, which then stands still for up to {@code maxBlock}, with every
- * producer and worker on it. Two producers that do this to each other cannot make room at all.
+ * <p>With {@code threads(2)} the callback runs on another thread than that producer's. If it
+ * waited, every producer and worker on that thread would stand still.
  */
 @Timeout(60)
 class CallbackAcrossThreadsTest {
@@ -29,7 +27,6 @@ class CallbackAcrossThreadsTest {
       ProducerOptions.DEFAULT.withBufferBytes(1).withMaxBlock(Duration.ofSeconds(8));
 
   @Test
-  @KnownBug("callback-across-threads")
   void aSendFromACallbackDoesNotWaitForRoom() throws Exception {
     assertThat(millisInTheCallback(2)).isLessThan(2_000);
   }

@@ -12,6 +12,8 @@ import org.slf4j.LoggerFactory;
 public final class ClientThreads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClientThreads.class);
 
+  private static final ThreadLocal<Boolean> IS_ONE = new ThreadLocal<>();
+
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<Host> hosts = new ArrayList<>();
   private final AtomicInteger turn = new AtomicInteger();
@@ -31,10 +33,16 @@ public final class ClientThreads implements AutoCloseable {
     ClientThreads threads = new ClientThreads();
     for (int i = 0; i < count; i++) {
       NettyLoop loop = new NettyLoop(name + "-" + i, e -> LOG.error("a task failed", e)).paced();
+      loop.execute(() -> IS_ONE.set(true));
       threads.loops.add(loop);
       threads.hosts.add(loop.newHost(tls));
     }
     return threads;
+  }
+
+  /** Whether this thread is one of them, of any client in the process. */
+  public static boolean isCurrentThread() {
+    return IS_ONE.get() != null;
   }
 
   /** Each thread in turn. May be called from any thread. */
