@@ -1,6 +1,6 @@
 # swapped-addresses
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ Trigger: the cluster restarts while a producer is idle, and each node comes back
 
 ## Fix
 
-None yet.
+A welcome from another node than the one dialled is no welcome, so the dial counts as failed and the seeds are asked. Workers use the same `Links`.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

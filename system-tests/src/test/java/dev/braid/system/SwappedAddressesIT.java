@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
@@ -22,13 +21,6 @@ import org.junit.jupiter.params.provider.CsvSource;
  *
  * <p>Trigger: the cluster restarts while a producer is idle, and each node comes back at an address
  * that another had, as when containers draw theirs from one pool in another order.
- *
- * <p>Effect: the cluster is healthy and all the seeds are right, but every send of that producer
- * fails at its deadline. A new producer works.
- *
- * <p>Cause: {@code Links.onWelcome} abandons a link that the wrong node answers. But {@code
- * Link.onFrame} has marked it as welcomed by then, so {@code Links.onLost} does not tell {@code
- * Rediscovery}, and the seeds are never asked.
  */
 @Tag("slow")
 class SwappedAddressesIT {
@@ -37,7 +29,6 @@ class SwappedAddressesIT {
   /** In the controls, at least one node keeps its address. */
   @ParameterizedTest(name = "nodes 1, 2 and 3 return at the addresses of {0}, {1} and {2}")
   @CsvSource({"1, 2, 3", "2, 1, 3", "2, 3, 1"})
-  @KnownBug(value = "swapped-addresses", cases = "2, 3, 1")
   void aProducerFindsItsNodesAgain(int first, int second, int third) {
     cluster.start(3, Map.of());
     cluster.admin.createTopic("payments", 3, TopicSettings.DEFAULT);

@@ -166,7 +166,8 @@ final class Link implements Connection.Listener {
     if (isTunnel() && reply instanceof Reply.Welcome welcome && welcome.node() == via) {
       return;
     }
-    welcomed |= reply instanceof Reply.Welcome;
+    // Another node may have taken its address.
+    welcomed |= reply instanceof Reply.Welcome it && (node == Ids.NO_NODE || it.node() == node);
     if (reply instanceof Reply.Reached reached && reached.node() == node) {
       probing = false;
       readUpTo = probedAt;
