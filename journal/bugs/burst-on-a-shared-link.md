@@ -1,6 +1,6 @@
 # burst-on-a-shared-link
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -14,11 +14,11 @@ A producer's probe queues behind its own message. After 1 s of that, Hedges.onTi
 
 ## Fix
 
-None yet.
+As for [large-message-on-a-slow-link](large-message-on-a-slow-link.md): the node says that it is receiving, and the producer then sends no copy.
 
 ## Cost
 
-None yet.
+See that page.
 
 ## Test
 

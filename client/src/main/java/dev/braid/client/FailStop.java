@@ -70,6 +70,11 @@ final class FailStop implements Loop, Network {
               }
 
               @Override
+              public void onReceiving(Connection connection) {
+                run(() -> listener.onReceiving(connection));
+              }
+
+              @Override
               public void onClosed(Connection connection) {
                 run(() -> listener.onClosed(connection));
               }

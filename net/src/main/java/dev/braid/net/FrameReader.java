@@ -1,6 +1,7 @@
 package dev.braid.net;
 
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.port.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -18,11 +19,15 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
   private static final int FIRST_BYTES = 16 << 10;
 
   private static final int GROWTH = 8;
+  private static final int STEP_BYTES = 16 << 10;
 
   /** Called on the socket's thread. */
   interface Sink {
     /** A frame larger than a request begins. Past {@link Limits#FRAME_BYTES}, nothing follows. */
     void onLarge(long bytes);
+
+    /** More has come of a frame that is slow in coming. */
+    default void onReceiving() {}
 
     void onFrame(byte[] frame);
   }
@@ -32,7 +37,10 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
   private long length;
   private byte[] frame;
   private int filled;
-  private long frames;
+  private long steps;
+
+  /** When the frame in hand began, or was last reported. */
+  private long reportedAt;
 
   FrameReader(Sink sink) {
     this.sink = sink;
@@ -43,8 +51,9 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     this.sink = sink;
   }
 
-  long frames() {
-    return frames;
+  /** Counts the frames, and every {@link #STEP_BYTES} within one. A trickle does not move it. */
+  long steps() {
+    return steps;
   }
 
   /** The memory taken by a frame that has yet to arrive in full. */
@@ -90,6 +99,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
       frame = Arrays.copyOf(frame, (int) Math.min(length, (long) GROWTH * (filled + count)));
     }
     bytes.readBytes(frame, filled, count);
+    steps += (filled + count) / STEP_BYTES - filled / STEP_BYTES;
     filled += count;
     if (filled == length) {
       byte[] whole = frame;
@@ -97,8 +107,13 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
       filled = 0;
       length = 0;
       lengthBytes = 0;
-      frames++;
+      steps++;
       sink.onFrame(whole);
+    } else if (filled == count) {
+      reportedAt = System.nanoTime();
+    } else if (System.nanoTime() - reportedAt >= Connection.RECEIVING_NANOS) {
+      reportedAt = System.nanoTime();
+      sink.onReceiving();
     }
   }
 

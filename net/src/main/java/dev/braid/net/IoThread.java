@@ -230,6 +230,11 @@ final class IoThread {
       }
     }
 
+    @Override
+    public void onReceiving() {
+      hand(connection::onReceiving, 0);
+    }
+
     /** Only the loop can tell, from the frames before this one, whether a node is sending it. */
     @Override
     public void onLarge(long bytes) {

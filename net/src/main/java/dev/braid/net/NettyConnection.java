@@ -194,6 +194,13 @@ final class NettyConnection implements Connection, FrameReader.Sink {
     }
   }
 
+  @Override
+  public void onReceiving() {
+    if (!deaf && known) {
+      loop.run(() -> listener.onReceiving(this));
+    }
+  }
+
   private void dispatch(PrincipalQueues.Event event) {
     if (queue == null) {
       loop.run(event);

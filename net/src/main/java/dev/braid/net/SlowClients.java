@@ -11,7 +11,7 @@ import java.util.Set;
 /**
  * Bounds the memory that one I/O thread's clients tie up by being slow: in requests that they have
  * half sent, and in replies that they have not read. Past the bound, whoever has gone longest
- * without finishing one is cut off.
+ * without finishing one, or sending a good part of one, is cut off.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 final class SlowClients {
@@ -83,10 +83,10 @@ final class SlowClients {
 
     @Override
     public void channelRead(ChannelHandlerContext unused, Object bytes) {
-      long frames = reader.frames();
+      long steps = reader.steps();
       context.fireChannelRead(bytes);
       if (!gone) {
-        set(request, reader.heldBytes(), reader.frames() > frames);
+        set(request, reader.heldBytes(), reader.steps() > steps);
         trim();
       }
     }

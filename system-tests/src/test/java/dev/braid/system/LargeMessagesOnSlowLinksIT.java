@@ -3,7 +3,6 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
@@ -30,14 +29,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  *
  * <p>Trigger: 120 producers each send one message of 1 MB, each over a link of its own at 4 Mbit/s.
  * A message takes 2 s, which is within a producer's own patience. Nothing fails.
- *
- * <p>Effect: none is saved by the deadline, 60 s later. The node has closed some 6,000 connections,
- * and the links have carried 3 GB. With 50 producers, all are saved in 4 s.
- *
- * <p>Cause: past half of its bound, {@code SlowClients.trim} closes whichever connection has gone
- * longest without <em>finishing</em> a frame, once that is 1 s, however steadily its bytes arrive.
- * That is the one nearest to finishing. Its producer dials again and starts from the first byte,
- * which keeps the total over half of the bound for ever.
  */
 @Tag("slow")
 class LargeMessagesOnSlowLinksIT {
@@ -51,7 +42,6 @@ class LargeMessagesOnSlowLinksIT {
   private final AtomicInteger closedByNode = new AtomicInteger();
 
   @Test
-  @KnownBug("large-message-on-a-slow-link")
   void manyProducersAllGetThrough() throws IOException {
     run(120);
   }

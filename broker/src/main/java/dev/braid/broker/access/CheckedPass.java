@@ -130,7 +130,7 @@ final class CheckedPass implements Pass {
       case Request.Call call -> judgeCall(call.operation());
       case Request.Prove prove -> prove(prove.secret());
       case Request.Tunnel _ -> judgeTunnel();
-      case Request.Hello _, Request.Locate _, Request.Reach _ -> ALLOWED;
+      case Request.Hello _, Request.Locate _, Request.Reach _, Request.Receiving _ -> ALLOWED;
     };
   }
 

@@ -17,4 +17,9 @@ public interface Client {
   default boolean isOpen() {
     return true;
   }
+
+  /** Whether it has just said that a slow reply, from any node, is still reaching it. */
+  default boolean isReceiving() {
+    return false;
+  }
 }

@@ -341,6 +341,7 @@ sealed class Flow permits ReplayFlow {
    * Sends again whatever the worker has long been without. It backs off, since that may be queued.
    */
   void chase() {
+    receivedAt = client != null && client.isReceiving() ? term.nanos() : receivedAt;
     if (received < sent && reads == 0 && term.nanos() - receivedAt > RESEND_NANOS << resends) {
       resends = Math.min(resends + 1, MAX_RESEND_DOUBLINGS);
       term.mark("group.resent");

@@ -221,6 +221,14 @@ public final class Broker implements Connection.Listener {
   }
 
   @Override
+  public void onReceiving(Connection connection) {
+    Session session = sessions.get(connection);
+    if (session != null) {
+      session.onReceiving();
+    }
+  }
+
+  @Override
   public void onOversized(Connection connection, long bytes) {
     sessionOf(connection)
         .end(

@@ -68,6 +68,7 @@ public final class Dispatcher {
           withFeeds(session, it.grant(), feeds -> feeds.onReturn(session.joined, it));
       case Request.Failed it ->
           withFeeds(session, it.grant(), feeds -> feeds.onFailed(session.joined, it));
+      case Request.Receiving _ -> session.onWorkerReceiving();
       case Request.Status status -> onStatus(session, status);
       case Request.Call call ->
           operations.perform(call.operation(), call.ticket(), session.callerOf(call));

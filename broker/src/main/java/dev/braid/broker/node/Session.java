@@ -14,6 +14,7 @@ import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
@@ -63,6 +64,8 @@ public final class Session implements Client {
   long nodesVersion;
   long answeredAt;
 
+  private long receivingUntil = Long.MIN_VALUE;
+
   public Session(
       NodeContext node, Dispatcher dispatcher, Connection connection, Pass pass, long id) {
     this.pass = pass;
@@ -90,6 +93,13 @@ public final class Session implements Client {
       }
     } catch (MalformedException e) {
       end(Problem.Code.MALFORMED, "a malformed frame: " + e.getMessage());
+    }
+  }
+
+  /** A client's probe is behind its slow request, so it must be told that this is on its way. */
+  public void onReceiving() {
+    if (open && greeted && peer == Ids.NO_NODE && isWritable()) {
+      send(new Reply.Receiving());
     }
   }
 
@@ -267,6 +277,15 @@ public final class Session implements Client {
   @Override
   public boolean isWritable() {
     return open && connection.isWritable();
+  }
+
+  void onWorkerReceiving() {
+    receivingUntil = node.nanos() + Clock.SECOND;
+  }
+
+  @Override
+  public boolean isReceiving() {
+    return open && node.nanos() < receivingUntil;
   }
 
   @Override

@@ -54,7 +54,9 @@ final class Hedges {
         || (silence >= RESEND_NANOS / 2 && !wasDelivered(outbox))) {
       link.probe();
     }
-    if (router.hasBetterThan(link, outbox.node)) {
+    if (link.isCarrying()) {
+      return;
+    } else if (router.hasBetterThan(link, outbox.node)) {
       outbox.rewind(link.node() == outbox.node);
       pump.accept(outbox);
     } else if (link.node() != outbox.node) {

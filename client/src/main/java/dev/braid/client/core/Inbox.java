@@ -56,6 +56,8 @@ public final class Inbox {
   /** When it was last asked to begin a call, as it is at every tick unless its asker hangs. */
   private long askedAt;
 
+  private long slowReplyAt;
+
   Inbox(Clock clock, HandlerLimits limits, Reports reports) {
     this.clock = clock;
     this.limits = limits;
@@ -270,6 +272,11 @@ public final class Inbox {
     reports.send(node, returned.get(request.grant()).request());
   }
 
+  /** Leases may be queued behind it, so their absence says nothing yet. */
+  synchronized void onSlowReply() {
+    slowReplyAt = clock.nanos();
+  }
+
   /**
    * Reports what is unreported, and lets go of slices that no leader has leased for a long time.
    */
@@ -281,7 +288,7 @@ public final class Inbox {
     }
     scheduler.tick(now, this::onTimeout);
     for (HeldSlice slice : List.copyOf(slices.values())) {
-      if (now - slice.leasedAt > 3 * Limits.LEASE_NANOS) {
+      if (now - Math.max(slice.leasedAt, slowReplyAt) > 3 * Limits.LEASE_NANOS) {
         slice.advanceTo(HeldSlice.State.DRAINING, now);
       }
       // A drain needs calls, and there may never be room for another.

@@ -33,6 +33,7 @@ final class Link implements Connection.Listener {
   private final Linger linger;
   private int via = Ids.NO_NODE;
   private long heardAt;
+  private long carryingUntil = Long.MIN_VALUE;
   private long probesAnswered;
   private long probedAt = Long.MIN_VALUE;
   private long readUpTo = Long.MIN_VALUE;
@@ -83,8 +84,13 @@ final class Link implements Connection.Listener {
 
   /** For how long it has been waiting for a welcome or a probe's answer, and has heard nothing. */
   long silentNanos() {
-    boolean waiting = probing || !welcomed;
+    boolean waiting = (probing || !welcomed) && !isCarrying();
     return waiting ? Math.max(0, loop.nanos() - Math.max(heardAt, welcomed ? probedAt : 0)) : 0;
+  }
+
+  /** Whether a frame has lately been slow to cross it. A copy would only slow that further. */
+  boolean isCarrying() {
+    return loop.nanos() < carryingUntil;
   }
 
   /** Whether the node is known to have read all that was sent before a time. */
@@ -172,9 +178,17 @@ final class Link implements Connection.Listener {
       probing = false;
       readUpTo = probedAt;
       probesAnswered++;
+    } else if (reply instanceof Reply.Receiving) {
+      onReceiving(from);
     } else {
       listener.onReply(this, reply);
     }
+  }
+
+  @Override
+  public void onReceiving(Connection from) {
+    heardAt = loop.nanos();
+    carryingUntil = heardAt + DEAD_NANOS;
   }
 
   @Override

@@ -194,6 +194,11 @@ final class Links implements Link.Listener {
     }
   }
 
+  /** Whether a slow frame is crossing any of them. */
+  boolean isCarrying() {
+    return peers.values().stream().anyMatch(peer -> peer.link != null && peer.link.isCarrying());
+  }
+
   int openCount() {
     return (int) peers.values().stream().filter(peer -> peer.link != null).count();
   }

@@ -67,6 +67,7 @@ public final class WorkerCore implements Link.Listener {
   private List<Integer> nodes = List.of();
   private long nodesVersion;
   private int topicId;
+  private boolean carrying;
   private boolean paused;
   private boolean leaving;
   private Optional<Problem> reasonToLeave = Optional.empty();
@@ -254,6 +255,10 @@ public final class WorkerCore implements Link.Listener {
     }
     long now = loop.nanos();
     sampleBusy(now);
+    carrying = links.isCarrying();
+    if (carrying) {
+      inbox.onSlowReply();
+    }
     inbox.tidy();
     Request.Status status = status();
     tellAllIfNews(status);
@@ -355,6 +360,9 @@ public final class WorkerCore implements Link.Listener {
     if (link != null) {
       toldAt.put(node, status.stampNanos());
       link.send(status);
+      if (carrying && inbox.holdsFrom(node)) {
+        link.send(new Request.Receiving());
+      }
       link.probeIfSilentFor(inbox.holdsFrom(node) ? 2 * STATUS_NANOS : IDLE_LINK_NANOS);
     }
   }

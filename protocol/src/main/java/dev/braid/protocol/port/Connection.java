@@ -4,6 +4,9 @@ import java.util.Optional;
 
 /** An ordered stream of frames in each direction, which may break at any point. */
 public interface Connection {
+  /** How often a listener hears of a frame that is slow in coming. */
+  long RECEIVING_NANOS = 200 * Clock.MILLISECOND;
+
   /** Queues a frame, which must not be changed afterwards. Does nothing once closed. */
   void send(byte[] frame);
 
@@ -45,6 +48,9 @@ public interface Connection {
   /** Never called from within a call to a {@link Connection} or {@link Network}. */
   interface Listener {
     void onFrame(Connection connection, byte[] frame);
+
+    /** More of a frame has come, which began at least {@link #RECEIVING_NANOS} ago. */
+    default void onReceiving(Connection connection) {}
 
     /** The other end announced a frame too large to take. Nothing more will be read. */
     default void onOversized(Connection connection, long bytes) {

@@ -116,4 +116,8 @@ public sealed interface Reply {
       public static final long UNSETTLED = -1;
     }
   }
+
+  /** Part of a request has come, and the rest is slow in coming. */
+  @Tag(16)
+  record Receiving() implements Reply {}
 }

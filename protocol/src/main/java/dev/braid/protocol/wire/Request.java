@@ -165,4 +165,8 @@ public sealed interface Request {
       this(grant, failure, Optional.empty());
     }
   }
+
+  /** A worker is in the middle of a slow reply, so its pages are not lost, but on their way. */
+  @Tag(21)
+  record Receiving() implements Request {}
 }

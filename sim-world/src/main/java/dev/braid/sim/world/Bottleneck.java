@@ -2,7 +2,7 @@ package dev.braid.sim.world;
 
 import dev.braid.protocol.port.Clock;
 
-/** One queue for all that a machine sends and receives, in which no frame overtakes another. */
+/** One queue for what a machine sends or receives, or both, in which no frame overtakes another. */
 final class Bottleneck {
   private final long packetsPerSecond;
   private final long bytesPerSecond;
@@ -15,10 +15,11 @@ final class Bottleneck {
 
   /** Queues a frame, and returns how long it will be until it is through. */
   long pass(long now, int packets, int bytes) {
-    freeAt =
-        Math.max(freeAt, now)
-            + Clock.SECOND * packets / packetsPerSecond
-            + Clock.SECOND * bytes / bytesPerSecond;
+    freeAt = Math.max(freeAt, now) + Clock.SECOND * packets / packetsPerSecond + nanosFor(bytes);
     return freeAt - now;
+  }
+
+  long nanosFor(int bytes) {
+    return Clock.SECOND * bytes / bytesPerSecond;
   }
 }

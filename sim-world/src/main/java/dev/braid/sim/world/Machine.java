@@ -23,7 +23,8 @@ public final class Machine {
   private final SimDisk disk;
   private final Map<Machine, Long> heardAt = new HashMap<>();
   private SimProcess process;
-  private Bottleneck bottleneck;
+  private Bottleneck outward;
+  private Bottleneck inward;
   private long nanosPerEvent;
   private Optional<String> certifiedName = Optional.empty();
   private boolean powered = true;
@@ -122,7 +123,14 @@ public final class Machine {
 
   /** Limits what it can send and receive, together. By default there is no limit. */
   public void narrow(long packetsPerSecond, long bytesPerSecond) {
-    bottleneck = new Bottleneck(packetsPerSecond, bytesPerSecond);
+    outward = new Bottleneck(packetsPerSecond, bytesPerSecond);
+    inward = outward;
+  }
+
+  /** Limits each direction by itself, as a real link does. */
+  public void narrowEachWay(long packetsPerSecond, long bytesPerSecond) {
+    outward = new Bottleneck(packetsPerSecond, bytesPerSecond);
+    inward = new Bottleneck(packetsPerSecond, bytesPerSecond);
   }
 
   /**
@@ -160,7 +168,13 @@ public final class Machine {
     heardAt.put(other, world.now());
   }
 
-  long queue(int packets, int bytes) {
+  /** How long its link takes to carry so many bytes, once they have their turn. */
+  long crossingNanos(int bytes) {
+    return outward == null ? 0 : outward.nanosFor(bytes);
+  }
+
+  long queue(boolean sending, int packets, int bytes) {
+    Bottleneck bottleneck = sending ? outward : inward;
     return bottleneck == null || !isUp() ? 0 : bottleneck.pass(world.now(), packets, bytes);
   }
 

@@ -89,7 +89,28 @@ final class SimConnection implements Connection {
       reset();
     } else if (!closed) {
       unreadBytes += frame.length;
-      launch(holdNanos + network.lagNanos(owner.machine()) + queue(frame.length), frame);
+      long delay = holdNanos + network.lagNanos(owner.machine()) + queue(frame.length);
+      launch(delay, frame);
+      long crossing =
+          peer == null
+              ? 0
+              : Math.max(
+                  owner.machine().crossingNanos(frame.length), remote.crossingNanos(frame.length));
+      for (long at = RECEIVING_NANOS; at < Math.min(crossing, delay); at += RECEIVING_NANOS) {
+        world.after(Math.max(0, delay - crossing) + at, () -> showProgress(frame));
+      }
+    }
+  }
+
+  private void showProgress(byte[] frame) {
+    if (peer != null && !inFlight.isEmpty() && inFlight.element().bytes == frame && getsThrough()) {
+      peer.owner.deliver(peer::onReceiving);
+    }
+  }
+
+  private void onReceiving() {
+    if (!closed && !deaf) {
+      listener.onReceiving(this);
     }
   }
 
@@ -97,8 +118,8 @@ final class SimConnection implements Connection {
   private long queue(int bytes) {
     int packets = sentAt == world.now() ? 0 : 1;
     sentAt = world.now();
-    return owner.machine().queue(packets, bytes)
-        + (peer == null ? 0 : remote.queue(packets, bytes));
+    return owner.machine().queue(true, packets, bytes)
+        + (peer == null ? 0 : remote.queue(false, packets, bytes));
   }
 
   @Override

@@ -55,6 +55,11 @@ record Overheard(Network network, Consumer<Request> onSent, Consumer<Reply> onRe
     }
 
     @Override
+    public void onReceiving(Connection connection) {
+      listener.onReceiving(this);
+    }
+
+    @Override
     public void onClosed(Connection connection) {
       listener.onClosed(this);
     }

@@ -74,28 +74,25 @@ class ClientLimitsTest {
     assertThat(unhandled(ledger, others)).as("of %d others", others.count()).isZero();
   }
 
-  /** A link that is silent for 3 s is abandoned, though a frame is still crossing it. */
+  /** It takes longer than a link may be silent. */
   @ParameterizedTest(name = "{0} Mbit/s")
   @ValueSource(doubles = {8, 1})
-  @KnownBug(value = "large-message-on-a-slow-link", cases = "1.0")
   void aLargeMessageCrossesAProducersSlowLink(double megabits) {
     Shop shop = Shop.byHand(3, 1);
     SimProducer producer = shop.producers.getFirst();
-    producer.machine().narrow(1_000_000, (long) (125_000 * megabits));
+    producer.machine().narrowEachWay(1_000_000, (long) (125_000 * megabits));
     Sent sent = producer.send("merchant", "order", 900_000);
     shop.run(70);
 
     assertThat(sent.answer()).isEqualTo(Sent.Answer.SAVED);
   }
 
-  /** The simulated link has one queue for both directions, which is harsher than a real one. */
   @ParameterizedTest(name = "{0} Mbit/s")
   @ValueSource(doubles = {8, 1})
-  @KnownBug(value = "large-message-on-a-slow-link", cases = "1.0")
   void aLargeMessageCrossesAWorkersSlowLink(double megabits) {
     Shop shop = Shop.byHand(3, 1);
     Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT).hire(1, MILLISECOND);
-    ledger.workers.getFirst().machine().narrow(1_000_000, (long) (125_000 * megabits));
+    ledger.workers.getFirst().machine().narrowEachWay(1_000_000, (long) (125_000 * megabits));
     Sent sent = shop.producers.getFirst().send("merchant", "order", 900_000);
     shop.run(300);
 
