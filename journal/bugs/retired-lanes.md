@@ -1,6 +1,6 @@
 # retired-lanes
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -16,12 +16,12 @@ As `RetiredLanesTest`, on real processes: 150 producers wake, and each sends 100
 
 ## Fix
 
-None yet.
+No lane spans two starting lanes. So a retired lane now names only the open lanes in the range of its starting lane, which is one lane unless that is split just now. The answer is shared for 20 ms, and sent once for each round of an outbox, as a sealed lane's is.
 
 ## Cost
 
-None yet.
+None. The refusal has the same form.
 
 ## Test
 
-`RetiredLanesIT`, `RetiredLanesTest`.
+`RetiredLanesTest`, `RetiredLanesIT`.

@@ -32,7 +32,7 @@ public interface Producer extends AutoCloseable {
   /**
    * Counts since the producer started.
    *
-   * @param mapFetches those after the first
+   * @param mapFetches the parts of a map that retired lanes have sent it
    * @param redirects the seals that it has learned of from refusals
    */
   record Stats(long mapFetches, long redirects, long resends, int connections) {}

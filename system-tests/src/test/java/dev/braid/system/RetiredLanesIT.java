@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Range;
@@ -24,10 +23,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * As {@code RetiredLanesTest}, on real processes: 150 producers wake, and each sends 100 messages
  * to a range whose 32 lanes have since been merged and retired. The topic has 2,000 lanes.
  *
- * <p>{@code Intake.gone} answers each append with a whole map, which it builds on the node's loop.
- * For a relayed append it does so however many replies are still unread. Once the loop is a second
- * behind, direct producers resend through relays too, and after 3 s they drop their connections and
- * the answers on them. The producer window is short only so that the lanes retire soon.
+ * <p>The producer window is short only so that the lanes retire soon.
  */
 @Tag("slow")
 class RetiredLanesIT {
@@ -39,13 +35,11 @@ class RetiredLanesIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
   @Test
-  @KnownBug(value = "retired-lanes", sometimes = true)
   void relayedProducersThatWakeAfterTheirLanesAreRetiredWaitAtMostFiveSeconds() {
     wake(true, 1);
   }
 
   @Test
-  @KnownBug(value = "retired-lanes", sometimes = true)
   void directProducersThatWakeAfterTheirLanesAreRetiredWaitAtMostFiveSeconds() {
     wake(true, 32);
   }

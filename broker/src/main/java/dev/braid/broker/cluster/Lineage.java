@@ -4,6 +4,7 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -109,5 +110,14 @@ public final class Lineage {
   /** In range order. */
   public Collection<LaneInfo> openLanes(int topic) {
     return open.containsKey(topic) ? open.get(topic).values() : List.of();
+  }
+
+  /** The open lanes in the range of the starting lane that has this position. None spans two. */
+  public Collection<LaneInfo> openLanesAround(int topic, long position) {
+    if (!open.containsKey(topic)) {
+      return List.of();
+    }
+    Range root = open.get(topic).floorEntry(position).getValue().origin().root();
+    return open.get(topic).subMap(root.start(), root.end()).values();
   }
 }

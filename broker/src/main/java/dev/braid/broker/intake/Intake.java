@@ -245,32 +245,23 @@ public final class Intake {
   }
 
   private void refuseEnded(Arrival arrival) {
-    Lane lane = term.lanes().get(arrival.append.lane());
-    if (lane == null) {
+    Request.Append append = arrival.append;
+    Lane lane = term.lanes().get(append.lane());
+    if (lane != null) {
+      redirects.add(arrival.client, lane, arrival.producer, arrival.position, append);
+    } else if (!arrival.client.isWritable()) {
+      arrival.refuse(new Refusal.Busy("earlier replies are still unread"));
+    } else if (term.lanes().isDeleted(append.topic())) {
       arrival.refuse(
-          arrival.client.isWritable()
-              ? gone(arrival.append)
-              : new Refusal.Busy("earlier replies are still unread"));
-    } else {
-      redirects.add(arrival.client, lane, arrival.producer, arrival.position, arrival.append);
-    }
-  }
-
-  /** Unlike a sealed lane's, this refusal settles only the append that it names. */
-  private Refusal gone(Request.Append append) {
-    if (term.lanes().isDeleted(append.topic())) {
-      return new Refusal.Rejected(new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic was deleted"));
+          new Refusal.Rejected(new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic was deleted")));
     } else if (term.directory().topic(append.topic()).isEmpty()
         || term.directory().lineage().isOpen(append.lane())) {
-      return new Refusal.Busy(
-          "node " + term.node().id() + " has yet to hear what follows lane " + append.lane());
+      arrival.refuse(
+          new Refusal.Busy(
+              "node " + term.node().id() + " has yet to hear what follows lane " + append.lane()));
+    } else {
+      redirects.addRetired(arrival.client, arrival.producer, arrival.position, append);
     }
-    term.mark("intake.redirected_from_retired");
-    return new Refusal.Sealed(
-        Refusal.Sealed.RETIRED,
-        0,
-        term.lanes().forgottenBeforeMillis(),
-        term.directory().routing().toTopic(append.topic()));
   }
 
   /** An append, and whom to answer. */

@@ -65,10 +65,7 @@ final class Redirects {
   }
 
   void add(Client client, Lane sealed, long producer, long position, Request.Append append) {
-    if (term.nanos() >= forgetAt) {
-      forgetAt = term.nanos() + TOLD_NANOS;
-      told.clear();
-    }
+    forgetTold();
     Round round = new Round(producer, sealed.id(), append.floor(), append.round());
     if (told.contains(round) || wasSettledByAMove(producer, sealed, append)) {
       return;
@@ -80,6 +77,28 @@ final class Redirects {
     } else {
       waiting.remove(round);
       tell(round, redirect);
+    }
+  }
+
+  /** The directory must have the append's topic, and know that its lane has ended. */
+  void addRetired(Client client, long producer, long position, Request.Append append) {
+    forgetTold();
+    if (told.add(new Round(producer, append.lane(), append.floor(), append.round()))) {
+      term.mark("intake.redirected_from_retired");
+      Refusal refusal =
+          new Refusal.Sealed(
+              Refusal.Sealed.RETIRED,
+              0,
+              term.lanes().forgottenBeforeMillis(),
+              successors.ofRetired(append.topic(), position));
+      client.send(Reply.Refused.of(append, refusal));
+    }
+  }
+
+  private void forgetTold() {
+    if (term.nanos() >= forgetAt) {
+      forgetAt = term.nanos() + TOLD_NANOS;
+      told.clear();
     }
   }
 

@@ -11,6 +11,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class Successors {
   private final Map<Long, Routes> recent = new HashMap<>();
   private final Map<Long, Optional<Companions>> companions = new HashMap<>();
   private final Map<Long, Reply.Moved> merges = new HashMap<>();
+  private final Map<Long, Routes> families = new HashMap<>();
   private long staleAt;
 
   Successors(Term term) {
@@ -46,9 +48,23 @@ final class Successors {
     return recent.computeIfAbsent(sealed.id(), id -> routesTo(find(sealed.info())));
   }
 
+  /** A retired lane's range is forgotten, but it lay within that of its starting lane. */
+  Routes ofRetired(int topic, long position) {
+    expire();
+    Collection<LaneInfo> lanes = term.directory().lineage().openLanesAround(topic, position);
+    return families.computeIfAbsent(
+        lanes.iterator().next().id(),
+        _ ->
+            routesTo(
+                lanes.stream()
+                    .map(it -> new Routes.ToLane(it.id(), it.epoch(), it.range()))
+                    .toList()));
+  }
+
   private void expire() {
     if (term.nanos() >= staleAt) {
       recent.clear();
+      families.clear();
       companions.clear();
       merges.clear();
       staleAt = term.nanos() + FRESH_NANOS;

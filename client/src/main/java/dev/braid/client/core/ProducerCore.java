@@ -134,7 +134,7 @@ public final class ProducerCore implements Link.Listener {
   }
 
   /**
-   * The whole maps that it has been sent since its first. Only a retired lane's refusal has one.
+   * How often a retired lane has sent it a part of the map. It fetches no map after its first.
    */
   public long mapFetches() {
     return mapFetches;

@@ -27,7 +27,10 @@ public sealed interface Refusal {
   @Tag(3)
   record Sealed(long next, int digest, long forgottenBeforeMillis, Routes successors)
       implements Refusal {
-    /** The {@code next} of a lane that retention has removed. Its successors are a whole map. */
+    /**
+     * The {@code next} of a lane that retention has removed. Its successors cover its starting
+     * lane.
+     */
     public static final long RETIRED = -1;
   }
 

@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -21,11 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Producers last heard of a range while it was split 32 ways. It has since merged, and retention
  * has retired the 32 lanes. Then each producer sends 100 messages to the range, as a sale begins.
- *
- * <p>{@code Intake.gone} builds and sends the topic's whole map for every append to a retired lane.
- * These refusals bypass {@code Redirects}, so they are neither paced nor sent once for each round.
- * {@code ProducerCore.onSealed} then takes from that map only the range of the one lane, so it is
- * sent another whole map for each of the other retired lanes.
  */
 class RetiredLanesTest {
   private static final TopicSettings BY_HAND = TopicSettings.DEFAULT.withSplitting(false);
@@ -38,7 +32,6 @@ class RetiredLanesTest {
 
   @ParameterizedTest(name = "{0} connections")
   @ValueSource(ints = {32, 2})
-  @KnownBug("retired-lanes")
   void aStaleProducerIsSentOneWholeMapAtMost(int connections) {
     wake(true, connections);
 
