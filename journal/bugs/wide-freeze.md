@@ -1,6 +1,6 @@
 # wide-freeze
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ A key that has split twice, over some 145 of 300 logs, merges back. One of those
 
 ## Fix
 
-None yet.
+A seal waits 2 s at most for the logs that it asks, however many they are. The merge is then called off, and tried again later.
 
 ## Cost
 
-None yet.
+A merge over more than 53 logs is called off if one of them takes over 2 s to answer.
 
 ## Test
 

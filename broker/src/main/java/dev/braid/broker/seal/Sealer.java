@@ -148,10 +148,10 @@ public final class Sealer {
     settleFor(attempt, attempt.enough);
   }
 
+  /** Lanes may be frozen or held back meanwhile, so it has a ceiling however many logs it asks. */
   private long patienceNanos(Plan plan) {
-    return meters.delay().isBehind()
-        ? MOST_PATIENT_NANOS
-        : PATIENT_NANOS * Math.max(1, plan.candidates().size() / CANDIDATES_PER_PATIENCE);
+    long wanted = PATIENT_NANOS * Math.max(1, plan.candidates().size() / CANDIDATES_PER_PATIENCE);
+    return meters.delay().isBehind() ? MOST_PATIENT_NANOS : Math.min(wanted, MOST_PATIENT_NANOS);
   }
 
   private void settleFor(Attempt attempt, int enough) {

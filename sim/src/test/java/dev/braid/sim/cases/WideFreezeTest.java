@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
@@ -21,9 +20,8 @@ import org.junit.jupiter.api.Test;
  * A key that has split twice, over some 145 of 300 logs, merges back. One of those logs' leaders is
  * killed as the merge begins.
  *
- * <p>{@code Sealer.begin} sends each {@code Reserve} once, so the dead leader's successor never
- * hears of it. {@code Sealer.patienceNanos} waits 150 ms for every four logs asked, with no ceiling
- * unless the home log is behind. All that time the key's lanes in every other log stay frozen.
+ * <p>Its successor never hears of the merge, and until that is called off, the key's lanes in every
+ * other log stay frozen.
  */
 class WideFreezeTest {
   private static final String TOPIC = "orders";
@@ -37,7 +35,6 @@ class WideFreezeTest {
   private final SimAdmin admin = cluster.admin();
 
   @Test
-  @KnownBug("wide-freeze")
   void aWriteWaitsAtMostFiveSecondsWhenANodeDiesInAWideMerge() {
     assertThat(longestWaitInAMergeOf(6_000, true)).isLessThan(5_000);
   }
