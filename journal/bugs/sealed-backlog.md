@@ -16,12 +16,13 @@ A lane is sealed while its producers hold a backlog behind narrowed windows. Tha
 
 ## Fix
 
-None yet.
+The cause that was traced is fixed: a sealed lane's narrowed window is shared out among the outboxes that take its backlog, so the backlog stays in its producers. `SealedBacklogTest` shows that.
+It stays open until `flash-sale` has been run on 18 cores, in turn with 6f46935. A second suspect is untouched: the lanes of a split key report no delay.
 
 ## Cost
 
-None yet.
+After a seal, a producer whose window was narrow takes a few round trips to widen it again.
 
 ## Test
 
-`SealedBacklogTest`.
+Cannot be tested: what remains is a measurement, which takes 18 cores with nothing else on them.

@@ -29,7 +29,7 @@ final class Outbox {
   final long lane;
   private final ArrayDeque<Send> flying = new ArrayDeque<>();
   private final ArrayDeque<Send> waiting = new ArrayDeque<>();
-  private final Window window = new Window();
+  final Window window = new Window();
   private long nextSequence;
   private int lastDigest;
   private long flyingBytes;

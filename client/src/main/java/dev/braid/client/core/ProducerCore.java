@@ -133,9 +133,7 @@ public final class ProducerCore implements Link.Listener {
     firstMap.stop(reason);
   }
 
-  /**
-   * How often a retired lane has sent it a part of the map. It fetches no map after its first.
-   */
+  /** How often a retired lane has sent it a part of the map. It fetches no map after its first. */
   public long mapFetches() {
     return mapFetches;
   }
@@ -311,8 +309,12 @@ public final class ProducerCore implements Link.Listener {
 
   private void reroute(Outbox outbox) {
     outboxes.remove(outbox.lane);
-    for (Send send : outbox.drainUnwritten()) {
-      transmitter.pump(enqueue(send));
+    List<Send> sends = outbox.drainUnwritten();
+    int lanes = (int) sends.stream().mapToLong(it -> map.laneOf(it.position)).distinct().count();
+    for (Send send : sends) {
+      Outbox successor = enqueue(send);
+      successor.window.inherit(outbox.window, lanes);
+      transmitter.pump(successor);
     }
   }
 

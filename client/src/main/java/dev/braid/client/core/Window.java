@@ -30,6 +30,14 @@ final class Window {
     return sends < WIDEST;
   }
 
+  /** A backlog moves here from a sealed lane, where it had one such window for so many lanes. */
+  void inherit(Window sealed, int lanes) {
+    if (sealed.isNarrowed()) {
+      sends = Math.min(sends, Math.max(1, sealed.sends / lanes));
+      mayLeap &= sealed.mayLeap;
+    }
+  }
+
   /** After trouble, a lane is probed with one send, and not flooded. */
   void restart() {
     sends = 1;

@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;
@@ -18,9 +17,8 @@ import org.junit.jupiter.api.Test;
  * A lane is sealed while its producers hold a backlog behind narrowed windows. That is the usual
  * state of a lane that is shed, or split again, on a cluster that is short of CPU.
  *
- * <p>{@code ProducerCore.reroute} puts the backlog in new outboxes, and a new {@code Window} starts
- * at 1,024 sends. So every producer sends its whole backlog at once, and the queue that the windows
- * had kept in the producers lands in front of the child's leader and all its other keys.
+ * <p>The queue that the windows kept in the producers must not land in front of the child's leader
+ * and all its other keys.
  */
 class SealedBacklogTest {
   private static final int EVENTS_PER_SECOND = 4_000;
@@ -32,7 +30,6 @@ class SealedBacklogTest {
   private int elections;
 
   @Test
-  @KnownBug("sealed-backlog")
   void aBacklogStaysInItsProducersWhenItsLaneIsSealed() {
     assertNoFlood(2 * EVENTS_PER_SECOND, true);
   }
