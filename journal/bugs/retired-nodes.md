@@ -1,6 +1,6 @@
 # retired-nodes
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ Trigger: the three nodes of a log are retired as the runbook says, with a drain 
 
 ## Fix
 
-None yet.
+From its second question on, if the node whose turn it is has not welcomed the producer, it asks one that has. If there is none, the seeds are asked, as before.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

@@ -3,7 +3,6 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.ReplicaId;
@@ -24,14 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * <p>Trigger: the three nodes of a log are retired as the runbook says, with a drain and then a
  * stop, while a producer sends nothing to that log. A fourth node stays, and the producer stays
  * connected to it.
- *
- * <p>Effect: of 40 such producers, about 10 wait over 5 s for their next write, and the last 18 to
- * 30 s. One may wait until its deadline, and fail as "unknown".
- *
- * <p>Cause: {@code NodeRouter.locate} puts three questions in four to the log's old replicas, and
- * the fourth to {@code Links.anyNode}, which picks among all the nodes ever known, connected or
- * not. {@code Leaders.question} then slows to one in 600 ms. {@code Rediscovery} does not ask the
- * seeds, since one node still answers.
  */
 @Tag("slow")
 class ReplacedNodesIT {
@@ -40,7 +31,6 @@ class ReplacedNodesIT {
   /** Retiring only the leader and one follower is the control. */
   @ParameterizedTest(name = "{0} of the log's nodes are retired")
   @ValueSource(ints = {2, 3})
-  @KnownBug(value = "retired-nodes", cases = "3")
   void aProducerThatWasIdleFindsItsLogAgain(int retired) {
     cluster.start(4, Map.of());
     cluster.admin.createTopic("payments", 1, TopicSettings.DEFAULT);

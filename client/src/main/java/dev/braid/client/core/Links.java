@@ -178,7 +178,7 @@ final class Links implements Link.Listener {
     return peer.link != null && peer.link.isTunnel() && peer.link.silentNanos() < UNUSABLE_NANOS;
   }
 
-  private int anyUsableNode() {
+  int anyUsableNode() {
     List<Integer> usable =
         nodes().stream()
             .filter(node -> isWelcomed(peers.get(node)) && !isUnusable(node))

@@ -145,6 +145,11 @@ final class NodeRouter {
     boolean ofReplica = links.nodes().size() <= FEW_NODES ? question % 4 != 0 : question % 8 == 0;
     int node = ofReplica ? leaders.another(log) : relays() ? Ids.NO_NODE : links.anyNode();
     Link link = relays() ? relayToAsk() : links.to(node);
+    if (!relays() && (link == null || !link.wasWelcomed()) && question > 1) {
+      // That node may have left the cluster, with all the log's others.
+      node = links.anyUsableNode();
+      link = links.to(node);
+    }
     if (link != null) {
       send(link, node == Ids.NO_NODE ? link.node() : node, new Request.Locate(log));
     }
