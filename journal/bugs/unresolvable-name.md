@@ -1,6 +1,6 @@
 # unresolvable-name
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -14,11 +14,11 @@ Dialer looks up every name, even a cached one, on four threads that the whole pr
 
 ## Fix
 
-None yet.
+All who dial one name share one lookup (`Lookups`), so an unanswered name takes one thread. There may be 128 threads, not 4.
 
 ## Cost
 
-None yet.
+Up to 128 threads in a process that is looking up names. They end after 10 s.
 
 ## Test
 

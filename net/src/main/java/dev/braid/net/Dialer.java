@@ -8,28 +8,16 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** Dials connections that live on the loop's own thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 final class Dialer implements Network {
   private static final int CONNECT_MILLIS = 3_000;
-  private static final int LOOKUP_THREADS = 4;
-  private static final int WAITING_LOOKUPS = 32_768;
-
-  /** Looking up a name blocks, which a loop must never do. */
-  private static final Executor LOOKUPS = lookups();
 
   private final NettyLoop loop;
   private final Bootstrap sockets;
@@ -53,21 +41,18 @@ final class Dialer implements Network {
   @Override
   public Connection connect(Address address, Connection.Listener listener) {
     NettyConnection connection = NettyConnection.dialling(loop, listener);
-    Runnable lookUp =
-        () -> {
-          InetSocketAddress found = new InetSocketAddress(address.host(), address.port());
-          later(
-              found.isUnresolved() ? connection::onClosed : () -> dial(address, found, connection));
-        };
-    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
-      lookUp.run();
-    } else {
-      try {
-        LOOKUPS.execute(lookUp);
-      } catch (RejectedExecutionException tooMany) {
-        loop.execute(connection::onClosed);
-      }
-    }
+    var unused =
+        Lookups.of(address.host())
+            .whenComplete(
+                (found, failure) ->
+                    later(
+                        failure != null
+                            ? connection::onClosed
+                            : () ->
+                                dial(
+                                    address,
+                                    new InetSocketAddress(found, address.port()),
+                                    connection)));
     return connection;
   }
 
@@ -128,18 +113,5 @@ final class Dialer implements Network {
     if (!loop.thread.isShuttingDown()) {
       loop.execute(task);
     }
-  }
-
-  private static Executor lookups() {
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            LOOKUP_THREADS,
-            LOOKUP_THREADS,
-            10,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(WAITING_LOOKUPS),
-            new DefaultThreadFactory("braid-lookup", true));
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
   }
 }

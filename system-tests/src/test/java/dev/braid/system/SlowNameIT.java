@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
@@ -15,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowNameIT {
   @ParameterizedTest
   @ValueSource(strings = {"control", "silent"})
-  @KnownBug(value = "unresolvable-name", cases = "silent")
   void noWriteWaitsOverFiveSeconds(String which, @TempDir Path folder) throws Exception {
     Script.passes("slow-name", which, folder);
   }
