@@ -1,6 +1,6 @@
 # held-burst
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -16,11 +16,11 @@ In an idle cluster one merchant sends a batch of a few hundred messages at once,
 
 ## Fix
 
-None yet.
+Once another key has waited 20 ms behind a key that is suspected but not confirmed, and no seal is under way, all that is held is admitted.
 
 ## Cost
 
-None yet.
+The burst then lies in the lane ahead of its lane-mates, whose delivery may wait for it, as in a topic that does not split.
 
 ## Test
 

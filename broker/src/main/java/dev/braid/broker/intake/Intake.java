@@ -10,6 +10,7 @@ import dev.braid.broker.seal.Meters;
 import dev.braid.broker.seal.SealPlanner;
 import dev.braid.log.Marks;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
@@ -52,6 +53,13 @@ public final class Intake {
   /** How long an append waits for a lane that is about to open, or is frozen. */
   private static final long EARLY_NANOS = 200 * Clock.MILLISECOND;
 
+  /**
+   * How long a lane-mate waits behind a key that is only suspected. A flood is confirmed sooner.
+   */
+  private static final long MATE_NANOS = 20 * Clock.MILLISECOND;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   /** A producer is told of a save slower than this, or it would take the way here for crowded. */
   private static final long SLOW_NANOS = 50 * Clock.MILLISECOND;
 
@@ -66,6 +74,10 @@ public final class Intake {
     final LongHashSet heldProducers = new LongHashSet();
 
     long heldAt;
+
+    /** Since when another key than the first has waited behind it; {@link #NEVER} if none has. */
+    long mateHeldAt = NEVER;
+
     long messages;
     long bytes;
 
@@ -154,7 +166,8 @@ public final class Intake {
     }
     if (planner.sealer().isClosing(lane)
         || queue.heldProducers.contains(arrival.producer)
-        || planner.isHoldingBack(lane, meter, arrival.position, queue.messages)) {
+        || (!arrival.excused
+            && planner.isHoldingBack(lane, meter, arrival.position, queue.messages))) {
       hold(arrival);
     } else if (term.replica().availableBytes() <= term.proposals().queuedBytes()) {
       arrival.pushBack("the disks of log " + term.log() + " are full");
@@ -184,6 +197,9 @@ public final class Intake {
     Queue queue = queueOf(arrival.append.lane());
     queue.heldAt = queue.held.isEmpty() ? term.nanos() : queue.heldAt;
     queue.held.add(arrival);
+    if (Position.keyStart(arrival.position) != Position.keyStart(queue.held.peek().position)) {
+      queue.mateHeldAt = Math.min(queue.mateHeldAt, arrival.arrivedAt);
+    }
     queue.heldProducers.add(arrival.producer);
     countHeld(arrival, arrival.heldBytes());
   }
@@ -218,6 +234,13 @@ public final class Intake {
                     lane, meters.of(lane), queue.held.peek().position, queue.messages)))) {
       term.mark("intake.released");
       drain(queue).forEach(this::admit);
+    } else if (lane != null
+        && queue.mateHeldAt <= term.nanos() - MATE_NANOS
+        && !planner.isFlooded(lane)) {
+      // It was one burst, so no split will come to end the wait.
+      List<Arrival> arrivals = drain(queue);
+      arrivals.forEach(arrival -> arrival.excused = true);
+      arrivals.forEach(this::admit);
     }
   }
 
@@ -225,6 +248,7 @@ public final class Intake {
     List<Arrival> arrivals = List.copyOf(queue.held);
     queue.held.clear();
     queue.heldProducers.clear();
+    queue.mateHeldAt = NEVER;
     arrivals.forEach(arrival -> countHeld(arrival, -arrival.heldBytes()));
     return arrivals;
   }
@@ -273,6 +297,7 @@ public final class Intake {
     final long arrivedAt = term.nanos();
     long queuedAt;
     boolean metered;
+    boolean excused;
     boolean deferred;
     Queue queue;
     Meter meter;

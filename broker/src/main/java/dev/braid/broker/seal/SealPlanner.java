@@ -152,6 +152,11 @@ public final class SealPlanner {
     return flooding && feeds.hasQueue(lane, position, queuedMessages, ADMITTED_NANOS);
   }
 
+  /** Whether the lane is being sealed, or a key in it is more than a suspect. */
+  public boolean isFlooded(Lane lane) {
+    return sealer.isSealing(lane) || meters.of(lane).flood().isFlooded(term.nanos());
+  }
+
   public void rehome(long id, int log) {
     term.lanes()
         .find(id)

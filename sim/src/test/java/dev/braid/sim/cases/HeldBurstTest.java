@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.cluster.SimProducer;
 import java.util.List;
@@ -15,15 +14,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * In an idle cluster one merchant sends a batch of a few hundred messages at once, and the ledger
  * takes 3 ms for each. The same producer goes on sending for other merchants in that lane.
  *
- * <p>{@code FloodDetector} suspects the key for as long as the batch takes to handle, but never
- * confirms one burst, so no split ends the suspicion. {@code SealPlanner.isHoldingBack} holds a
- * suspect's appends all the same, and they are saved at the pace of one worker. {@code Intake}
- * holds everything else that this producer sends to the lane behind them ({@code heldProducers}).
+ * <p>The key is suspected of flooding, and is held back, but one burst causes no split. Its
+ * producer's other keys are held behind it, to stay in sequence.
  */
 class HeldBurstTest {
   @ParameterizedTest(name = "a batch of {0}")
   @ValueSource(ints = {200, 600})
-  @KnownBug("held-burst")
   void aBatchOfOneKeyDoesNotDelayTheAcknowledgementsOfOtherKeys(int batch) {
     assertThat(longestWaitOfOtherKeys(batch, true)).isLessThan(Shop.QUIET_MILLIS);
   }
