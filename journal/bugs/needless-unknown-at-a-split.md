@@ -1,6 +1,6 @@
 # needless-unknown-at-a-split
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: round two's [refused work](../refused-work.md), and reproduced here
 
@@ -14,11 +14,11 @@ Their stamps are too old for that log. One paced redirect answers all of a produ
 
 ## Fix
 
-None yet. In the refused work, a refusal clears the doubt of every send up to the one that it names (`Outbox.markNotWritten`).
+The redirect names the first of them that is not saved. That clears its doubt, and no later send can be stored without it.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 

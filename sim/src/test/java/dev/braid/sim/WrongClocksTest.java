@@ -188,7 +188,6 @@ class WrongClocksTest {
    * split key wait their turn, and then name only a producer's last append.
    */
   @Test
-  @KnownBug("needless-unknown-at-a-split")
   void aSplitOfALaneWhoseTimeIsAhead() {
     restart(cluster.nodes(), HOUR_MILLIS);
     while (!hotLane().range().isWithinOneKey()) {

@@ -43,7 +43,8 @@ final class Redirects {
   /** One round of one outbox. One refusal settles all of it. */
   private record Round(long producer, long lane, long floor, int round) {}
 
-  private record Redirect(Client client, Lane lane, long sequence) {}
+  /** It answers the appends of a round from {@code first} to {@code last}. */
+  private record Redirect(Client client, Lane lane, long first, long last) {}
 
   private record Moves(List<Lane> lanes, long toldMillis) {}
 
@@ -70,7 +71,9 @@ final class Redirects {
     if (told.contains(round) || wasSettledByAMove(producer, sealed, append)) {
       return;
     }
-    Redirect redirect = new Redirect(client, sealed, append.sequence());
+    Redirect earlier = waiting.get(round);
+    long first = earlier == null ? append.sequence() : earlier.first;
+    Redirect redirect = new Redirect(client, sealed, first, append.sequence());
     if (isOfSplitKey(sealed, position)) {
       waiting.put(round, redirect);
       tellSome();
@@ -127,7 +130,7 @@ final class Redirects {
   private void tellSome() {
     while (room > 0 && !waiting.isEmpty()) {
       var first = waiting.pollFirstEntry();
-      room -= Math.min(first.getValue().sequence - first.getKey().floor + 1, MOST_SENDS_COUNTED);
+      room -= Math.min(first.getValue().last - first.getKey().floor + 1, MOST_SENDS_COUNTED);
       tell(first.getKey(), first.getValue());
     }
     if (!turning && room <= 0) {
@@ -158,7 +161,10 @@ final class Redirects {
             lane.lastDigest(round.producer),
             term.lanes().forgottenBeforeMillis(),
             successors.of(lane));
-    redirect.client.send(new Reply.Refused(lane.id(), redirect.sequence, round.round, refusal));
+    // It names the first that is not saved, since the doubt of all the rest hangs on that one.
+    long named =
+        Math.min(Math.max(redirect.first, lane.nextSequence(round.producer)), redirect.last);
+    redirect.client.send(new Reply.Refused(lane.id(), named, round.round, refusal));
   }
 
   private void tellOf(Companions companions, long producer, Client client) {
