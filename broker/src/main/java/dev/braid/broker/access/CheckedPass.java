@@ -153,7 +153,14 @@ final class CheckedPass implements Pass {
   @Override
   public Optional<Pass> forTunnelOf(String worker) {
     connection.chargeTo(worker);
-    return access.seat(worker).map(seated -> new TunnelledPass(access, worker, seated));
+    principal = worker;
+    share = access.seat(worker).orElse(null);
+    return share == null ? Optional.empty() : Optional.of(new TunnelledPass(this));
+  }
+
+  Optional<Problem> checkTunnelled(Request.Call call) {
+    rules = access.rules();
+    return audit(judgeCall(call.operation()));
   }
 
   private Optional<Problem> prove(String secret) {

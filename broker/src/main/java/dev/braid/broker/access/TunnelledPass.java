@@ -1,27 +1,38 @@
 package dev.braid.broker.access;
 
-/** The far end of a tunnel. The near node checks its requests, but it takes a seat here too. */
-final class TunnelledPass implements Pass {
-  private final AccessControl access;
-  private final String principal;
-  private AccessControl.Share share;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.Optional;
 
-  TunnelledPass(AccessControl access, String principal, AccessControl.Share share) {
-    this.access = access;
-    this.principal = principal;
-    this.share = share;
+/**
+ * The far end of a tunnel. The near node checks its requests, but it takes a seat here too, and its
+ * calls are held to this node's rules as well.
+ */
+final class TunnelledPass implements Pass {
+  private final CheckedPass seated;
+
+  TunnelledPass(CheckedPass seated) {
+    this.seated = seated;
+  }
+
+  @Override
+  public Optional<Problem> check(Request request) {
+    return request instanceof Request.Call call ? seated.checkTunnelled(call) : Optional.empty();
+  }
+
+  @Override
+  public Result censor(Result result) {
+    return seated.censor(result);
   }
 
   @Override
   public String principal() {
-    return principal;
+    return seated.principal();
   }
 
   @Override
   public void onClosed() {
-    if (share != null) {
-      access.unseat(share);
-      share = null;
-    }
+    seated.onClosed();
   }
 }

@@ -144,7 +144,7 @@ final class Operations {
     return node.directory()
         .node(leader)
         .filter(it -> leader != node.id())
-        .<Result>map(it -> new Result.Redirect(it.info().address()))
+        .<Result>map(it -> new Result.Redirect(leader, it.info().address()))
         .orElseGet(() -> Result.Failed.of(Problem.Code.UNAVAILABLE, whose + " has no leader"));
   }
 }

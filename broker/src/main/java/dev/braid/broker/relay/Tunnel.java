@@ -9,7 +9,7 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 
 /**
- * Joins a worker's connection to a node that the worker cannot reach itself. That node sees an
+ * Joins a worker's or a call's connection to a node that it cannot reach itself. That node sees an
  * ordinary session, so grants, leases and credit work unchanged. Each end closes with the other.
  */
 public final class Tunnel implements Connection.Listener {
@@ -37,8 +37,8 @@ public final class Tunnel implements Connection.Listener {
 
   /** This node must have checked the worker's rights, since the target trusts it. */
   public void forward(Request request) {
-    if (request instanceof Request.Call || request instanceof Request.Tunnel) {
-      throw new MalformedException("a tunnel carries neither calls nor tunnels");
+    if (request instanceof Request.Tunnel) {
+      throw new MalformedException("a tunnel carries no tunnel");
     } else if (target.isWritable() && charge.hasRoom()) {
       target.send(Request.CODEC.encode(request));
       charge.set(target.queuedBytes());

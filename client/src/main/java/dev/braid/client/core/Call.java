@@ -10,7 +10,9 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import dev.braid.protocol.wire.Ticket;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -30,8 +32,10 @@ public final class Call implements Link.Listener {
   private final Operation operation;
   private final long deadline;
   private final Consumer<Result> done;
+  private final Set<Address> unreachable = new HashSet<>();
   private Link link;
   private Address asked;
+  private int welcomedBy;
   private int nextSeed;
   private int redirects;
   private int refusals;
@@ -62,9 +66,23 @@ public final class Call implements Link.Listener {
   }
 
   private void ask(Address address) {
-    Link attempt = new Link(host, contact, 0, Ids.NO_NODE, address, this);
-    link = attempt;
     asked = address;
+    begin(new Link(host, contact, 0, Ids.NO_NODE, address, this));
+  }
+
+  /** If the node did not answer last time, the one that named it carries the call there. */
+  private void follow(Result.Redirect redirect) {
+    if (unreachable.remove(redirect.address())) {
+      Link tunnel = new Link(host, contact, 0, redirect.node(), asked, this);
+      tunnel.tunnelThrough(welcomedBy);
+      begin(tunnel);
+    } else {
+      ask(redirect.address());
+    }
+  }
+
+  private void begin(Link attempt) {
+    link = attempt;
     attempt.send(new Request.Call(1, operation, ticket));
     host.loop()
         .schedule(
@@ -73,7 +91,9 @@ public final class Call implements Link.Listener {
 
   @Override
   public void onReply(Link from, Reply reply) {
-    if (reply instanceof Reply.Goodbye goodbye) {
+    if (reply instanceof Reply.Welcome welcome && !from.isTunnel()) {
+      welcomedBy = welcome.node();
+    } else if (reply instanceof Reply.Goodbye goodbye) {
       onResult(new Result.Failed(goodbye.problem()));
     } else if (reply instanceof Reply.Answer answer) {
       onResult(answer.result());
@@ -89,7 +109,7 @@ public final class Call implements Link.Listener {
     link.close();
     if (result instanceof Result.Redirect redirect) {
       if (redirects++ < REDIRECTS_WITHOUT_PAUSE) {
-        ask(redirect.address());
+        follow(redirect);
       } else {
         retry("no node knows who should answer");
       }
@@ -136,6 +156,9 @@ public final class Call implements Link.Listener {
 
   @Override
   public void onLost(Link lost) {
+    if (!lost.wasWelcomed() && !lost.isTunnel()) {
+      unreachable.add(asked);
+    }
     // Even with no welcome, the request may have been sent, and may yet arrive.
     inDoubt |= mayHaveEffect();
     retry("no answer from " + asked + (refusal.isEmpty() ? "" : "; before that, " + refusal));

@@ -29,7 +29,7 @@ public sealed interface Result {
 
   /** Ask that node instead. */
   @Tag(3)
-  record Redirect(Address address) implements Result {}
+  record Redirect(int node, Address address) implements Result {}
 
   /** Routes to all of a topic's open lanes, and to every node. */
   @Tag(4)

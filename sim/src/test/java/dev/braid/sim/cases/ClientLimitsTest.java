@@ -102,7 +102,6 @@ class ClientLimitsTest {
   /** {@code Admin} follows a redirect, and has no detour. */
   @ParameterizedTest(name = "cut off from the leader: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "admin-does-not-detour", cases = "true")
   void aCommandGoesAroundANodeThatItCannotReach(boolean fromLeader) {
     Shop shop = Shop.byHand(3, 1);
     var leader = shop.cluster.leaderOf(Ids.CONTROLLER_LOG);
