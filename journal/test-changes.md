@@ -16,6 +16,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `Shoppers` | Half of the producers with short deadlines resend for 10 s | So that the seeds judge resends. The other half fail as before |
 | `DeletedTopicTest.aNewProducerOfARecreatedTopic…` | It goes on once the directory has dropped the topic, not once the delete is answered | That answer, while a log was cut off, was [send-after-delete](bugs/send-after-delete.md). The faults, their times and the assertion are the same |
 | `ClientLimitsTest.aLargeMessageCrosses…` (both) | The link has a queue for each direction, at the same speeds | With one queue, nothing could come back for the 7 s that the message took, which no real link does and no client could tell from a cut. Both still fail without the fix |
+| `RetryInAFullBufferIT` | The tester's retries use `resend` | The API changed. Its load, outage and assertion are the same |
 
 ## Round three: storage
 

@@ -17,7 +17,7 @@ Trigger: a node is frozen for longer than a send's deadline, so the outcome is u
 ## Fix
 
 A retry is now `Producer.resend(failure)`, and keeps its message's ID. A send that is in doubt at its deadline is reported as unknown, but stays in its outbox under its number until its lane
-says that it is saved, or is sealed without it. A resend takes that answer, or waits for it. If the lane has forgotten by then, the resend fails as unknown and is not retriable.
+says that it is saved, or is sealed without it. A resend takes that answer, or waits for it. A resend that fails or is refused meanwhile says "unknown" again, never "not written". If the lane has forgotten by then, the resend fails as unknown and is not retriable.
 [failed-sends.md](../failed-sends.md) has the alternatives, and `producer.pml` models it.
 
 ## Cost

@@ -246,6 +246,24 @@ class FailedSendsOrderTest {
     assertThat(producer.resend(full)).isNotDone();
   }
 
+  @Test
+  void aMessageThatMayBeStoredIsNeverCalledNotWrittenByItsResend() {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var sends = EVENTS.stream().map(event -> producer.send(event(event))).toList();
+    runTasks();
+    timeOut(sends.get(0));
+
+    SendException early = refusalOf(() -> producer.resend(failureOf(sends.get(1))));
+    var again = producer.resend(failureOf(sends.get(0)));
+    runTasks();
+    timeOut(again);
+    producer.abort();
+    SendException closed = refusalOf(() -> producer.resend(early));
+
+    assertThat(List.of(early, failureOf(again), closed))
+        .allMatch(failure -> failure.outcome() == SendException.Outcome.UNKNOWN);
+  }
+
   /** Returns the first attempt. */
   private CompletableFuture<MessageId> sendUntilSaved(Producer producer, String event) {
     CompletableFuture<MessageId> attempt = producer.send(event(event));
