@@ -20,6 +20,7 @@
     <module>protocol</module>
     <module>net</module>
     <module>client</module>
+    <module>client-shaded</module>
     <module>log</module>
     <module>broker</module>
     <module>sim-world</module>
