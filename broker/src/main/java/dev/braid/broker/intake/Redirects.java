@@ -51,8 +51,12 @@ final class Redirects {
   private final Term term;
   private final Successors successors;
   private final SequencedMap<Round, Redirect> waiting = new LinkedHashMap<>();
-  private final Set<Round> told = new HashSet<>();
   private final Long2ObjectHashMap<Moves> toldOfMoves = new Long2ObjectHashMap<>();
+
+  /** The rounds told in this span and the last, so that none is forgotten as soon as it is told. */
+  private Set<Round> told = new HashSet<>();
+
+  private Set<Round> toldBefore = Set.of();
   private long forgetAt;
 
   /** For how many more sends there is room before the next turn. */
@@ -66,9 +70,8 @@ final class Redirects {
   }
 
   void add(Client client, Lane sealed, long producer, long position, Request.Append append) {
-    forgetTold();
     Round round = new Round(producer, sealed.id(), append.floor(), append.round());
-    if (told.contains(round) || wasSettledByAMove(producer, sealed, append)) {
+    if (wasTold(round) || wasSettledByAMove(producer, sealed, append)) {
       return;
     }
     Redirect earlier = waiting.get(round);
@@ -85,8 +88,9 @@ final class Redirects {
 
   /** The directory must have the append's topic, and know that its lane has ended. */
   void addRetired(Client client, long producer, long position, Request.Append append) {
-    forgetTold();
-    if (told.add(new Round(producer, append.lane(), append.floor(), append.round()))) {
+    Round round = new Round(producer, append.lane(), append.floor(), append.round());
+    if (!wasTold(round)) {
+      told.add(round);
       term.mark("intake.redirected_from_retired");
       Refusal refusal =
           new Refusal.Sealed(
@@ -98,11 +102,13 @@ final class Redirects {
     }
   }
 
-  private void forgetTold() {
+  private boolean wasTold(Round round) {
     if (term.nanos() >= forgetAt) {
+      toldBefore = term.nanos() < forgetAt + TOLD_NANOS ? told : Set.of();
+      told = new HashSet<>();
       forgetAt = term.nanos() + TOLD_NANOS;
-      told.clear();
     }
+    return told.contains(round) || toldBefore.contains(round);
   }
 
   /**
