@@ -17,6 +17,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `DeletedTopicTest.aNewProducerOfARecreatedTopic…` | It goes on once the directory has dropped the topic, not once the delete is answered | That answer, while a log was cut off, was [send-after-delete](bugs/send-after-delete.md). The faults, their times and the assertion are the same |
 | `ClientLimitsTest.aLargeMessageCrosses…` (both) | The link has a queue for each direction, at the same speeds | With one queue, nothing could come back for the 7 s that the message took, which no real link does and no client could tell from a cut. Both still fail without the fix |
 | `RetryInAFullBufferIT` | The tester's retries use `resend` | The API changed. Its load, outage and assertion are the same |
+| `LostRelaysTest.aRelayThatIsMerelySlowIsReplaced` | Its producers have 3 connections | That was the default for 30 nodes where the test was written. With our 32 nothing is relayed, so there was no relay to replace |
 
 ## Round three: storage
 

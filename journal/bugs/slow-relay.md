@@ -16,7 +16,7 @@ Only a timeout or a lost connection replaces a relay.
 
 ## Fix
 
-None yet. The refused work compares each relay's lateness with the others'.
+None yet. The refused work compares each relay's lateness with the others' (`RelayLateness`). A plain port of that did not pass the test, and was undone; why has not been traced.
 
 ## Cost
 

@@ -61,7 +61,7 @@ class LostRelaysTest {
   @Test
   @KnownBug("slow-relay")
   void aRelayThatIsMerelySlowIsReplaced() {
-    start(30, ProducerOptions.DEFAULT);
+    start(30, ProducerOptions.DEFAULT.withDirectConnections(3));
     List<SimNode> slow =
         List.of(cluster.nodes().get(4), cluster.nodes().get(11), cluster.nodes().get(18));
     List<Machine> machines = slow.stream().map(SimNode::machine).toList();
