@@ -231,11 +231,13 @@ final class Outbox {
     return sends().takeWhile(send -> send.sequence < keptBelow);
   }
 
-  /** Whether the first send that is owed an answer has run out of time. */
+  /** Kept sends may have been resent in any order, so any of them may be due, or the next after. */
   boolean isExpired(long now) {
-    Send owed =
-        hasKept() ? sends().filter(send -> !send.isKept()).findFirst().orElse(null) : first();
-    return owed != null && now >= owed.deadlineNanos;
+    if (!hasKept()) {
+      return first() != null && now >= first().deadlineNanos;
+    }
+    return Stream.concat(kept(), sends().filter(send -> send.sequence >= keptBelow).limit(1))
+        .anyMatch(send -> !send.isKept() && now >= send.deadlineNanos);
   }
 
   /** Numbers are dense, so none is written that follows one which is known not to be. */
