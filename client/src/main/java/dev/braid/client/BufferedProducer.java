@@ -37,6 +37,8 @@ final class BufferedProducer implements Producer {
   private static final String PAUSED =
       "an earlier message of this sub-key failed: pass its failure to resend() first, or call"
           + " resume()";
+  private static final String STUCK =
+      "an earlier message of this sub-key failed for good, and awaits resume(): ";
   private static final String FULL = "the producer's buffer is full";
   private static final String CLOSED = "the producer is closed";
 
@@ -129,6 +131,9 @@ final class BufferedProducer implements Producer {
     }
 
     private void report(String reason) {
+      if (!isRetriable()) {
+        onStuck(this, reason);
+      }
       Outcome outcome = mayBeWritten() ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN;
       future.completeExceptionally(
           new SendException(messageId, outcome, reason, isRetriable() ? retry() : null));
@@ -212,7 +217,19 @@ final class BufferedProducer implements Producer {
 
   private SendException refuse(Pending pending, String reason) {
     onFailed(pending, SubKey.of(pending.message()));
-    return new SendException(pending.messageId, Outcome.NOT_WRITTEN, reason, pending.retry());
+    return refusal(pending, Outcome.NOT_WRITTEN, reason);
+  }
+
+  /** Behind a failure that cannot be resent, nothing can. */
+  private SendException refusal(Pending pending, Outcome outcome, String reason) {
+    String stuck = paused.whyStuck(pending.subKey);
+    return stuck == null || paused.isNext(pending.subKey, pending.messageId.counter())
+        ? new SendException(pending.messageId, outcome, reason, pending.retry())
+        : new SendException(pending.messageId, outcome, STUCK + stuck);
+  }
+
+  private synchronized void onStuck(Pending pending, String reason) {
+    paused.onStuck(pending.subKey, reason);
   }
 
   @Override
@@ -230,8 +247,7 @@ final class BufferedProducer implements Producer {
     if (closed) {
       throw new SendException(failure.id(), failure.outcome(), CLOSED);
     } else if (!isNext(failure) || !hasRoomFor(pending)) {
-      String reason = isNext(failure) ? FULL : PAUSED;
-      throw new SendException(failure.id(), failure.outcome(), reason, failure.retry);
+      throw refusal(pending, failure.outcome(), isNext(failure) ? FULL : PAUSED);
     }
     paused.onResent(pending.subKey, pending.messageId.counter());
     forgetReported();

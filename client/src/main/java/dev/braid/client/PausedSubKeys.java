@@ -17,6 +17,10 @@ import java.util.TreeSet;
  */
 final class PausedSubKeys {
   private final Map<SubKey, NavigableSet<Long>> paused = new HashMap<>();
+
+  /** For those with a failure that cannot be resent, why not. Only a resume lets them go on. */
+  private final Map<SubKey, String> stuck = new HashMap<>();
+
   private long failures;
 
   /** As a record holds it: UTF-8 has '?' for half of a surrogate pair. */
@@ -46,6 +50,15 @@ final class PausedSubKeys {
     failures += paused.computeIfAbsent(subKey, unused -> new TreeSet<>()).add(counter) ? 1 : 0;
   }
 
+  void onStuck(SubKey subKey, String reason) {
+    stuck.putIfAbsent(subKey, reason);
+  }
+
+  /** Null unless it has a failure that cannot be resent. */
+  String whyStuck(SubKey subKey) {
+    return stuck.get(subKey);
+  }
+
   void onResent(SubKey subKey, long counter) {
     paused.get(subKey).remove(counter);
     failures--;
@@ -54,6 +67,7 @@ final class PausedSubKeys {
 
   /** Gives up a sub-key's failed messages, but for those that the application has not heard of. */
   void resume(SubKey subKey, long unreportedFrom, long unreportedTo) {
+    stuck.remove(subKey);
     NavigableSet<Long> counters = paused.get(subKey);
     if (counters != null) {
       failures -= counters.size();
