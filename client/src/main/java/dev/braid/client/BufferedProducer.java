@@ -34,6 +34,9 @@ final class BufferedProducer implements Producer {
   /** However small the buffer, this many failed sends may wait to be resent or given up. */
   private static final int MIN_REMEMBERED_FAILURES = 1 << 16;
 
+  /** Callbacks must not block, but one might wait for a lock that a sender holds. */
+  private static final long REPORT_NANOS = 5 * Loop.SECOND;
+
   private static final String PAUSED =
       "an earlier message of this sub-key failed: pass its failure to resend() first, or call"
           + " resume()";
@@ -66,7 +69,10 @@ final class BufferedProducer implements Producer {
   /** The failures of one sub-key that are being reported, less some that have been. */
   private final ArrayDeque<Pending> unreported = new ArrayDeque<>();
 
-  private boolean reporting;
+  /** Their sub-key, and the thread that runs their callbacks. Null between reports. */
+  private SubKey reporting;
+
+  private Thread reporter;
 
   /** A send was refused and not remembered, so any new one might follow a gap. */
   private boolean overflowed;
@@ -197,6 +203,9 @@ final class BufferedProducer implements Producer {
   @Override
   public synchronized CompletableFuture<MessageId> send(Message message) {
     await(() -> closed || overflowed || paused.isPaused(message) || hasRoom(), maxBlockNanos);
+    if (reporting != null && awaitReport(PausedSubKeys.asStored(message.key(), message.subKey()))) {
+      await(() -> closed || paused.isPaused(message) || hasRoom(), maxBlockNanos);
+    }
     MessageId messageId = new MessageId(id, counter++);
     Pending pending = new Pending(messageId, Records.encode(messageId, message));
     overflowed |= paused.failures() >= maxFailures;
@@ -213,6 +222,16 @@ final class BufferedProducer implements Producer {
       throw refuse(pending, FULL);
     }
     return admit(pending, pending);
+  }
+
+  /**
+   * The callbacks of a sub-key's failures may be about to resend them all, and another thread's
+   * send would otherwise be refused for coming between. Returns whether it waited.
+   */
+  private boolean awaitReport(SubKey subKey) {
+    return subKey.equals(reporting)
+        && reporter != Thread.currentThread()
+        && await(() -> !subKey.equals(reporting), REPORT_NANOS);
   }
 
   private SendException refuse(Pending pending, String reason) {
@@ -234,6 +253,9 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized CompletableFuture<MessageId> resend(SendException failure) {
+    if (isAwaited(failure) && !isNext(failure)) {
+      awaitReport(failure.retry.pending.subKey);
+    }
     await(() -> closed || !isNext(failure) || hasRoomFor(failure.retry.pending), maxBlockNanos);
     if (!isAwaited(failure)) {
       throw new IllegalStateException(
@@ -314,7 +336,8 @@ final class BufferedProducer implements Producer {
       onFailed(pending, subKey);
     }
     unreported.addAll(failed);
-    reporting = true;
+    reporting = subKey;
+    reporter = Thread.currentThread();
     return failed;
   }
 
@@ -328,7 +351,7 @@ final class BufferedProducer implements Producer {
   /** Until now they have kept their room, for resends in their callbacks. */
   private synchronized void onReported(List<Pending> failed) {
     unreported.clear();
-    reporting = false;
+    reporting = null;
     failed.forEach(this::freeRoomIfIdle);
   }
 
@@ -357,7 +380,7 @@ final class BufferedProducer implements Producer {
   }
 
   private boolean areAnsweredBefore(long next) {
-    return !reporting && (unanswered.oldest() == null || unanswered.oldest().admission >= next);
+    return reporting == null && (unanswered.oldest() == null || unanswered.oldest().admission >= next);
   }
 
   /** False if the time ran out, the thread was interrupted, or it is in a callback. */
