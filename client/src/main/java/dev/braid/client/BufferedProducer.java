@@ -12,6 +12,7 @@ import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -45,7 +46,8 @@ final class BufferedProducer implements Producer {
   private static final String FULL = "the producer's buffer is full";
   private static final String CLOSED = "the producer is closed";
 
-  private final Loop loop;
+  private final FailStop loop;
+  private final Loop sharedLoop;
   private final ProducerCore core;
   private final long id;
   private final long retryNanos;
@@ -170,8 +172,11 @@ final class BufferedProducer implements Producer {
       long id,
       ProducerOptions options,
       Set<Runnable> closers) {
-    this.loop = host.loop();
-    this.core = new ProducerCore(host, contact, topic, options.directConnections());
+    this.sharedLoop = host.loop();
+    Runnable failAll = () -> FailStop.persist(this::failAll);
+    Runnable handOver = () -> sharedLoop.execute(failAll);
+    this.loop = new FailStop(host, () -> FailStop.persist(handOver));
+    this.core = new ProducerCore(loop.host(), contact, topic, options.directConnections());
     this.id = id;
     this.retryNanos = Waits.nanos(options.deadline());
     this.maxBlockNanos = Waits.nanos(options.maxBlock());
@@ -305,7 +310,12 @@ final class BufferedProducer implements Producer {
     bufferedBytes += pending.holdsRoom ? 0 : pending.bytes;
     pending.holdsRoom = true;
     unanswered.add(pending);
-    loop.execute(handOver);
+    try {
+      loop.execute(handOver);
+    } catch (OutOfMemoryError e) {
+      loop.fail(e);
+      throw e;
+    }
     return pending.future;
   }
 
@@ -380,7 +390,8 @@ final class BufferedProducer implements Producer {
   }
 
   private boolean areAnsweredBefore(long next) {
-    return reporting == null && (unanswered.oldest() == null || unanswered.oldest().admission >= next);
+    return reporting == null
+        && (unanswered.oldest() == null || unanswered.oldest().admission >= next);
   }
 
   /** False if the time ran out, the thread was interrupted, or it is in a callback. */
@@ -409,7 +420,7 @@ final class BufferedProducer implements Producer {
       connections = core.connections();
       return stats(connections);
     }
-    CompletableFuture<Stats> fresh = CompletableFuture.supplyAsync(this::stats, loop);
+    CompletableFuture<Stats> fresh = CompletableFuture.supplyAsync(this::stats, sharedLoop);
     return Waits.isInCallback(loop) ? stats(connections) : fresh.join();
   }
 
@@ -426,9 +437,35 @@ final class BufferedProducer implements Producer {
     }
   }
 
+  /** A task has thrown, so the core may have dropped a send, and cannot say what is written. */
+  private void failAll() {
+    List<Pending> left;
+    synchronized (this) {
+      closed = true;
+      left = new ArrayList<>(unreported);
+      for (Pending it = unanswered.oldest(); it != null; it = it.next) {
+        left.add(it);
+      }
+    }
+    String reason = "the producer has stopped, after " + loop.failure();
+    for (Pending it : left) {
+      it.isInCore = false;
+      it.future.completeExceptionally(new SendException(it.messageId, Outcome.UNKNOWN, reason));
+    }
+    synchronized (this) {
+      while (unanswered.oldest() != null) {
+        unanswered.remove(unanswered.oldest());
+      }
+      reporting = null;
+      closers.remove(closer);
+      notifyAll();
+    }
+    stop();
+  }
+
   private void stop() {
-    core.stop("the producer was stopped");
     ready.completeExceptionally(new BraidException(new Problem(Problem.Code.UNAVAILABLE, CLOSED)));
+    core.stop("the producer was stopped");
   }
 
   @Override

@@ -5,12 +5,15 @@ import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.port.Network;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One client's view of a loop and a network that it shares with others. Once any of its tasks has
  * thrown, as any may when the heap is full, its state is unknown, and no more of them run.
  */
 final class FailStop implements Loop, Network {
+  private static final int ATTEMPTS = 600;
+
   private final Host shared;
   private final Runnable onFailure;
   private volatile Throwable failure;
@@ -34,6 +37,18 @@ final class FailStop implements Loop, Network {
     if (failure == null) {
       failure = cause;
       onFailure.run();
+    }
+  }
+
+  /** For what must be done after a failure, when the heap may still be full for a while. */
+  static void persist(Runnable task) {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      try {
+        task.run();
+        return;
+      } catch (OutOfMemoryError stillFull) {
+        LockSupport.parkNanos(100 * MILLISECOND);
+      }
     }
   }
 

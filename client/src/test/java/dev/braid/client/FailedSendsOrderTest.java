@@ -264,6 +264,19 @@ class FailedSendsOrderTest {
         .allMatch(failure -> failure.outcome() == SendException.Outcome.UNKNOWN);
   }
 
+  @Test
+  void nothingFollowsASendThatAnErrorHasStruck() {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    wire.error = new OutOfMemoryError();
+    var sends = EVENTS.stream().map(event -> producer.send(event(event))).toList();
+    endOutage();
+
+    assertThat(wire.appended).isEmpty();
+    assertThat(sends).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(failureOf(sends.get(0))).hasMessageContaining("OutOfMemoryError");
+    assertThat(refusalOf(() -> producer.send(event("closed"))).isRetriable()).isFalse();
+  }
+
   /** Returns the first attempt. */
   private CompletableFuture<MessageId> sendUntilSaved(Producer producer, String event) {
     CompletableFuture<MessageId> attempt = producer.send(event(event));
@@ -350,6 +363,9 @@ class FailedSendsOrderTest {
     private boolean isUp;
     private long next;
 
+    /** What its next send throws, if anything. */
+    private Error error;
+
     Connection dial(Address address, Listener dialler) {
       listener = dialler;
       return this;
@@ -361,6 +377,11 @@ class FailedSendsOrderTest {
 
     @Override
     public void send(byte[] frame) {
+      Error thrown = error;
+      error = null;
+      if (thrown != null) {
+        throw thrown;
+      }
       if (isUp
           && Request.CODEC.decode(frame) instanceof Request.Append append
           && append.sequence() == Math.max(next, append.floor())) {
