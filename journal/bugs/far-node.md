@@ -16,7 +16,8 @@ The way from one producer to one node grows 120 ms longer. Nothing is lost and n
 
 ## Fix
 
-None yet.
+Tried, and undone. A producer cannot tell a longer way from a standing queue, but the leader can, since it hears every producer's delay. It told one whose delay the others did not share, and that producer widened its window while its delay did not grow.
+That passed `FarNodeTest`, but `SlowNetworkTest.aLossyLeaderGivesWayInASmallSaleOfItsOwn` then failed: a lost packet looks like a longer way too. Whether that was the cause has not been traced.
 
 ## Cost
 

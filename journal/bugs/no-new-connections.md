@@ -14,7 +14,8 @@ The detour needs a new connection too: `Outlet.dial` opens its own on demand, an
 
 ## Fix
 
-None yet.
+Tried, and undone. Each node kept an `Outlet` open to the leader of every log that it follows, and a principal used it while its own went unanswered. That passed `NoNewConnectionsTest`.
+But with it two cases of `SplittingTest` failed (`aCliffOfFiveTimes…` at 54 ms, and `shortBursts…` with a needless seal). They relay nothing, so the extra connections probably only changed their random draws; those faults must be mended first.
 
 ## Cost
 
@@ -22,4 +23,4 @@ None yet.
 
 ## Test
 
-`PromisesIT`, which runs `check/run syn`.
+`NoNewConnectionsTest`; `PromisesIT`, which runs `check/run syn`.
