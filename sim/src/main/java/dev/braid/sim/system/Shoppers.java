@@ -50,10 +50,15 @@ final class Shoppers {
         ProducerOptions.DEFAULT
             .withDeadline(Duration.ofMillis(dice.chance(0.3) ? dice.scale(100, 3_000) : 40_000))
             .withDirectConnections(dice.chance(0.25) ? 2 : 32);
-    SimProducer producer = cluster.startProducer(Orders.TOPIC, options);
-    if (options.deadline().toSeconds() <= 3 && producer.id() % 2 == 0) {
-      producer.resendFor(10 * SECOND);
-    }
+    return cluster.startProducer(Orders.TOPIC, options);
+  }
+
+  /** It is there besides the others, since only its last outcome for each message is judged. */
+  private SimProducer newResender() {
+    Duration deadline = Duration.ofMillis(dice.scale(100, 3_000));
+    SimProducer producer =
+        cluster.startProducer(Orders.TOPIC, ProducerOptions.DEFAULT.withDeadline(deadline));
+    producer.resendFor(10 * SECOND);
     return producer;
   }
 
@@ -66,6 +71,9 @@ final class Shoppers {
       long start = dice.between(world.now(), end);
       long stop = Math.min(end, start + dice.scale(100 * MILLISECOND, 2 * SECOND));
       world.after(start - world.now(), () -> sale(merchant, orders, gapNanos, stop));
+    }
+    if (dice.chance(0.3)) {
+      resendUntil(newResender(), stretch * SECOND / 10, end);
     }
     // One producer sleeps through it all, and wakes with a map that is generations old.
     SimProducer sleeper = newProducer();
@@ -89,6 +97,13 @@ final class Shoppers {
   /** Spends the whole of the seed's sales at once. */
   void flood() {
     sale("m0", 200, 100_000, Long.MAX_VALUE);
+  }
+
+  private void resendUntil(SimProducer producer, long gapNanos, long end) {
+    if (world.now() < end) {
+      producer.send(anyMerchant(dice), "o" + dice.nextInt(3));
+      world.after(dice.between(0, 2 * gapNanos), () -> resendUntil(producer, gapNanos, end));
+    }
   }
 
   private void trickle(long gapNanos, long end) {
