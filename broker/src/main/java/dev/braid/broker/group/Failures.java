@@ -267,18 +267,16 @@ final class Failures {
     }
   }
 
-  /**
-   * The first failure always counts, but is never enough. A timeout proves nothing. In a sealed
-   * lane, all that could succeed beside the message may be waiting for it; so there, once one
-   * attempt has counted, they all do.
-   */
+  /** The first failure always counts, but is never enough. A timeout proves nothing. */
   private boolean hasUsedItsAttempts(Failing message) {
-    int attempts = feed.lane.isSealed() ? message.failure.attempts() : 1 + message.counted();
     return message.counted() > 0
         && !message.failure.error().equals(Failure.TIMEOUT)
         && feed.deadLetters
             .policy()
-            .filter(it -> it.attempts() != DeadLetterPolicy.MANUAL && attempts >= it.attempts())
+            .filter(
+                it ->
+                    it.attempts() != DeadLetterPolicy.MANUAL
+                        && 1 + message.counted() >= it.attempts())
             .isPresent();
   }
 

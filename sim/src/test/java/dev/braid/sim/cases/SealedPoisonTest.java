@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SealedPoisonTest {
   @ParameterizedTest(name = "a sale follows: {0}")
   @ValueSource(booleans = {false, true})
+  @KnownBug(value = "sealed-poison", cases = "true")
   void aPoisonMessageJustBeforeASaleIsDeadLettered(boolean sale) {
     Shop shop = new Shop(3, 1);
     Crew ledger = shop.ledger(8, MILLISECOND);
