@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One message that hangs its handler stops other keys, now only in a group of one or two workers.
+One message that hangs its handler stops other keys, in a group of one or two workers, or of three that take batches.
 
 ## Cause
 
@@ -16,7 +16,7 @@ A call that has timed out cannot be stopped, and keeps its place among its worke
 
 Once a message has stopped two workers, and as many as are still working, it gets a slice of its own and is sent to nobody (`Failures.isHeldBack`). It is tried again when one of those recovers or goes, or more workers join. It is reported as stuck, and can be skipped or dead-lettered.
 
-**Still open:** a group of one or two workers still stops until a third starts: only a second timeout tells a bad message from a bad worker. A new leader counts again.
+**Still open:** a group of one or two workers still stops until a third starts: only a second timeout tells a bad message from a bad worker. A new leader counts again. A tester who attacked the fix stopped three workers of batches too, since a batch's timeout is not held against the message (`Failures.onTimeout`).
 
 ## Cost
 
@@ -24,4 +24,4 @@ A sound message whose calls hung on two bad workers waits for them, where anothe
 
 ## Test
 
-`ClientLimitsTest.oneMessageThatHangsItsHandlerStopsNoOtherKey`. `aHungMessageStopsNoOtherKeyOfTwoWorkers` is marked.
+`ClientLimitsTest.oneMessageThatHangsItsHandlerStopsNoOtherKey`. `aHungMessageStopsNoOtherKeyOfTwoWorkers` is marked, and so is `HungBatchIT`.

@@ -19,13 +19,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Only a failing message's own sub-key waits for it, also when its slice rejoins the others.
+ * Only a failing message's own sub-key waits for it, also while it is being isolated.
  *
- * <p>To rejoin, a leader sends nothing of the lane until every call has ended, and waits twice as
- * long each time, up to 20 s. So all the lane's merchants wait for its slowest call.
+ * <p>If it fails a few times while calls of another merchant are under way, every merchant of the
+ * slice waits for as long as those take.
  */
 @Tag("slow")
-class RejoinPauseIT {
+class IsolationPauseIT {
   private static final int ROUNDS = 500;
   private static final long SLOW_MILLIS = 8_000;
 
@@ -35,7 +35,7 @@ class RejoinPauseIT {
   private final AtomicInteger quick = new AtomicInteger();
 
   @Test
-  @KnownBug("rejoin-pauses-the-lane")
+  @KnownBug("isolation-pauses-the-slice")
   void aQuickMerchantDoesNotWaitForASlowOneAfterAThirdHasFailed() {
     sellBesideASlowMerchant(4);
   }
