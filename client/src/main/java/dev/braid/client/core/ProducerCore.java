@@ -67,25 +67,27 @@ public final class ProducerCore implements Link.Listener {
    * A timeout does not stop it: it goes on fetching, and calls back again.
    */
   public void start(long timeoutNanos, Consumer<Optional<Problem>> done) {
-    start(new MapFetcher(host, contact), timeoutNanos, done);
+    firstMap.fetch(new MapFetcher(host, contact), timeoutNanos, result -> onFetched(result, done));
   }
 
-  /** The same, sharing the fetch with the other producers of its loop. */
+  /**
+   * The same, sharing the fetch with the other producers of its loop. The answer is taken in a task
+   * of this producer's own, so that it stops if that throws.
+   */
   public void start(MapFetcher maps, long timeoutNanos, Consumer<Optional<Problem>> done) {
-    firstMap.fetch(
-        maps,
-        timeoutNanos,
-        result -> {
-          if (result instanceof Result.TopicMap fetched && adopt(fetched)) {
-            done.accept(Optional.empty());
-          } else {
-            Problem problem = Result.problemOf(result);
-            if (!FirstMap.isTimeout(result)) {
-              stop(problem.message());
-            }
-            done.accept(Optional.of(problem));
-          }
-        });
+    firstMap.fetch(maps, timeoutNanos, result -> loop.execute(() -> onFetched(result, done)));
+  }
+
+  private void onFetched(Result result, Consumer<Optional<Problem>> done) {
+    if (result instanceof Result.TopicMap fetched && adopt(fetched)) {
+      done.accept(Optional.empty());
+    } else {
+      Problem problem = Result.problemOf(result);
+      if (!FirstMap.isTimeout(result)) {
+        stop(problem.message());
+      }
+      done.accept(Optional.of(problem));
+    }
   }
 
   /** False if the map has a gap. */
