@@ -1,0 +1,38 @@
+# Round three: correctness only
+
+Each bug has [a page](bugs), with what its fix cost. This page holds what belongs to no one bug.
+
+## The first session
+
+**The check** (`check/run`) broke 13 of 33 promises on the code of c79de7e, all for known bugs or stalls of the machine. `readmit` lost messages, and `frozen` stopped a group.
+After the fixes, `readmit`, `members`, `requests`, `compaction` and `stragglers` broke nothing, and `frozen` and `mounts` missed only the 50 ms. Those runs were on commits in between.
+The five timetables `deletes`, `media`, `letters`, `moves` and `turns` are new, and ran only on starved cores. They lost nothing, and their times say nothing.
+
+**What changed for users.** The protocol is version 2, and a client or node of version 1 is refused by name. A failed send is retried with `Producer.resend`.
+Folders of c79de7e open, as a tester's three soaks showed, but that version cannot read them afterwards. [One sale](bugs/sealed-backlog.md) was timed.
+
+**Not shown.** Most fixes count as having failed their tests before because those were marked, and were not reverted. The testers only read about a third of the fixes.
+Nobody has attacked the fixes of the testers' own later finds. No more than CI's 3,000 seeds have run on all the fixes together.
+
+### Leads that nobody has reproduced
+
+- A passing read error on two replicas marks both as lost, and no command reopens the log.
+- The open segment is never scrubbed, and the controller's may stay open for long.
+- A readmitted disk takes its epoch before it has caught up. Losing another node just then should stop the log for good.
+- `Peers.onHeard` takes a clone's `machine` for the live node's.
+- `SegmentRepair.roomFor` refuses any growth on a full disk, so a hole there may never be filled.
+- A delayed `Archive.release` may delete a file that a queued checkpoint names.
+- An old, uncommitted entry of 35 MB now survives recovery, but is over the limit of a frame.
+- A delete that failed as unavailable, and is run again, probably says "unknown topic" while a log still acknowledges.
+- `Admin.releaseSubKey` ignores `from` if the sub-key is released already.
+- An `OutOfMemoryError` inside `resend` might unpause a sub-key without sending its message.
+- `Braid.close` from a handler closes producers under running calls. `Recalls.onReturn` does not check the group.
+- A large failing message may be evicted too soon ever to be dead-lettered.
+- Paced refusals (`Redirects.turn`) are charged to nobody. Another topic once waited 9 s.
+- `consume --idle` ends with 0 in an outage.
+- `check/Api.java` would not notice a failure that is wrongly called final.
+
+### Tests that depend on their seed
+
+These failed on some commit in between, and passed again with no change of their own, because the traces had moved: `LateFixesTest`, `RetiredLanesTest`'s control, `RepeatedSalesTest.smallSales…`,
+`CompactionTest.aFullFollowerCompacts…`, and cases of `SplittingTest` and `SlowNetworkTest`. `CrowdTest` and `SiegeIT` each failed once on starved cores. None was traced.
