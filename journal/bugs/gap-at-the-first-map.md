@@ -14,7 +14,7 @@ The fetch is shared between producers, so its callback ran outside the `FailStop
 
 ## Fix
 
-The producer takes the answer in a task of its own.
+The producer takes the answer through its own `FailStop`.
 
 ## Cost
 

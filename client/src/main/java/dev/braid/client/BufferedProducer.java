@@ -184,7 +184,7 @@ final class BufferedProducer implements Producer {
     this.maxFailures = Math.max(MIN_REMEMBERED_FAILURES, bufferBytes / SEND_OVERHEAD_BYTES);
     this.closers = closers;
     closers.add(closer);
-    loop.execute(() -> core.start(maps, retryNanos, this::onStarted));
+    loop.execute(() -> core.start(maps, loop::run, retryNanos, this::onStarted));
   }
 
   private void onStarted(Optional<Problem> problem) {

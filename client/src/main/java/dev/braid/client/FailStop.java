@@ -52,7 +52,8 @@ final class FailStop implements Loop, Network {
     }
   }
 
-  private void run(Runnable task) {
+  /** At once, on the loop. */
+  void run(Runnable task) {
     try {
       if (failure == null) {
         task.run();

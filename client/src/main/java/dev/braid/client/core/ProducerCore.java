@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -67,15 +68,16 @@ public final class ProducerCore implements Link.Listener {
    * A timeout does not stop it: it goes on fetching, and calls back again.
    */
   public void start(long timeoutNanos, Consumer<Optional<Problem>> done) {
-    firstMap.fetch(new MapFetcher(host, contact), timeoutNanos, result -> onFetched(result, done));
+    start(new MapFetcher(host, contact), Runnable::run, timeoutNanos, done);
   }
 
   /**
-   * The same, sharing the fetch with the other producers of its loop. The answer is taken in a task
-   * of this producer's own, so that it stops if that throws.
+   * The same, sharing the fetch with the other producers of its loop. The answer is taken through
+   * {@code guard}, which stops this producer if that throws.
    */
-  public void start(MapFetcher maps, long timeoutNanos, Consumer<Optional<Problem>> done) {
-    firstMap.fetch(maps, timeoutNanos, result -> loop.execute(() -> onFetched(result, done)));
+  public void start(
+      MapFetcher maps, Executor guard, long timeoutNanos, Consumer<Optional<Problem>> done) {
+    firstMap.fetch(maps, timeoutNanos, result -> guard.execute(() -> onFetched(result, done)));
   }
 
   private void onFetched(Result result, Consumer<Optional<Problem>> done) {
