@@ -6,6 +6,7 @@ import dev.braid.log.Members;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
 import dev.braid.log.disk.Folder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -55,9 +56,11 @@ public final class Archive {
   /** Those that have been replaced since a checkpoint was last saved, which still names them. */
   private final List<Segment> replaced = new ArrayList<>();
 
+  /** The last checkpoint that has entered the folder's queue, and those that wait for the tail. */
+  private final ArrayDeque<Checkpoint> saved = new ArrayDeque<>();
+
   private final CRC32C openChecksum = new CRC32C();
   private Checkpoint latest;
-  private Checkpoint lastSaved;
   private Checkpoint durable;
   private Set<Integer> holes = Set.of();
   private boolean stopped;
@@ -70,7 +73,7 @@ public final class Archive {
     this.folder = folder;
     this.tail = tail;
     this.latest = checkpoint;
-    this.lastSaved = checkpoint;
+    this.saved.add(checkpoint);
     this.durable = checkpoint;
   }
 
@@ -287,18 +290,19 @@ public final class Archive {
   /** Ends a claim, and deletes whichever of the files nobody else uses. */
   public void release(List<Segment> segments) {
     segments.forEach(claimed::remove);
-    Checkpoint saved = lastSaved;
     if (!stopped) {
       // After any checkpoint that is on its way to the disk.
-      tail.whenDurable(() -> delete(segments, saved));
+      tail.whenDurable(() -> delete(segments));
     }
   }
 
-  private void delete(List<Segment> segments, Checkpoint saved) {
+  /** A file that any checkpoint still names is left for the save of the first that does not. */
+  private void delete(List<Segment> segments) {
     segments.stream()
-        .filter(it -> it.end() <= saved.nextSegment()) // Or else its name may be the tail's.
+        .filter(it -> it.end() <= saved.element().nextSegment()) // Or its name may be the tail's.
         .flatMap(it -> it.parts().stream())
-        .filter(part -> !isNamed(part, saved.segments()) && !isNamed(part, latest.segments()))
+        .filter(part -> !isNamed(part, latest.segments()))
+        .filter(part -> saved.stream().noneMatch(it -> isNamed(part, it.segments())))
         .filter(part -> claimed.stream().noneMatch(it -> isNamed(part, List.of(it))))
         .forEach(part -> folder.delete(part.name()));
   }
@@ -314,7 +318,7 @@ public final class Archive {
     List<Segment> unneeded = Stream.concat(replaced.stream(), dropped.stream()).toList();
     replaced.clear();
     latest = checkpoint;
-    lastSaved = checkpoint;
+    saved.add(checkpoint);
     tail.whenDurable(
         () -> {
           SmallFile.replace(folder, Checkpoint.FILE, checkpoint.encode());
@@ -323,7 +327,8 @@ public final class Archive {
                 durable = checkpoint;
                 onDurable.run();
               });
-          delete(unneeded, checkpoint);
+          saved.remove();
+          delete(unneeded);
         });
   }
 }
