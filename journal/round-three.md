@@ -16,7 +16,6 @@ Nobody has attacked the fixes of the testers' own later finds. No more than CI's
 
 ### Leads that nobody has reproduced
 
-- A passing read error on two replicas marks both as lost, and no command reopens the log.
 - The open segment is never scrubbed, and the controller's may stay open for long.
 - A readmitted disk takes its epoch before it has caught up. Losing another node just then should stop the log for good.
 - `Peers.onHeard` takes a clone's `machine` for the live node's.

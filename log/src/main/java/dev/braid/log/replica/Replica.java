@@ -47,10 +47,10 @@ public final class Replica {
   private final DiskTrust trust;
   private final EpochFile epochs;
   private final OwnProgress progress;
+  private final Rereads rereads;
   private Inquiry inquiry;
   private Directive directive;
   private Standing standing = Standing.GOOD;
-
   private boolean recovering;
   private boolean closed;
 
@@ -69,6 +69,7 @@ public final class Replica {
     this.trust = new DiskTrust(folder, context.settings().trustDisk());
     this.epochs = new EpochFile(context, folder, this::views);
     this.progress = new OwnProgress(context);
+    this.rereads = new Rereads(context, folder.bulk, this::onRead);
     this.inquiry = new Inquiry(context, trust, epochs);
     this.directive = Directive.none(context.log());
   }
@@ -112,9 +113,7 @@ public final class Replica {
     }
   }
 
-  /**
-   * Another disk may have voted as this replica, so it takes no part until it has inquired anew.
-   */
+  /** Another disk may have voted as this replica, so it takes no part until it inquires anew. */
   public void distrust() {
     var _ = trust.takeVouch();
     inquiry = new Inquiry(context, trust, epochs);
@@ -150,6 +149,7 @@ public final class Replica {
           distrust();
         }
       }
+      case LogMessage.Testimony testimony when rereads.isFailing() -> rereads.hear(from, testimony);
       case LogMessage.Testimony testimony -> {
         inquiry.hear(from, testimony);
         advance();
@@ -187,6 +187,7 @@ public final class Replica {
     if (closed) {
       return;
     }
+    rereads.tick(directive.info().replicas());
     advance();
     if (isCaughtUp()) {
       trust.onCaughtUp(open.tail);
@@ -203,8 +204,7 @@ public final class Replica {
 
   private void recover() {
     recovering = true;
-    folder.bulk.read(
-        files -> new Recovery(context.log(), context.self().node(), files), this::onRead);
+    rereads.read();
   }
 
   private void onRead(Recovery recovery) {
@@ -344,8 +344,7 @@ public final class Replica {
     }
     LOG.warn("log {}: segment {} is damaged; reading the log again", context.log(), segment);
     context.marks().hit("log.damage_in_tail");
-    trust.onLoss();
-    inquiry = new Inquiry(context, trust, epochs);
+    rereads.expect(open.tail);
     shut(this::recover);
   }
 
@@ -432,7 +431,9 @@ public final class Replica {
   }
 
   public NodeReport.OfReplica report() {
-    if (recovering) {
+    if (rereads.isFailing()) {
+      return report(NodeReport.Role.WAITING, "cannot read its files, and lacks two intact peers");
+    } else if (recovering) {
       return report(NodeReport.Role.RECOVERING, "");
     } else if (refill != null) {
       return report(NodeReport.Role.CATCHING_UP, refill.describe());

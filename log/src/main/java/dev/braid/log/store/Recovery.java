@@ -57,6 +57,7 @@ public final class Recovery {
   private boolean torn;
   private boolean damaged;
   private boolean lostSynced;
+  private boolean metReadError;
 
   /** Reads the folder, off the loop. */
   public Recovery(int log, int node, Files files) {
@@ -90,7 +91,14 @@ public final class Recovery {
       return Optional.empty();
     }
     files.settle(name);
-    Optional<T> value = SmallFile.read(files, name, decoder);
+    Optional<T> value =
+        SmallFile.read(
+            files,
+            name,
+            bytes -> {
+              metReadError |= bytes.length < files.size(name);
+              return decoder.apply(bytes);
+            });
     damaged |= value.isEmpty();
     return value;
   }
@@ -173,6 +181,18 @@ public final class Recovery {
   /** A power cut loses writes but leaves their sectors readable, so this is damage. */
   private void onReadError() {
     lostSynced = true;
+    metReadError = true;
+  }
+
+  /** If so, it is damaged, but reading the folder again may find more. */
+  public boolean metReadError() {
+    return metReadError;
+  }
+
+  /** Takes a log that had synced all its writes here. To have found less than that is damage. */
+  public void compareWith(Tail written) {
+    lostSynced |= checkpoint.isPresent() && !last().equals(written.last());
+    damaged |= checkpoint.isEmpty() || term < written.term();
   }
 
   /**
