@@ -16,7 +16,7 @@ Trigger: the group has a dead-letter topic, and is behind on the parents of a wi
 
 ## Fix
 
-- Recovery cuts no entry for its size, so a folder that holds an oversized one opens. It checks such an entry in pieces first, since a damaged length looks the same.
+- Recovery cuts no entry for its size, unless it [can never have been sent](unsent-entry.md), so a folder that holds an oversized one opens. It checks such an entry in pieces first, since a damaged length looks the same.
 - A lane inherits at most 12 MiB of parked sub-keys (`ParentGate`).
 - Every path that builds an entry keeps to 16 MiB: `Batch` leaves out a command that does not fit, as if it were out of date, and the controller takes at most 8 MiB of news at once. `Entry.create` checks the limit before anything is written.
 

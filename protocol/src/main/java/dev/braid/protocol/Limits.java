@@ -22,8 +22,11 @@ public final class Limits {
   /** The largest frame that a client may send. */
   public static final int REQUEST_BYTES = RECORD_BYTES + 1024;
 
+  /** The most that a node's frame may carry, besides its headers. */
+  public static final int PAYLOAD_BYTES = 32 << 20;
+
   /** The largest frame that a node may send. */
-  public static final int FRAME_BYTES = 32 << 20;
+  public static final int FRAME_BYTES = PAYLOAD_BYTES + 1024;
 
   /** The most lanes that one merge may join. More than this merge in stages. */
   public static final int MERGE_LANES = 256;

@@ -5,6 +5,7 @@ import dev.braid.log.Point;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
 import dev.braid.log.disk.Folder;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.MalformedException;
 import java.nio.ByteBuffer;
@@ -140,6 +141,7 @@ public final class Recovery {
         from + 8 <= size && read(files, file, from, head) ? ByteBuffer.wrap(head).getInt(4) : 0;
     if (length < Entry.HEADER_BYTES
         || length > size - from
+        || wasNeverSent(length)
         || (length > Entry.MAX_BYTES && !isStamped(files, file, from, length))) {
       return Optional.empty();
     }
@@ -154,8 +156,16 @@ public final class Recovery {
   }
 
   /**
-   * An earlier version could commit an entry of any size. A damaged length looks the same, and may
-   * be more than the heap, so this checks it a piece at a time.
+   * An earlier version's leader could write an entry that no frame could carry. Unless it had no
+   * followers, neither that entry nor any after it was committed, and none ever could be.
+   */
+  private boolean wasNeverSent(int length) {
+    return length > Limits.PAYLOAD_BYTES && checkpoint.orElseThrow().members().voters().size() > 1;
+  }
+
+  /**
+   * An earlier version could commit an entry over the limit. A damaged length looks the same, and
+   * may be more than the heap, so this checks it a piece at a time.
    */
   private boolean isStamped(Files files, String file, long from, int length) {
     byte[] stamp = new byte[Integer.BYTES];

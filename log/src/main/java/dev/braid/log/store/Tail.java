@@ -266,6 +266,9 @@ public final class Tail {
             ? Math.clamp(4L * entry(from).length(), READ_BYTES, LOAD_BYTES)
             : LOAD_BYTES;
     for (long index = from, bytes = 0; index <= end && bytes < most; index++) {
+      if (index > from && entry(index).length() > Entry.MAX_BYTES) {
+        break; // An earlier version's, which may need a whole frame.
+      }
       wanted.add(entry(index));
       bytes += wanted.getLast().length();
     }
