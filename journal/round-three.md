@@ -16,7 +16,6 @@ Nobody has attacked the fixes of the testers' own later finds. No more than CI's
 
 ### Leads that nobody has reproduced
 
-- The open segment is never scrubbed, and the controller's may stay open for long.
 - A readmitted disk takes its epoch before it has caught up. Losing another node just then should stop the log for good.
 - `Peers.onHeard` takes a clone's `machine` for the live node's.
 - `SegmentRepair.roomFor` refuses any growth on a full disk, so a hole there may never be filled.

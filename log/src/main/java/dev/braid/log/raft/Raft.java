@@ -212,10 +212,10 @@ public final class Raft {
     return isLeader() && state.commitIndex() == tail.last().index() && transfer() == null;
   }
 
-  public void propose(byte[] body) {
+  public void propose(Entry.Kind kind, byte[] body) {
     check(isAtRest(), "one entry is proposed at a time");
     storage.proposing = body;
-    check(isAccepted(node.replicate(Entry.Kind.DATA)), "a leader at rest takes an entry");
+    check(isAccepted(node.replicate(kind)), "a leader at rest takes an entry");
   }
 
   /** Does nothing, and returns false, while another change is uncommitted. */

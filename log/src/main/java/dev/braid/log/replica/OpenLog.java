@@ -43,6 +43,8 @@ final class OpenLog implements Raft.Owner {
 
   private static final long IDLE_NANOS = Clock.SECOND;
 
+  private static final long MOST_OPEN_NANOS = 3_600 * Clock.SECOND;
+
   /** What an open log asks of its replica. */
   interface Owner {
     List<ReplicaId> wanted();
@@ -220,7 +222,19 @@ final class OpenLog implements Raft.Owner {
     if (leadership != null) {
       leadership.tick(applier.members(), owner.wanted(), owner.standing(), isDiskSlow());
       leadership.reviewSpace(applier.members(), space());
+      closeIfOld();
       onChange();
+    }
+  }
+
+  /**
+   * Only closed segments are scrubbed, and only a new checkpoint replaces a damaged one. On a quiet
+   * log, damage would otherwise gather unseen on every replica until they restart.
+   */
+  private void closeIfOld() {
+    if (tail.openNanos() > MOST_OPEN_NANOS && canPropose() && availableBytes() > 0) {
+      tail.closeSoon();
+      raft.propose(Entry.Kind.TERM, new byte[0]);
     }
   }
 
@@ -272,7 +286,7 @@ final class OpenLog implements Raft.Owner {
 
   void propose(byte[] body) {
     check(canPropose(), "only a serving leader at rest proposes");
-    raft.propose(body);
+    raft.propose(Entry.Kind.DATA, body);
   }
 
   /** Who leads, or is about to. */

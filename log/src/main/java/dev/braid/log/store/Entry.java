@@ -36,7 +36,7 @@ public final class Entry {
   public enum Kind {
     /** Its body is the state machine's. */
     DATA,
-    /** A new leader's first entry. */
+    /** It has no body: a new leader's first entry, or one that only closes a segment. */
     TERM,
     /** Its body is a {@link MemberChange}. */
     MEMBERS

@@ -40,6 +40,7 @@ public final class Tail {
 
   private int segment;
   private int at;
+  private long openedAt;
   private boolean closeSoon;
   private boolean leading;
   private int term;
@@ -59,6 +60,7 @@ public final class Tail {
     this.entries = new ArrayList<>(recovery.entries());
     this.base = checkpoint.point();
     this.segment = checkpoint.nextSegment();
+    this.openedAt = context.nanos();
     this.term = recovery.term();
     this.checkpointSecret = checkpoint.secret();
     this.durableIndex = last().index();
@@ -144,6 +146,7 @@ public final class Tail {
   private void movePast(Entry entry) {
     segment = entry.closes() ? entry.segment + 1 : entry.segment;
     at = entry.closes() ? 0 : entry.at + entry.length();
+    openedAt = entry.closes() ? context.nanos() : openedAt;
     closeSoon &= !entry.closes();
   }
 
@@ -220,6 +223,11 @@ public final class Tail {
   /** The number of the segment that is being written. */
   public int openSegment() {
     return segment;
+  }
+
+  /** For how long the segment that is being written has been open, at most since it was read. */
+  public long openNanos() {
+    return context.nanos() - openedAt;
   }
 
   /** The length of the segment that is being written. */
