@@ -18,7 +18,6 @@ Nobody has attacked the fixes of the testers' own later finds. No more than CI's
 
 - A readmitted disk takes its epoch before it has caught up. Losing another node just then should stop the log for good.
 - `Peers.onHeard` takes a clone's `machine` for the live node's.
-- `SegmentRepair.roomFor` refuses any growth on a full disk, so a hole there may never be filled.
 - A delete that failed as unavailable, and is run again, probably says "unknown topic" while a log still acknowledges.
 - `Admin.releaseSubKey` ignores `from` if the sub-key is released already.
 - An `OutOfMemoryError` inside `resend` might unpause a sub-key without sending its message.

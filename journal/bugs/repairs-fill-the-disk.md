@@ -16,7 +16,7 @@ Segments, the reserve and the pace of copying are an eighth of their defaults. T
 
 ## Fix
 
-A full replica no longer fetches its peers' smaller segments: it compacts its own, by what they retain ([repair-during-merge](repair-during-merge.md)). Repairs of damage borrow from the node's one `RewriteBudget`, as rewrites do, and may not keep any of the reserve.
+A full replica no longer fetches its peers' smaller segments: it compacts its own, by what they retain ([repair-during-merge](repair-during-merge.md)). Repairs of damage borrow from the node's one `RewriteBudget`, as rewrites do, and may keep [only half](hole-on-a-full-disk.md) of the reserve.
 
 ## Cost
 

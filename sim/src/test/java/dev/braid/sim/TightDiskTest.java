@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Segment;
+import dev.braid.log.disk.Files;
+import dev.braid.log.disk.Folder;
+import dev.braid.log.store.Checkpoint;
+import dev.braid.log.store.SmallFile;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -16,6 +20,7 @@ import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -172,6 +177,32 @@ class TightDiskTest {
 
     assertThat(world.runUntil(() -> disk.freeBytes() < segment / 4, 30 * SECOND)).isFalse();
     assertThat(cluster.marks()).containsEntry("log.file_repaired", 6L);
+  }
+
+  /** An earlier version could drop a segment by mistake. Its room has since been taken. */
+  @Test
+  void aHoleIsFilledOnAFullDisk() {
+    start(SMALL, Tuning.DEFAULT);
+    createTopics("audit", "clicks");
+    write(100, 0, "clicks");
+    world.runFor(SECOND);
+    disk.folders().stream().filter(it -> it.matches("log-[1-9]-.*")).forEach(this::dropOldest);
+    world.runFor(10 * MILLISECOND);
+    last.machine().kill();
+    last.start();
+    cluster.nodes().forEach(node -> node.machine().disk().leaveFree(RESERVE - 500 * KIB));
+    world.runFor(60 * SECOND);
+
+    assertThat(cluster.marks()).containsKey("log.hole_found");
+    assertThat(last.broker().report().replicas()).allMatch(it -> it.detail().isEmpty());
+  }
+
+  private void dropOldest(String log) {
+    Folder folder = disk.open(log);
+    Checkpoint whole =
+        ((Files) folder).readAll(Checkpoint.FILE).flatMap(Checkpoint::decode).orElseThrow();
+    List<Segment> rest = whole.segments().subList(1, whole.segments().size());
+    SmallFile.replace(folder, Checkpoint.FILE, whole.withSegments(rest).encode());
   }
 
   private void start(LogSettings log, Tuning tuning) {

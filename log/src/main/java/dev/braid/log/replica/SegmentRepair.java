@@ -104,9 +104,13 @@ final class SegmentRepair {
     return segments.stream().allMatch(it -> from <= it.number() && it.end() <= end);
   }
 
-  /** It may borrow from the reserve, and never keep any of it. */
+  /**
+   * It may keep some of the reserve, since a group that waits at a hole lets nothing be trimmed.
+   * Half is left for the deletes and rewrites that free space.
+   */
   private long roomFor(long growthBytes) {
-    return growthBytes > space.availableBytes() ? 0 : budget.availableBytes(space);
+    long mayKeep = Math.max(0, space.freeBytes() - space.reserveBytes() / 2);
+    return growthBytes > mayKeep ? 0 : budget.availableBytes(space);
   }
 
   private void end(boolean replaced) {
