@@ -1,6 +1,6 @@
 # far-node
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -16,13 +16,14 @@ The way from one producer to one node grows 120 ms longer. Nothing is lost and n
 
 ## Fix
 
-Tried, and undone. A producer cannot tell a longer way from a standing queue, but the leader can, since it hears every producer's delay. It told one whose delay the others did not share, and that producer widened its window while its delay did not grow.
-That passed `FarNodeTest`, but `SlowNetworkTest.aLossyLeaderGivesWayInASmallSaleOfItsOwn` then failed: a lost packet looks like a longer way too. Whether that was the cause has not been traced.
+A window that is full, under a delay that is not growing, now widens by one send and an eighth in each round trip. It still halves when the delay grows, now counted from the least delay since it last narrowed. That is the additive increase that the window lacked.
+
+A first fix had the leader tell a producer that its delay was its own. It was undone, since `SlowNetworkTest` then failed.
 
 ## Cost
 
-None yet.
+In a lasting overload the windows probe upwards, so the queue in front of a leader swings by 50 ms more.
 
 ## Test
 
-`FarNodeTest`.
+`FarNodeTest`, and `WindowTest`.

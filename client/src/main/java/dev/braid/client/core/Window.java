@@ -15,12 +15,16 @@ final class Window {
   /** One in this many of a backlog follows its probe. More would swamp a leader that is cold. */
   private static final int LEAP_SHARE = 64;
 
+  /** Under a standing delay it widens by one send, and one in this many, in each round trip. */
+  private static final int WIDENING_SHARE = 8;
+
   private int sends = WIDEST;
   private boolean mayLeap = true;
   private long narrowedAt;
+  private long resizedAt;
 
-  /** The delay that last narrowed it; 0 once an answer has been prompt. */
-  private long narrowedForNanos;
+  /** The least delay since it last narrowed; 0 once an answer has been prompt. */
+  private long standingNanos;
 
   int sends() {
     return sends;
@@ -45,7 +49,8 @@ final class Window {
 
   /**
    * It doubles in each round trip that is prompt, and halves in each whose delay has grown. A delay
-   * that stays as it is may be a slow node's, which sending less would not help.
+   * that stays as it is may be a slow node's or a long way's, which sending less would not help. So
+   * a window that is full then widens slowly, until the delay grows again.
    *
    * <p>After an outage, round trips are slow and backlogs long, so from its first probe it leaps
    * instead. It never does after crowding, which a leap would renew.
@@ -56,12 +61,19 @@ final class Window {
       sends = Math.max(2, Math.min(waiting / LEAP_SHARE, WIDEST / 2));
     } else if (queuedNanos < CROWDED_NANOS) {
       sends = Math.min(sends + 1, WIDEST);
-      narrowedForNanos = 0;
-    } else if (sentAt >= narrowedAt && queuedNanos > narrowedForNanos + CROWDED_NANOS / 2) {
-      narrowedForNanos = queuedNanos;
+      standingNanos = 0;
+    } else if (sentAt >= narrowedAt && queuedNanos > standingNanos + CROWDED_NANOS / 2) {
+      standingNanos = queuedNanos;
       sends = Math.max(1, Math.min(sends, flying) / 2);
       narrowedAt = now;
+      resizedAt = now;
       mayLeap = false;
+    } else {
+      standingNanos = Math.min(standingNanos, queuedNanos);
+      if (sentAt >= resizedAt && flying >= sends && waiting > 0) {
+        sends = Math.min(sends + 1 + sends / WIDENING_SHARE, WIDEST);
+        resizedAt = now;
+      }
     }
   }
 }

@@ -32,6 +32,25 @@ class WindowTest {
     assertThat(afterProbe(0, 1_600)).isEqualTo(2);
   }
 
+  @Test
+  void aFullWindowWidensUnderAStandingDelayAndHalvesWhenItGrows() {
+    window.onSaved(SLOW, 0, SLOW, 2, 100);
+    for (int trip = 1; trip <= 3; trip++) {
+      window.onSaved((trip + 1) * SLOW, trip * SLOW, SLOW, window.sends(), 100);
+    }
+    assertThat(window.sends()).isEqualTo(4);
+
+    window.onSaved(6 * SLOW, 4 * SLOW, 2 * SLOW, 4, 100);
+    assertThat(window.sends()).isEqualTo(2);
+  }
+
+  @Test
+  void aWindowWithRoomStaysAsItIsUnderAStandingDelay() {
+    window.onSaved(SLOW, 0, SLOW, 8, 0);
+    window.onSaved(2 * SLOW, SLOW, SLOW, 3, 0);
+    assertThat(window.sends()).isEqualTo(4);
+  }
+
   private int afterProbe(long queuedNanos, int waiting) {
     window.restart();
     window.onSaved(SLOW, 0, queuedNanos, 1, waiting);

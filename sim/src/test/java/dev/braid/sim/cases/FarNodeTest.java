@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimProducer;
@@ -15,17 +14,14 @@ import org.junit.jupiter.api.Test;
  * The way from one producer to one node grows 120 ms longer. Nothing is lost and nothing is full.
  *
  * <p>{@code RoundTrips} keeps one quickest trip for all of a producer's nodes, so the longer way
- * looks like 120 ms of queueing for as long as the producer also writes to a nearer node. {@code
- * Window.onSaved} halves the window once, and widens it only after an answer with under 100 ms of
- * queueing, which never comes. The lane then carries less than is offered, and its outbox grows
- * until the deadline fails every send in it.
+ * looks like 120 ms of queueing for as long as the producer also writes to a nearer node. A window
+ * that only such a delay holds narrow must widen again, or the lane carries less than is offered.
  */
 class FarNodeTest {
   private final Shop shop = new Shop(3, 3);
   private final SimProducer producer = shop.producers.getFirst();
 
   @Test
-  @KnownBug("far-node")
   void aLongerWayToOneNodeCostsOnlyItsLength() {
     Traffic far = sendFor(30, 120, 20);
 
@@ -33,7 +29,6 @@ class FarNodeTest {
   }
 
   @Test
-  @KnownBug("far-node")
   void aLongerWayToOneNodeFailsNoSend() {
     Traffic far = sendFor(150, 120, 20);
 
