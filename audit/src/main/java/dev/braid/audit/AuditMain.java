@@ -40,6 +40,8 @@ public final class AuditMain implements Callable<Integer> {
       description = "Read at the end. Each line is: UNIX-MILLIS SECONDS NAME [FAILED-NODE...]")
   private Path faults;
 
+  // Finds delays as well as losses, which is no gain that could be measured. It is off because a
+  // crowded machine fails it whatever Braid does. Turn it on for idle ones. See journal/audit.md.
   @Option(names = "--timed", description = "Judges promises 5 and 6 too. Needs idle machines.")
   private boolean timed;
 

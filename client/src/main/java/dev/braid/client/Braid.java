@@ -219,6 +219,10 @@ public final class Braid implements AutoCloseable {
     /**
      * Uses TLS, with the files in a folder: {@code ca.crt}, to trust; and either {@code tls.crt}
      * and {@code tls.key}, or {@code token}, to be known by.
+     *
+     * <p>It is off because a cluster has no credentials until it is given some. Turn it on for any
+     * that has. A producer's thread then took about half as much CPU again. See
+     * journal/security.md.
      */
     public Builder credentials(Path folder) {
       credentials = Optional.of(folder);

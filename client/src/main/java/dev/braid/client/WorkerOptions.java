@@ -16,7 +16,10 @@ import java.util.concurrent.Executor;
  *     estimate for the objects of those that it has decoded. It may overrun this by one page, which
  *     is little more than the largest message
  * @param maxBatch the most messages in one call of a batch handler
- * @param concurrency the most calls under way at once
+ * @param concurrency the most calls under way at once. With more than one, other sub-keys overtake
+ *     a slow call: beside one of 6 s, they waited 23 ms. It is one by default because the handler
+ *     must otherwise be thread-safe. Raise it for a handler that waits for remote calls. See
+ *     journal/handlers.md
  * @param executor where calls run. By default, concurrent blocking calls get virtual threads (or a
  *     pool, before Java 21), and all others run on the worker's own thread
  */

@@ -10,8 +10,10 @@ package dev.braid.log;
  *     followers
  * @param copyBytesPerSecond the pace at which a replica copies files from a peer
  * @param scrubBytesPerSecond the pace at which closed segments are reread for damage
- * @param trustDisk skip the wait after a restart; only for disks that are never restored from
- *     copies
+ * @param trustDisk lets a restarted replica vote without waiting for its peers' word, so its log
+ *     goes on even if another replica is down. That gain has not been measured. It is off because a
+ *     disk cannot tell that it was restored from a copy, and trusting one can lose messages. Turn
+ *     it on only where disks are never restored or cloned. See journal/restarted-replicas.md
  */
 public record LogSettings(
     int segmentBytes,

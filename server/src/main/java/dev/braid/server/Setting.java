@@ -28,8 +28,15 @@ public record Setting(String name, String label, String fallback, String meaning
     all.add(new Setting("data", "FOLDER", ".braid/data", "Where messages are kept."));
     all.add(new Setting("format", "N", "0", "Founds a cluster of N nodes. First start only."));
     all.add(new Setting("io-threads", "N", "1 or 2, by cores", "Threads for clients' sockets."));
+    // Credentials give TLS and rights. They are off because somebody must issue them, and a node
+    // without them listens only on loopback. Turn them on wherever others can reach the node. A
+    // sale then took a fifth more CPU, and other keys waited 82 ms. See journal/security.md.
     all.add(new Setting("credentials", "FOLDER", "none", "Holds ca.crt, tls.crt and tls.key."));
     all.add(new Setting("access", "FILE", "none", "Who may do what. Goes with credentials."));
+    // This saves that CPU, and the certificates. It is off because whoever reaches the port may
+    // then
+    // read, forge or delete anything. Turn it on only on a private network, for tests and
+    // benchmarks. See journal/security.md.
     all.add(new Setting("insecure", "BOOL", "false", "Faces the network without credentials."));
     all.add(new Setting("max-connections", "N", "by open files", "Of clients with credentials."));
     all.addAll(fieldsOf(Tuning.DEFAULT));

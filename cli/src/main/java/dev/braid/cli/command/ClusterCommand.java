@@ -37,6 +37,8 @@ final class ClusterCommand {
           Map<String, String> settings,
       @Option(names = "--port", paramLabel = "N", description = "The first to try. Default: 7400")
           Integer port,
+      // Issues the credentials that Setting explains. It is off because these nodes listen only on
+      // loopback. Turn it on to try rights, or on a shared machine. See journal/security.md.
       @Option(names = "--secure", description = "Gives a new cluster TLS and rules.")
           boolean secure,
       @Option(

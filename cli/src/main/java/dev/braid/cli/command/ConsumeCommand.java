@@ -41,6 +41,7 @@ final class ConsumeCommand implements Callable<Integer> {
       description = "Where a new group starts: " + GroupCommand.STARTS + " Default: beginning")
   String from = "beginning";
 
+  // GroupSettings says what this gains, and when. See journal/strict-or-relaxed.md.
   @Option(
       names = "--relaxed",
       description = "In a new group, a lane waits only for its own range of its parents.")

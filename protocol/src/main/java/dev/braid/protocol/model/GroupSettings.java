@@ -5,7 +5,11 @@ package dev.braid.protocol.model;
  *
  * @param startMillis {@link #BEGINNING}, {@link #END}, or the time of the first messages to read. A
  *     time in the future means the end.
- * @param strict if false, a child waits only for its own range of each parent
+ * @param strict if false, a child waits only for its own range of each parent. In simulation,
+ *     lane-mates behind a hot key's backlog then waited 4 ms, and not 4 to 5 s. Relaxing is off
+ *     because strict is the stronger promise, and a group that keeps up pays little for it. Turn it
+ *     on for a group that is often behind, and whose keys do not depend on each other. See
+ *     journal/strict-or-relaxed.md
  */
 public record GroupSettings(long startMillis, boolean strict) {
   public static final long BEGINNING = 0;

@@ -5,9 +5,15 @@ import java.time.Duration;
 /**
  * What can be changed about a topic. Retention never deletes what an existing group has not read.
  *
- * @param retentionBytes the most that the topic keeps in each log, of what every group has read
+ * @param retentionBytes the most that the topic keeps in each log, of what every group has read. It
+ *     frees the disk sooner after a sale; by how much has not been measured. It is off because a
+ *     replay could then reach back less far than the retention time says. Set it where the disks
+ *     cannot hold that time at the peak rate. See journal/compaction.md
  * @param splitting whether lanes split and merge by themselves
- * @param quotaBytes a log that holds this much of the topic, read or not, refuses its writes
+ * @param quotaBytes a log that holds this much of the topic, read or not, refuses its writes. That
+ *     keeps room for other topics; the gain has not been measured. It is off because no one size
+ *     suits all disks, and a small one would refuse payments. Set it on each lesser topic that
+ *     shares a cluster. See journal/age.md
  * @param deduplicationBytes a log whose deduplication state for the topic takes this much heap
  *     refuses producers that are new to it
  */
