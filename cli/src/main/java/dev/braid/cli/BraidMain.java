@@ -21,7 +21,12 @@ public final class BraidMain {
       // A node reads its own flags, and has no use for the other commands in its memory.
       ServerMain.run(words.subList(1, words.size()), Decorators.NONE);
     } else {
-      System.exit(Commands.all().execute(arguments));
+      int status = Commands.all().execute(arguments);
+      if (status == 0 && System.out.checkError()) {
+        System.err.println("braid: the command ran, but its output could not be written");
+        status = 1;
+      }
+      System.exit(status);
     }
   }
 }

@@ -169,4 +169,30 @@ class CommandLineMistakesIT {
           .allMatch(voters -> voters.size() == 3);
     }
   }
+
+  /** The first file that Java opened became its standard input. */
+  @Test
+  void aClosedInputIsNotProduced() throws IOException {
+    cluster.start(1, Map.of());
+    cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT);
+    String seeds = " --seeds " + cluster.seeds();
+
+    assertThat(statusInAShell("produce pay" + seeds + " </dev/null")).isZero();
+    assertThat(statusInAShell("produce pay" + seeds + " <&-")).isOne();
+    assertThat(release.text("consume pay --group all --count 1 --idle 2s" + seeds)).isEmpty();
+  }
+
+  @Test
+  void aReportThatCouldNotBeWrittenIsAFailure() throws IOException {
+    cluster.start(1, Map.of());
+    String list = "topic list --json --seeds " + cluster.seeds();
+
+    assertThat(statusInAShell(list + " >/dev/null")).isZero();
+    assertThat(statusInAShell(list + " >/dev/full")).isOne();
+  }
+
+  private int statusInAShell(String command) throws IOException {
+    ProcessBuilder shell = release.command("").command("bash", "-c", "./braid " + command);
+    return shell.start().onExit().join().exitValue();
+  }
 }
