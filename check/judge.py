@@ -21,7 +21,7 @@ PROMISES = {
     "B12": "a duplicate has its original ID",
     "B13": "a resend stores no second copy",
     "B14": "a write waits at most 5 s",
-    "B15": "a deleted topic acknowledges nothing",
+    "B15": "retries end; a deleted topic saves nothing",
     "B16": "other keys' p99 under 50 ms (seconds)",
     "B17": "the same in a failover (seconds)",
     "D1": "replicas are apart",
@@ -34,6 +34,7 @@ PROMISES = {
     "G1.9": "no worker is stopped without cause",
     "G1.10": "a seek or a new group gets what it is owed",
     "G1.11": "timestamps never go back",
+    "G1.15": "a longer retention keeps what follows",
     "G2.1": "nothing is stored after a failed send",
     "G5.1": "'not written' is true",
     "G5.3": "producers work again after the faults",
@@ -42,11 +43,15 @@ PROMISES = {
     "O1": "the cluster heals",
     "O2": "health tells of nodes that are down",
     "O3": "documented commands succeed",
+    "O8": "the lag shown is true",
     "O11": "a folder serves only its own node",
+    "O13": "alters and drains hold",
     "A1": "an offset holds one message",
     "J1": "what is delivered was sent, unchanged",
     "J2": "the limits on a message",
+    "J6": "no call outlasts its worker's close",
     "J9": "a deleted topic's workers stop",
+    "J11": "a failure is final only with cause",
 }
 NEVER = math.inf
 
@@ -126,8 +131,9 @@ class Judge:
         return total
 
     def judge(self):
-        for rule in (self.answers, self.copies, self.owed, self.gaps, self.order, self.one_call, self.lineage,
-                     self.waits, self.quiet, self.sales, self.placement, self.survivors, self.deletions):
+        for rule in (self.answers, self.retries, self.copies, self.owed, self.gaps, self.order, self.one_call,
+                     self.closes, self.lineage, self.waits, self.quiet, self.sales, self.placement, self.survivors,
+                     self.deletions):
             rule()
         return self
 
@@ -148,6 +154,17 @@ class Judge:
             for it in self.messages.values() if outage.total else ():
                 if outage.at < it.send.at < outage.end:
                     self.case("B7", it.acked > outage.end, it.send.at, it)
+
+    def retries(self):
+        """No timetable stops a producer, denies it, or keeps it from a lane for 2 minutes. So only a delete is a cause."""
+        doomed = {it.topic: it.at for it in self.rows["deleting"]}
+        finals = {it.n: it for it in self.rows["final"]}
+        for n, it in self.messages.items():
+            if any(answer.outcome in ("unknown", "not-written") for answer in it.answers):
+                final = finals.get(n)
+                self.case("J11", not final or final.at > doomed.get(it.send.topic, NEVER), it.send.at, it, final)
+                if it.send.kind in ("RESENDING", "RETRYING"):
+                    self.case("B15", final or it.acked < NEVER, it.send.at, it, it.answers[-1].text)
 
     def copies(self):
         at_place, with_id, seen = {}, {}, set()
@@ -188,7 +205,8 @@ class Judge:
             later = None
             for it in reversed(messages):
                 if it.send.fits and any(answer.outcome != "saved" for answer in it.answers):
-                    self.case("G2.1", it.copies or not later, it.send.at, later, "was stored without", it)
+                    given_up = later and it.send.kind == "RESUMING" and it.answers[0].at < later.acked
+                    self.case("G2.1", it.copies or not later or given_up, it.send.at, later, "was stored without", it)
                 later = it if it.copies else later
 
     def handled(self, topic, group):
@@ -226,6 +244,12 @@ class Judge:
                 if (it.worker, it.call) != (last.worker, last.call):
                     self.case("D3", last.end <= it.at or has_failed(last) or has_failed(it), it.at, last, it)
                 last = it if it.end > last.end else last
+
+    def closes(self):
+        calls = grouped(self.calls, lambda it: it.worker)
+        for closed in self.rows["closed"]:
+            for it in calls[closed.worker]:
+                self.case("J6", it.end <= closed.at, it.at, it, "outlasted", closed)
 
     def over_ancestors(self, values):
         """For each lane, the highest of the values that its ancestors have."""
