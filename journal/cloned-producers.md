@@ -13,5 +13,4 @@ and returns its digest with every acknowledgement and seal. A producer that find
 | Compare only the duplicate's own checksum | Acknowledgements are cumulative: a lost send 5 is settled by a saved send 6, or by a seal |
 | **A running digest, as in Raft's log matching** | Chosen. It costs 4 bytes for each message on disk, and a lane's row for a producer grows from 24 bytes to 32 |
 
-**Limit.** Clones that write to different lanes do not meet, and their messages may share IDs, so a handler that deduplicates by ID could drop one. Only fresh entropy
-after the restore would prevent that, and a JVM is not told of a restore. The guarantees say to create producers afterwards.
+Clones that write to different lanes do not meet. Their messages are told apart by [a third part of the ID](bugs/clones-share-ids.md).

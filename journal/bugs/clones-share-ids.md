@@ -1,6 +1,6 @@
 # clones-share-ids
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -10,23 +10,22 @@ Two clones of a process are acknowledged for different messages under one ID, so
 
 ## Cause
 
-Two clones of a process write to different lanes, so no digest is compared. Both are acknowledged under one ID, and a ledger that drops duplicates by ID drops a payment. See cloned-producers.md.
+An ID was a producer's ID and a counter, and clones share both. If they write to different lanes, [no digest is compared](../cloned-producers.md).
 
 ## Fix
 
-None yet; one is left to try. No broker can refuse the second clone: the two may write to logs that cannot reach each other, and no write may wait for a third party. Nor can a process tell that it has been cloned. So the ID itself must tell the messages apart.
+No broker can refuse the second clone, since the two may write to logs that cannot reach each other, and a process cannot tell that it has been cloned. So the ID itself tells the messages apart.
+It has a third part, `fingerprint`: 64 bits of the record's SHA-256. A record also has a salt, the low bits of the clock at its send, so that equal contents are still two messages. A send that was buffered when the process was cloned has one record, and so one ID.
 
-| Option | Verdict |
-| --- | --- |
-| A new producer ID after each lost connection | A clone's first messages leave on its dead connection, and are then in doubt under the old ID |
-| Random bits in the counter | About 26 are spare, so a restored process that sends a million messages still shares an ID once in 70 restores. And the counter is promised to count from 0 |
-| Mix the contents into the producer's half | A producer could then choose contents that forge another's ID |
-| A third part of the ID: a fingerprint of the record | Sound, and changes no stored byte. But it changes `MessageId`, dead letters, `group skip` and every ledger's key. This is the one to try |
+A record with no salt has no fingerprint, so all that was stored before keeps its ID and its text.
 
 ## Cost
 
-None yet.
+- **API.** `MessageId` has a third part, in its text too. A ledger that keys on `producer()` and `counter()` works as before, and stays exposed to this bug until it adds `fingerprint()`, with 0 for its old rows. `PostgresLedger`'s table needs that column and key, and fails without them.
+- **Protocol.** Version 3; earlier clients and nodes are refused by name.
+- **Format.** A record is 4 bytes longer, and a dead letter has one more header. Earlier versions cannot read either.
+- **Speed.** The producer and each worker hash each message once.
 
 ## Test
 
-`ClonesShareIdsTest`.
+`ClonesShareIdsTest`, `SharedProducerIdTest`, `RecordsTest.idsArePinned`.

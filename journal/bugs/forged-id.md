@@ -14,17 +14,20 @@ An ID is 63 bits of a hash that anyone can compute, so a producer can search for
 
 ## Fix
 
-None yet. These were weighed.
+In part. The forger's messages no longer get the IDs of the victim's, so no ledger drops a payment: an ID now holds [a hash of its record](clones-share-ids.md), whose salt cannot be foreseen.
+To match one message's takes 2⁶⁴ more hashes, between its send and its delivery.
+
+What is left is that the two share a lane's sequence numbers, so the victim stops, with an error, as a clone does. For that, these were weighed.
 
 - **More rounds** raise the cost of each connection as much as that of a forgery, and a node pays it for anyone with a right.
 - **Remembering each ID's whole digest** protects a producer only on the nodes that it has connected to since they started.
 - **A keyed hash,** with a secret of the cluster's, would make each guess a request. But a producer could then learn its ID only from a node, and it numbers its sends before it has reached one.
-- **IDs of 128 bits** would do. That changes records, deduplication rows, checkpoints, `MessageId` and every ledger's table.
+- **IDs of 128 bits** would do. That changes records, deduplication rows and checkpoints.
 
 ## Cost
 
-None yet.
+That of [clones-share-ids](clones-share-ids.md).
 
 ## Test
 
-Cannot be tested: a forgery takes about 2⁵⁷ hashes, which is months of a graphics card.
+Cannot be tested: a forgery takes about 2⁵⁷ hashes, which is months of a graphics card. `SharedProducerIdTest` shows what one would achieve.

@@ -101,9 +101,9 @@ final class BufferedProducer implements Producer {
     /** Whether the core owes it an answer. Used only on the loop. */
     boolean isInCore;
 
-    Pending(MessageId messageId, byte[] record) {
+    Pending(byte[] record) {
       super(record, loop.nanos() + retryNanos);
-      this.messageId = messageId;
+      this.messageId = Records.id(record, 0, record.length);
       this.bytes = record.length + SEND_OVERHEAD_BYTES;
     }
 
@@ -211,11 +211,10 @@ final class BufferedProducer implements Producer {
     if (reporting != null && awaitReport(PausedSubKeys.asStored(message.key(), message.subKey()))) {
       await(() -> closed || paused.isPaused(message) || hasRoom(), maxBlockNanos);
     }
-    MessageId messageId = new MessageId(id, counter++);
-    Pending pending = new Pending(messageId, Records.encode(messageId, message));
+    Pending pending = new Pending(Records.encode(id, counter++, loop.nanos(), message));
     overflowed |= paused.failures() >= maxFailures;
     if (closed) {
-      throw new SendException(messageId, Outcome.NOT_WRITTEN, CLOSED);
+      throw new SendException(pending.messageId, Outcome.NOT_WRITTEN, CLOSED);
     } else if (overflowed) {
       throw new IllegalStateException(
           "not written: the producer takes no new messages, because "

@@ -41,7 +41,7 @@ public interface Producer extends AutoCloseable {
    */
   record Stats(long mapFetches, long redirects, long resends, int connections) {}
 
-  /** The first half of the ID of each of its messages. The second half counts its sends from 0. */
+  /** The first part of the ID of each of its messages. The second counts its sends from 0. */
   long id();
 
   /**

@@ -53,7 +53,8 @@ class ProducerOutageTest {
     var unanswered = send(SILENT_KEY, 0);
     var saved = new WeakReference<>(send(WORKING_KEY, 0));
     runTasks();
-    byte[] record = Records.encode(new MessageId(producer.id(), 1), message(WORKING_KEY, 0));
+    byte[] record =
+        Records.encode(producer.id(), 1, fake.host.loop().nanos(), message(WORKING_KEY, 0));
     answer(new Reply.Saved(WORKING_LANE, 1, Records.digest(0, record, 0, record.length), false));
 
     System.gc();

@@ -35,11 +35,12 @@ public final class PostgresLedger implements BatchHandler {
       CREATE TABLE IF NOT EXISTS entries (
         producer bigint,
         counter bigint,
+        fingerprint bigint,
         number bigserial,
         merchant text NOT NULL,
         order_id text NOT NULL,
         cents bigint NOT NULL,
-        PRIMARY KEY (producer, counter));
+        PRIMARY KEY (producer, counter, fingerprint));
       CREATE TABLE IF NOT EXISTS subtotals (
         merchant text,
         stripe int,
@@ -53,8 +54,9 @@ public final class PostgresLedger implements BatchHandler {
   private static final String BOOK =
       """
       WITH booked AS (
-        INSERT INTO entries (producer, counter, merchant, order_id, cents)
-        SELECT * FROM unnest(?::bigint[], ?::bigint[], ?::text[], ?::text[], ?::bigint[])
+        INSERT INTO entries (producer, counter, fingerprint, merchant, order_id, cents)
+        SELECT * FROM unnest(
+          ?::bigint[], ?::bigint[], ?::bigint[], ?::text[], ?::text[], ?::bigint[])
         ON CONFLICT DO NOTHING
         RETURNING merchant, cents)
       INSERT INTO subtotals
@@ -113,9 +115,10 @@ public final class PostgresLedger implements BatchHandler {
         PreparedStatement book = connection.prepareStatement(BOOK)) {
       book.setArray(1, column(connection, "bigint", batch, it -> it.id().producer()));
       book.setArray(2, column(connection, "bigint", batch, it -> it.id().counter()));
-      book.setArray(3, column(connection, "text", batch, it -> it.message().key()));
-      book.setArray(4, column(connection, "text", batch, it -> it.message().subKey()));
-      book.setArray(5, column(connection, "bigint", batch, PostgresLedger::cents));
+      book.setArray(3, column(connection, "bigint", batch, it -> it.id().fingerprint()));
+      book.setArray(4, column(connection, "text", batch, it -> it.message().key()));
+      book.setArray(5, column(connection, "text", batch, it -> it.message().subKey()));
+      book.setArray(6, column(connection, "bigint", batch, PostgresLedger::cents));
       book.executeUpdate();
     }
   }

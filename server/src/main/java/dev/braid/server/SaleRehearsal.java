@@ -16,7 +16,6 @@ import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
-import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
@@ -196,7 +195,7 @@ final class SaleRehearsal {
   private void send(ProducerCore producer, String key, long pauseNanos) {
     Message message = Message.of(key, "order-" + sent, new byte[64]);
     producer.send(
-        new Send(Records.encode(new MessageId(1, sent++), message), Long.MAX_VALUE) {
+        new Send(Records.encode(1, sent++, 0, message), Long.MAX_VALUE) {
           @Override
           protected void saved() {}
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.ProducerCore;
 import dev.braid.client.core.Send;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
@@ -21,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Two clones of a process write to different lanes, so no digest is compared. Both are acknowledged
- * under one ID, and a ledger that drops duplicates by ID drops a payment. See cloned-producers.md.
+ * Two clones of a process write to different lanes, so no digest is compared. If both were
+ * acknowledged under one ID, a ledger that drops duplicates by ID would drop a payment.
  */
 class ClonesShareIdsTest {
   private final SimCluster cluster = SimCluster.start(3);
@@ -31,7 +30,6 @@ class ClonesShareIdsTest {
   /** One lane is the control: there the second clone is refused. */
   @ParameterizedTest(name = "{0} lanes")
   @ValueSource(ints = {1, 2_000})
-  @KnownBug(value = "clones-share-ids", cases = "2000")
   void twoMessagesAreNeverAcknowledgedUnderOneId(int lanes) {
     cluster.admin().createTopic("payments", lanes, TopicSettings.DEFAULT.withSplitting(false));
     cloneSends("first");
@@ -53,12 +51,12 @@ class ClonesShareIdsTest {
   }
 
   private Send send(Host host, String name, int counter) {
-    MessageId id = new MessageId(7, counter);
     Message message = Message.of(name + counter, "order", name.getBytes(UTF_8));
-    return new Send(Records.encode(id, message), host.loop().nanos() + 10 * SECOND) {
+    byte[] record = Records.encode(7, counter, 0, message); // Even their salts are equal.
+    return new Send(record, host.loop().nanos() + 10 * SECOND) {
       @Override
       protected void saved() {
-        acknowledged.add(id);
+        acknowledged.add(Records.id(record, 0, record.length));
       }
 
       @Override

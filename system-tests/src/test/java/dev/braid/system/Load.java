@@ -19,6 +19,7 @@ import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Problem;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -144,9 +145,11 @@ final class Load implements AutoCloseable {
   private long missingFrom(Set<MessageId> ids, long count) {
     long missing = 0;
     for (Producer producer : producers) {
-      for (long counter = 0; counter < count; counter++) {
-        missing += ids.contains(new MessageId(producer.id(), counter)) ? 0 : 1;
-      }
+      BitSet counters = new BitSet();
+      ids.stream()
+          .filter(id -> id.producer() == producer.id())
+          .forEach(id -> counters.set((int) id.counter()));
+      missing += count - counters.get(0, (int) count).cardinality();
     }
     return missing;
   }
@@ -182,7 +185,7 @@ final class Load implements AutoCloseable {
   private Message message(MessageId id) {
     int producer = producers.stream().map(Producer::id).toList().indexOf(id.producer());
     long order = (long) producer * ORDERS_PER_PRODUCER + id.counter() % ORDERS_PER_PRODUCER;
-    Random random = new Random(id.hashCode());
+    Random random = new Random(new MessageId(id.producer(), id.counter()).hashCode());
     byte[] value = new byte[random.nextInt(400)];
     random.nextBytes(value);
     return Message.of("merchant-" + order % MERCHANTS, "order-" + order, value);

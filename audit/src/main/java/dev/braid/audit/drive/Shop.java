@@ -153,7 +153,7 @@ final class Shop {
     var _ =
         future.whenComplete(
             (savedAs, error) -> {
-              settle(sent, answerOf(id, savedAs, error));
+              settle(sent, savedAs, error);
               if (error != null && order.producer != NEVER_RESUMES) {
                 history.add(new Resumed(producer.id(), order.key, order.subKey, History.now()));
                 producer.resume(order.key, order.subKey);
@@ -162,11 +162,16 @@ final class Shop {
             });
   }
 
-  private static Answer answerOf(MessageId id, MessageId savedAs, Throwable error) {
-    if (error instanceof SendException failed && failed.id().equals(id)) {
-      return Answer.valueOf(failed.outcome().name());
+  /** Only its answer tells an ID's fingerprint. The other parts must be as was foreseen. */
+  private void settle(Sent sent, MessageId savedAs, Throwable error) {
+    MessageId id = error instanceof SendException failed ? failed.id() : savedAs;
+    if (id == null || !sent.id().equals(new MessageId(id.producer(), id.counter()))) {
+      settle(sent, Answer.NONE);
+    } else if (error instanceof SendException failed) {
+      settle(sent.with(id), Answer.valueOf(failed.outcome().name()));
+    } else {
+      settle(sent.with(id), Answer.SAVED);
     }
-    return id.equals(savedAs) ? Answer.SAVED : Answer.NONE;
   }
 
   private void settle(Sent sent, Answer answer) {

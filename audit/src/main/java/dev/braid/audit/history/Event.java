@@ -35,6 +35,10 @@ public sealed interface Event {
       long answered,
       Answer answer)
       implements Event {
+    public Sent with(MessageId given) {
+      return new Sent(serial, given, key, subKey, hot, called, returned, answered, answer);
+    }
+
     public Sent with(Answer given, long at) {
       return new Sent(serial, id, key, subKey, hot, called, returned, at, given);
     }

@@ -24,6 +24,9 @@ final class DeadLetterRecord {
   private static final List<String> HEADERS =
       List.of("id", "time", "topic", "group", "lane", "offset", "error");
 
+  /** Follows them if the original has a salt, since its ID depends on that. */
+  private static final String SALT = PREFIX + "salt";
+
   /** A record in a page. */
   record Item(long offset, long timeMillis, byte[] record) {
     MessageId id() {
@@ -59,8 +62,9 @@ final class DeadLetterRecord {
 
   static byte[] wrap(Item original, MessageId id, Origin origin) {
     ByteReader in = atKey(original.record);
-    ByteWriter out = start(id).bytes(in.bytes()).bytes(in.bytes());
-    out.varint(in.varint() + HEADERS.size());
+    long salt = Records.salt(original.record);
+    ByteWriter out = start(id, Records.NO_SALT).bytes(in.bytes()).bytes(in.bytes());
+    out.varint(in.varint() + HEADERS.size() + (salt == Records.NO_SALT ? 0 : 1));
     List<Object> values =
         List.of(
             original.id(),
@@ -73,6 +77,9 @@ final class DeadLetterRecord {
     for (int i = 0; i < HEADERS.size(); i++) {
       out.string(PREFIX + HEADERS.get(i)).string(values.get(i).toString());
     }
+    if (salt != Records.NO_SALT) {
+      out.string(SALT).string(Long.toString(salt));
+    }
     return finish(out, original.record, in);
   }
 
@@ -82,28 +89,31 @@ final class DeadLetterRecord {
     byte[] key = in.bytes();
     byte[] subKey = in.bytes();
     long headers = in.varint() - HEADERS.size();
-    List<String> values = new ArrayList<>();
-    for (String name : HEADERS) {
-      if (!in.string().equals(PREFIX + name)) {
-        throw new MalformedException(letter.id() + " is not a dead letter");
-      }
-      values.add(in.string());
+    List<String> values = HEADERS.stream().map(name -> header(letter, in, PREFIX + name)).toList();
+    MessageId id = MessageId.parse(values.get(0));
+    long salt = Records.NO_SALT;
+    if (id.fingerprint() != 0) {
+      salt = Long.parseLong(header(letter, in, SALT));
+      headers--;
     }
-    ByteWriter out = start(MessageId.parse(values.get(0))).bytes(key).bytes(subKey).varint(headers);
+    ByteWriter out = start(id, salt).bytes(key).bytes(subKey).varint(headers);
     return new Item(
         letter.id().counter(), Long.parseLong(values.get(1)), finish(out, letter.record, in));
   }
 
-  private static ByteReader atKey(byte[] record) {
-    ByteReader in = new ByteReader(record);
-    in.int32();
-    in.int64();
-    in.varint();
-    return in;
+  private static String header(Item letter, ByteReader in, String name) {
+    if (!in.string().equals(name)) {
+      throw new MalformedException(letter.id() + " is not a dead letter");
+    }
+    return in.string();
   }
 
-  private static ByteWriter start(MessageId id) {
-    return new ByteWriter().int32(0).int64(id.producer()).varint(id.counter());
+  private static ByteReader atKey(byte[] record) {
+    return Records.atKey(record, 0, record.length);
+  }
+
+  private static ByteWriter start(MessageId id, long salt) {
+    return Records.start(id.producer(), id.counter(), salt);
   }
 
   private static byte[] finish(ByteWriter out, byte[] record, ByteReader rest) {

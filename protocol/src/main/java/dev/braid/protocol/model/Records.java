@@ -1,11 +1,13 @@
 package dev.braid.protocol.model;
 
+import dev.braid.protocol.Invariant;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.zip.CRC32;
@@ -14,23 +16,52 @@ import java.util.zip.CRC32;
  * A record is a message with its ID, in the one form that it keeps from producer to disk to worker.
  *
  * <pre>
- * checksum:int32  producer:int64  counter:varint  key:bytes  subKey:bytes
+ * checksum:int32  producer:int64  counter:varint  [salt:varint]  key:bytes  subKey:bytes
  * headers:varint  (name:bytes value:bytes)*  value:bytes
  * </pre>
+ *
+ * <p>A salt is negative, which a key's length never is. The ID of a record with a salt includes a
+ * hash of the record, so that two processes with one producer ID do not share messages' IDs.
  */
 public final class Records {
+  public static final long NO_SALT = 0;
+
+  /** As many as fit a varint of four bytes. */
+  private static final long SALT_BITS = (1 << 27) - 1;
+
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Identities::sha256);
+
   private Records() {}
 
-  /** Throws {@link IllegalArgumentException} if the message is over a limit. */
+  /**
+   * Its salt comes from the time of the send: clones of a process share their random generators,
+   * but do not keep in step to the nanosecond. Throws {@link IllegalArgumentException} if the
+   * message is over a limit.
+   */
+  public static byte[] encode(long producer, long counter, long nanos, Message message) {
+    return finish(start(producer, counter, ~(nanos & SALT_BITS)), message);
+  }
+
+  /** With no salt, so the ID must have no fingerprint. */
   public static byte[] encode(MessageId id, Message message) {
+    Invariant.check(id.fingerprint() == 0, "a fingerprint cannot be chosen");
+    return finish(start(id.producer(), id.counter(), NO_SALT), message);
+  }
+
+  /** A record up to its key, with room for its checksum. */
+  public static ByteWriter start(long producer, long counter, long salt) {
+    ByteWriter out = new ByteWriter().int32(0).int64(producer).varint(counter);
+    return salt == NO_SALT ? out : out.varint(salt);
+  }
+
+  private static byte[] finish(ByteWriter out, Message message) {
     byte[] key = message.key().getBytes(StandardCharsets.UTF_8);
     byte[] subKey = message.subKey().getBytes(StandardCharsets.UTF_8);
     require(Math.max(key.length, subKey.length), Limits.KEY_BYTES, "bytes in a key or sub-key");
     require(message.headers().size(), Limits.HEADERS, "headers");
     long size = (long) key.length + subKey.length + message.value().length;
-    ByteWriter out = new ByteWriter();
-    out.int32(0).int64(id.producer()).varint(id.counter()).bytes(key).bytes(subKey);
-    out.varint(message.headers().size());
+    out.bytes(key).bytes(subKey).varint(message.headers().size());
     for (Map.Entry<String, byte[]> header : message.headers().entrySet()) {
       byte[] name = header.getKey().getBytes(StandardCharsets.UTF_8);
       size += name.length + header.getValue().length;
@@ -71,7 +102,7 @@ public final class Records {
    * The record's checksum above the CRC-32 of the rest of it. One CRC cannot tell records apart: it
    * is the same for all values of one length that end in their own CRC of that polynomial.
    */
-  public static long fingerprint(byte[] bytes, int from, int length) {
+  private static long twoCrcs(byte[] bytes, int from, int length) {
     CRC32 crc = new CRC32();
     crc.update(bytes, from + 4, length - 4);
     return (long) checksum(bytes, from) << Integer.SIZE | crc.getValue();
@@ -83,8 +114,8 @@ public final class Records {
    * producer ID, such as clones of a VM, cannot take each other's appends for their own.
    */
   public static int digest(int previous, byte[] bytes, int from, int length) {
-    long fingerprint = fingerprint(bytes, from, length);
-    return previous * 0x9E3779B1 + (int) (fingerprint >>> Integer.SIZE) + (int) fingerprint;
+    long crcs = twoCrcs(bytes, from, length);
+    return previous * 0x9E3779B1 + (int) (crcs >>> Integer.SIZE) + (int) crcs;
   }
 
   public static long producer(byte[] bytes, int from) {
@@ -104,7 +135,22 @@ public final class Records {
   public static MessageId id(byte[] bytes, int from, int length) {
     ByteReader in = new ByteReader(bytes, from, length);
     in.skip(4);
-    return new MessageId(in.int64(), in.varint());
+    long producer = in.int64();
+    long counter = in.varint();
+    return new MessageId(producer, counter, in.varint() < 0 ? hash(bytes, from, length) : 0);
+  }
+
+  /** Never 0. A CRC would not do, since anyone can make a record with a given one. */
+  private static long hash(byte[] bytes, int from, int length) {
+    MessageDigest sha256 = SHA_256.get();
+    sha256.reset();
+    sha256.update(bytes, from + 4, length - 4);
+    long hash = new ByteReader(sha256.digest()).int64();
+    return hash == 0 ? 1 : hash;
+  }
+
+  public static long salt(byte[] record) {
+    return Math.min(NO_SALT, afterCounter(record, 0, record.length).varint());
   }
 
   /** Of two headers with one name the first counts, since a dead letter's own come first. */
@@ -120,7 +166,19 @@ public final class Records {
     return new Message(key, subKey, headers, in.bytes());
   }
 
-  private static ByteReader atKey(byte[] bytes, int from, int length) {
+  public static ByteReader atKey(byte[] bytes, int from, int length) {
+    ByteReader in = afterCounter(bytes, from, length);
+    if (in.remaining() > 0 && isNegative(bytes[in.at()])) {
+      in.varint();
+    }
+    return in;
+  }
+
+  private static boolean isNegative(byte firstOfAVarint) {
+    return (firstOfAVarint & 1) != 0;
+  }
+
+  private static ByteReader afterCounter(byte[] bytes, int from, int length) {
     ByteReader in = new ByteReader(bytes, from, length);
     in.skip(4 + 8);
     in.varint();

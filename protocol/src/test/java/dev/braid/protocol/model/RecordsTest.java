@@ -48,6 +48,36 @@ class RecordsTest {
         .isEqualTo(hex.replace(" ", ""));
   }
 
+  /** A ledger has booked stored messages under these. */
+  @Test
+  void idsArePinned() {
+    byte[] salted = Records.encode(ID.producer(), ID.counter(), 64, MESSAGE);
+    assertThat(HexFormat.of().formatHex(salted, 4, salted.length))
+        .isEqualTo("0102030405060708 0a 8101 026b 0273 02 0268 0201 046869".replace(" ", ""));
+    assertThat(idOf(salted)).hasToString("102030405060708-5-ca798ea221724971");
+    assertThat(idOf(Records.encode(ID, MESSAGE))).hasToString("102030405060708-5");
+  }
+
+  @Property(tries = 300)
+  void aSaltChangesOnlyTheFingerprint(
+      @ForAll("messages") Message message, @ForAll long counter, @ForAll long nanos) {
+    byte[] record = Records.encode(7, counter, nanos, message);
+    Records.validate(record);
+    MessageId id = idOf(record);
+    assertThat(id).isEqualTo(new MessageId(7, counter, id.fingerprint()));
+    assertThat(id).isNotEqualTo(idOf(Records.encode(7, counter, nanos + 1, message)));
+    assertThat(MessageId.parse(id.toString())).isEqualTo(id);
+    assertThat(Records.message(record, 0, record.length))
+        .usingRecursiveComparison()
+        .isEqualTo(message);
+    assertThat(Records.position(record, 0, record.length))
+        .isEqualTo(Position.of(message.key(), message.subKey()));
+  }
+
+  private static MessageId idOf(byte[] record) {
+    return Records.id(record, 0, record.length);
+  }
+
   @Property(tries = 300)
   void aRecordIsReadBackFromTheMiddleOfAnArray(
       @ForAll("messages") Message message, @ForAll long producer, @ForAll long counter) {

@@ -34,10 +34,13 @@ public final class History {
     this.majority = majority;
   }
 
-  /** Makes up a message whose value is unique, so that a copy shows on any disk, under any ID. */
-  public Sent send(String topic, MessageId id, String key, String subKey, int valueBytes) {
-    Message message = Message.of(key, subKey, Marker.value(sends.size(), valueBytes));
-    Stream stream = new Stream(id.producer(), key, subKey);
+  /** The next to be sent. Its value is unique, so that a copy shows on any disk, under any ID. */
+  public Message nextMessage(String key, String subKey, int valueBytes) {
+    return Message.of(key, subKey, Marker.value(sends.size(), valueBytes));
+  }
+
+  public Sent send(String topic, MessageId id, Message message) {
+    Stream stream = new Stream(id.producer(), message.key(), message.subKey());
     Sent sent = new Sent(topic, id, message, world.now(), latest.get(stream));
     sends.add(sent);
     byId.put(id, sent);

@@ -4,7 +4,7 @@ import dev.braid.client.ProducerOptions;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.ProducerCore;
 import dev.braid.client.core.Send;
-import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Host;
 import dev.braid.sim.check.History;
@@ -59,10 +59,12 @@ public final class SimProducer {
 
   /** Hands the message to the producer's loop, and returns before any time passes. */
   public Sent send(String key, String subKey, int valueBytes) {
-    Sent sent = history.send(topic, new MessageId(id, sends.size()), key, subKey, valueBytes);
+    Message message = history.nextMessage(key, subKey, valueBytes);
+    byte[] record = Records.encode(id, sends.size(), host.loop().nanos(), message);
+    Sent sent = history.send(topic, Records.id(record, 0, record.length), message);
     sends.add(sent);
     pending++;
-    Attempts send = new Attempts(sent);
+    Attempts send = new Attempts(sent, record);
     // As in the threaded producer, a send fails with the one ahead even on its way to the loop.
     host.loop()
         .execute(
@@ -97,8 +99,8 @@ public final class SimProducer {
     final Sent sent;
     final long resendUntil = host.loop().nanos() + resendNanos;
 
-    Attempts(Sent sent) {
-      super(Records.encode(sent.id(), sent.message()), host.loop().nanos() + deadlineNanos);
+    Attempts(Sent sent, byte[] record) {
+      super(record, host.loop().nanos() + deadlineNanos);
       this.sent = sent;
     }
 

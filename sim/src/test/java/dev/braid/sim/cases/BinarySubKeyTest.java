@@ -73,7 +73,8 @@ class BinarySubKeyTest implements Connection.Listener {
     int digest = 0;
     for (int i = 0; i < count; i++) {
       var id = new MessageId(PRODUCER, i);
-      sends.add(shop.cluster.history().send(Shop.TOPIC, id, "shop", new String(subKey, UTF_8), 16));
+      var message = shop.cluster.history().nextMessage("shop", new String(subKey, UTF_8), 16);
+      sends.add(shop.cluster.history().send(Shop.TOPIC, id, message));
       ByteWriter out = new ByteWriter().int32(0).int64(PRODUCER).varint(i).string("shop");
       out.bytes(subKey).varint(0).bytes(sends.getLast().message().value());
       byte[] record = Checksum.stamp(out.finish());

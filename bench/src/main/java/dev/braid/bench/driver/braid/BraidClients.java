@@ -83,7 +83,7 @@ final class BraidClients implements Clients {
   }
 
   private static int fingerprint(MessageId id) {
-    return Clients.fingerprint(id.producer(), id.counter());
+    return Clients.fingerprint(id.producer() ^ id.fingerprint(), id.counter());
   }
 
   private record BraidSender(Producer producer) implements Sender {
