@@ -34,7 +34,7 @@ The rules that follow from it:
   `clock-ahead` and `clock-behind` faults, which stepped a clock that nobody was reading, now test something.
 
 **What is left.** If most clocks were ahead, or a single node's was, timestamps stay ahead and advance at half speed until they are right.
-That is never, for a clock set to 2099. Nothing is deleted, skipped or stalled meanwhile.
+Only [a lead of over 30 days](bugs/timestamps-stay-ahead.md) is undone at once. Nothing is deleted, skipped or stalled meanwhile.
 
 ## Options for a stale directory
 

@@ -1,6 +1,6 @@
 # timestamps-stay-ahead
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: an independent review of c79de7e
 
@@ -10,24 +10,28 @@ After most clocks were far ahead, seeks by time miss for ever.
 
 ## Cause
 
-See [the earlier record](../log-time.md).
+A log's time [never goes back](../log-time.md). One that is ahead ran at half speed until the clocks had caught up, which from 2099 takes 140 years.
 
 ## Fix
 
-None. Three were worked through on paper, and none was built:
+A log's time still never goes back, since order and deduplication rest on that. It has a new high part, the `Era`. Once the clocks have been over 30 days behind a log for two minutes, its time goes forward to the next era,
+at the time of day that the clocks show. Nodes pass the era on with their clocks, and every log follows. Timestamps show only the time of day.
 
-| Way | Why not |
-| --- | --- |
-| Let timestamps go back when the clocks do | A seek to a time filters each message, so it would deliver a sub-key's 2099 message, skip the next, and deliver a later one: a gap |
-| Go back, and read every earlier timestamp as no later than that moment | It keeps the order. But clocks that were ahead and are now right look exactly like clocks that were right and are now behind. In the second case it backdates correct messages, and a later seek skips them, which is a worse bug |
-| The same, but only to undo a leap that the log saw | It does nothing for a cluster founded in 2099, and 25 days switched off is such a leap. Each log would also choose its own moment, so a seek could read a parent's last messages and skip its child's first |
+The controller gives a start at a time one era for all logs, so there is no gap (`StartTimes`). It is the latest only if every log has been in that since before the start, by elapsed time. Otherwise it is era 0, which may be too early and is never too late.
 
-So no rule on the clocks alone is safe. What is left to try is the second way on an operator's word, at one moment that the controller commits and every log adopts. That needs a new command. Until then a seek lands too early, and never too late.
+**What no fix can do.** Clocks that were ahead and are now right look, to every node, exactly like clocks that were right and are now behind. So:
+
+- A start from before the correction lands no later than the first message that was stamped ahead, as before. So does one that is over a day in the future, or in the first tenth of the time since the correction, or as much again as the cluster has been switched off.
+- While most clocks are over 30 days behind, a start at a time that they have shown since is taken to mean that moment. It skips what came before, even if the operator meant the true date.
+
+A log that is less than 30 days ahead runs at half speed, as before. The bound is high so that nobody names such a time by chance.
 
 ## Cost
 
-None yet.
+- Clocks that are over 30 days behind for over two minutes now give their wrong time to messages. Before, such a log ran at half speed. A start from before they went wrong still skips nothing.
+- In a cluster that has left era 0, a start at a time is refused as unavailable until the controller has heard from every log.
+- A checkpoint has one more number, which earlier versions cannot read. Nodes' messages have three more.
 
 ## Test
 
-`WrongClocksTest.timestampsRecoverOnceClocksThatWereYearsAheadAreRight`, marked.
+`WrongClocksTest.timestampsRecoverOnceClocksThatWereYearsAheadAreRight`, `ClocksGoBackTest`.

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -43,10 +42,7 @@ class WrongClocksTest {
     return cluster.admin().openLanes("orders").getFirst();
   }
 
-  /** Seed 6058. */
-  /** A log's time never goes back. */
   @Test
-  @KnownBug("timestamps-stay-ahead")
   void timestampsRecoverOnceClocksThatWereYearsAheadAreRight() {
     SimCluster years = SimCluster.start(3);
     years.admin().createTopic("orders", 1, TopicSettings.DEFAULT.withSplitting(false));
@@ -63,6 +59,7 @@ class WrongClocksTest {
         .isCloseTo(years.world().wallMillis(), within(2_000L));
   }
 
+  /** Seed 6058. */
   @Test
   void aSlowProducerThatSendsBeforeItIsWelcomed() {
     cluster.world().runFor(TWO_WINDOWS);

@@ -1,5 +1,6 @@
 package dev.braid.view;
 
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
@@ -49,7 +50,7 @@ public record LaneTree(List<LaneRow> lanes, List<SealRow> seals) {
                         seal.parents(),
                         seal.children().stream().map(LaneInfo::id).toList(),
                         seal.reason(),
-                        Instant.ofEpochSecond(seal.timeMillis() / 1_000).toString()))
+                        Instant.ofEpochSecond(Era.timeOfDay(seal.timeMillis()) / 1_000).toString()))
             .toList());
   }
 

@@ -2,6 +2,7 @@ package dev.braid.view;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport.OfLane;
 import dev.braid.protocol.model.Position;
@@ -71,6 +72,7 @@ public record Timeline(List<Life> lanes, List<Ending> seals) {
 
   private static Ending ending(Seal seal) {
     List<Long> children = seal.children().stream().map(LaneInfo::id).toList();
-    return new Ending(seal.kind(), seal.parents(), children, seal.reason(), seal.timeMillis());
+    return new Ending(
+        seal.kind(), seal.parents(), children, seal.reason(), Era.timeOfDay(seal.timeMillis()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.braid.broker.cluster;
 
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Clock;
 import java.util.Map;
@@ -33,6 +34,7 @@ public final class ClusterClock {
   /** The last median that more than one clock stood behind. It breaks ties. */
   private OptionalLong confirmedOffsetMillis = OptionalLong.empty();
 
+  private int era;
   private long offsetMillis;
   private long skewMillis;
   private boolean outdated = true;
@@ -54,15 +56,34 @@ public final class ClusterClock {
     return isTolerable(own - median) ? own : median;
   }
 
+  /** That time, in the latest era that this node has heard of. */
+  public long logMillis() {
+    return Era.logMillis(era, millis());
+  }
+
+  public int era() {
+    return era;
+  }
+
+  /** Some log has reached this era, or must. All follow it, so that their times compare. */
+  public void onEra(int heard) {
+    era = Math.clamp(heard, era, Era.LAST);
+  }
+
   /** How far this node's wall clock is ahead of the median; negative if it is behind. */
   public long skewMillis() {
     return skewMillis;
   }
 
+  PeerMessage.WallClock reading() {
+    return new PeerMessage.WallClock(clock.wallMillis(), era);
+  }
+
   /** A node that is a seed hears from itself, and must not count twice. */
-  public void onReading(int node, long wallMillis) {
+  public void onReading(int node, PeerMessage.WallClock reading) {
+    onEra(reading.era());
     if (node != self) {
-      readings.put(node, new Reading(offsetOf(wallMillis), clock.nanos()));
+      readings.put(node, new Reading(offsetOf(reading.millis()), clock.nanos()));
       outdated = true;
     }
   }

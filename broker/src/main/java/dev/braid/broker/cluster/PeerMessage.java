@@ -38,8 +38,10 @@ public sealed interface PeerMessage {
    *
    * @param sealsKnown whether the directory has heard of all its seals, and so of their children
    * @param recalled the versions of the departures whose workers have let go of its slices
+   * @param eraAgeMillis the uptime for which the log's time has been in its era
    */
-  record Adopted(int log, long version, boolean sealsKnown, List<Long> recalled) {}
+  record Adopted(
+      int log, long version, boolean sealsKnown, List<Long> recalled, int era, long eraAgeMillis) {}
 
   /**
    * The first message on a connection, and sent again whenever any of it changes. The receiver's
@@ -64,9 +66,9 @@ public sealed interface PeerMessage {
   @Tag(4)
   record Echo(boolean stalled) implements PeerMessage {}
 
-  /** What the sender's own wall clock shows. */
+  /** What the sender's own wall clock shows, and the latest era that it has heard of. */
   @Tag(9)
-  record WallClock(long millis) implements PeerMessage {}
+  record WallClock(long millis, int era) implements PeerMessage {}
 
   /**
    * To the controller, with news of the logs that the sender leads. Any node answers it with {@link

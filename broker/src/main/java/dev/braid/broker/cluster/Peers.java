@@ -51,6 +51,7 @@ public final class Peers {
   private final Host host;
   private final NodeInfo self;
   private final Directory directory;
+  private final ClusterClock clock;
   private final Fence fence;
   private final Consumer<PeerMessage> toSelf;
   private final IntConsumer onRefused;
@@ -62,11 +63,13 @@ public final class Peers {
       NodeInfo self,
       List<Address> seeds,
       Directory directory,
+      ClusterClock clock,
       Consumer<PeerMessage> toSelf,
       IntConsumer onRefused) {
     this.host = host;
     this.self = self;
     this.directory = directory;
+    this.clock = clock;
     this.fence = new Fence(directory, seeds);
     this.toSelf = toSelf;
     this.onRefused = onRefused;
@@ -398,8 +401,7 @@ public final class Peers {
     private void sendClockIfDue(long now) {
       if (now >= sendClockAt) {
         sendClockAt = now + ClusterClock.READING_NANOS;
-        connection.send(
-            PeerMessage.CODEC.encode(new PeerMessage.WallClock(host.loop().wallMillis())));
+        connection.send(PeerMessage.CODEC.encode(clock.reading()));
       }
     }
 

@@ -55,6 +55,7 @@ final class ControllerLeader {
   private final Directory directory;
   private final Receipts receipts;
   private final Adoptions adoptions;
+  private final StartTimes starts;
   private final Liveness liveness;
   private final Hints hints;
   private final StalledRepairs stalled = new StalledRepairs();
@@ -79,6 +80,7 @@ final class ControllerLeader {
     this.receipts = receipts;
     this.hints = new Hints(directory);
     this.adoptions = new Adoptions(directory);
+    this.starts = new StartTimes(directory, node.clock());
     this.liveness = new Liveness(directory, node.nanos());
   }
 
@@ -97,6 +99,7 @@ final class ControllerLeader {
       reviewAt = node.nanos(); // A node that joins would otherwise wait for its next heartbeat.
     }
     heartbeat.adopted().forEach(adopted -> confirmationsDue |= adoptions.hear(adopted));
+    heartbeat.adopted().forEach(starts::hear);
     releaseHeld();
     heartbeat.loads().forEach(hints::hear);
     heartbeat.news().stream().filter(directory::isNews).forEach(news::add);
@@ -183,7 +186,7 @@ final class ControllerLeader {
     if (instead.isPresent()) {
       return new Decisions.Decision(List.of(), instead.get());
     }
-    var decision = new Decisions(directory, node.clock().millis()).decide(asked.operation);
+    var decision = new Decisions(directory, starts, node.clock().millis()).decide(asked.operation);
     asked
         .ticket
         .map(it -> Receipts.Receipt.of(it, decision.result()))

@@ -22,9 +22,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** Decides an operator's request against the directory, and changes nothing itself. */
 final class Decisions {
@@ -50,9 +52,11 @@ final class Decisions {
   }
 
   private final Directory directory;
+  private final StartTimes starts;
   private final long nowMillis;
 
-  Decisions(Directory directory, long nowMillis) {
+  Decisions(Directory directory, StartTimes starts, long nowMillis) {
+    this.starts = starts;
     this.directory = directory;
     this.nowMillis = nowMillis;
   }
@@ -68,7 +72,10 @@ final class Decisions {
       case Operation.SeekGroup seek when seek.startMillis() < GroupSettings.END ->
           Decision.refuse(Problem.Code.INVALID, "a group cannot start before 1970");
       case Operation.SeekGroup seek ->
-          withGroup(seek.topic(), seek.group(), group -> seek(group, seek));
+          withGroup(
+              seek.topic(),
+              seek.group(),
+              group -> withStart(seek.startMillis(), start -> seek(group, start)));
       case Operation.DeleteGroup delete ->
           withGroup(
               delete.topic(),
@@ -166,8 +173,8 @@ final class Decisions {
   }
 
   /** A group that starts again is a new one of the same name, so that all its old grants lapse. */
-  private Decision seek(GroupInfo group, Operation.SeekGroup seek) {
-    GroupSettings settings = new GroupSettings(seek.startMillis(), group.settings().strict());
+  private Decision seek(GroupInfo group, long startMillis) {
+    GroupSettings settings = new GroupSettings(startMillis, group.settings().strict());
     GroupInfo next =
         new GroupInfo(
                 directory.lastId() + 1,
@@ -204,7 +211,11 @@ final class Decisions {
               + LaneCount.ofGroupIn(directory, topic.id()).cursors()
               + " lanes: delete a group, or add nodes");
     }
-    return Decision.of(created(topic.id(), ensure.group(), ensure.settings()));
+    boolean strict = ensure.settings().strict();
+    return withStart(
+        ensure.settings().startMillis(),
+        start ->
+            Decision.of(created(topic.id(), ensure.group(), new GroupSettings(start, strict))));
   }
 
   private LaneCount room() {
@@ -289,6 +300,15 @@ final class Decisions {
         "'"
             + name
             + "' is not a name: use up to 200 letters, digits, dots, dashes and underscores");
+  }
+
+  private Decision withStart(long timeOfDay, LongFunction<Decision> then) {
+    OptionalLong start = starts.inLogs(timeOfDay);
+    return start.isPresent()
+        ? then.apply(start.getAsLong())
+        : Decision.refuse(
+            Problem.Code.UNAVAILABLE,
+            "the clocks once went far back, so a start at a time waits to hear from every log");
   }
 
   private Decision withTopic(String name, Function<TopicInfo, Decision> then) {

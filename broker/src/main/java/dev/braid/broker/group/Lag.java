@@ -2,6 +2,7 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.lane.RangeCount;
 import dev.braid.broker.lead.Term;
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
@@ -128,7 +129,10 @@ final class Lag {
         oldest = Math.min(oldest, feed.lane.index().millisAt(parked.offset()));
       }
     }
-    return Math.max(0, now - oldest);
+    // The times of two eras cannot be subtracted, so that age is a lower bound.
+    return Era.of(oldest) < Era.of(term.lanes().clock().timeMillis())
+        ? term.clock().eraAgeMillis()
+        : Math.max(0, Era.timeOfDay(now) - Era.timeOfDay(oldest));
   }
 
   private long counted(Subject id, long from) {

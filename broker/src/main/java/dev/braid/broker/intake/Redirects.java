@@ -186,7 +186,7 @@ final class Redirects {
     if (toldOfMoves.isEmpty()) {
       term.schedule(TOLD_OF_MOVES_NANOS, toldOfMoves::clear);
     }
-    toldOfMoves.put(producer, new Moves(companions.lanes(), term.node().clock().millis()));
+    toldOfMoves.put(producer, new Moves(companions.lanes(), term.node().clock().logMillis()));
   }
 
   /** The term is over. Those that wait are still told, since a seal stays true under any leader. */

@@ -76,6 +76,7 @@ public final class Lanes {
   private final LaneIds ids;
   private final Grants grants;
   private final GroupAdoptions adoptions;
+  private final EraStart eraStart;
   private final ProducerWindow window;
   private final FreedSegments freed = new FreedSegments();
 
@@ -93,6 +94,7 @@ public final class Lanes {
     ByteReader in = new ByteReader(state);
     Image image = state.length == 0 ? Image.EMPTY : IMAGE.read(in);
     adoptions = new GroupAdoptions(in);
+    eraStart = new EraStart(in);
     in.expectEnd();
     this.log = log;
     ids = new LaneIds(log, image.lastNumber, image.lastStartingNumber, image.reservations);
@@ -138,6 +140,7 @@ public final class Lanes {
     ByteWriter out = new ByteWriter();
     IMAGE.write(out, image);
     adoptions.write(out);
+    eraStart.write(out);
     // The compactor drops segments, as soon as it can and not only when another closes.
     return new Archive.Snapshot(out.finish(), IndexFile.encode(segment, runs), _ -> true);
   }
@@ -148,7 +151,7 @@ public final class Lanes {
 
   public void apply(Entry entry, byte[] frame, Outcomes outcomes) {
     changedLanes.clear();
-
+    LogClock before = clock;
     Batch.read(
         frame,
         new Batch.Visitor() {
@@ -193,6 +196,7 @@ public final class Lanes {
             outcomes.onCommand(apply(command));
           }
         });
+    eraStart.onEntry(before, clock);
   }
 
   private long apply(Command command) {
@@ -451,6 +455,10 @@ public final class Lanes {
   /** As of the last entry. */
   public LogClock clock() {
     return clock;
+  }
+
+  public EraStart eraStart() {
+    return eraStart;
   }
 
   /** Of all topics, including those whose lanes have left. */

@@ -3,7 +3,8 @@ package dev.braid.broker.lane;
 /**
  * A log's two clocks, as of one entry. Neither ever goes back.
  *
- * @param timeMillis the time of day, which stamps messages and is compared with producers' stamps
+ * @param timeMillis an era and the time of day, which stamps messages and is compared with
+ *     producers' stamps
  * @param uptimeMillis elapsed time, as the log's replicas have measured it on their monotonic
  *     clocks. Time that none of them saw pass is left out. Whatever expires, expires by this, so no
  *     wall clock can hasten or delay it.

@@ -59,15 +59,18 @@ public final class Housekeeper {
   }
 
   public void tick() {
+    term.clock().tick();
     forgetSilentProducers();
     retention.tick();
     lagging.review();
   }
 
-  /** On an idle log this also commits the uptime, so that a restart loses little of it. */
+  /**
+   * On an idle log this also commits the era, and the uptime, so that a restart loses little of it.
+   */
   private void forgetSilentProducers() {
     long window = term.tuning().producerWindowMillis();
-    if (!term.lanes().all().isEmpty()
+    if ((!term.lanes().all().isEmpty() || term.node().clock().era() > 0)
         && term.lanes().window().isDueToSlide(term.clock().now(), window)) {
       term.proposals().add(new Command.Forget(window));
     }

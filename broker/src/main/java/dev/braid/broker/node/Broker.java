@@ -67,24 +67,19 @@ public final class Broker implements Connection.Listener {
 
   public Broker(Host host, Disk disk, BrokerSettings settings) {
     Directory directory = new Directory();
+    ClusterClock clock = new ClusterClock(host.loop(), settings.self().id());
     Peers peers =
         new Peers(
             host,
             settings.self(),
             settings.seeds(),
             directory,
+            clock,
             this::onOwnMessage,
             this::onRefused);
     node =
         new NodeContext(
-            host,
-            settings,
-            disk,
-            new Marks(),
-            directory,
-            peers,
-            new ClusterClock(host.loop(), settings.self().id()),
-            new Stalls(host.loop()));
+            host, settings, disk, new Marks(), directory, peers, clock, new Stalls(host.loop()));
     networkProbe = new NetworkProbe(node, inboundLoad);
     access = new AccessControl(node);
     roster = new Roster(node);

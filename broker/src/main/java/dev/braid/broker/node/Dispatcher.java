@@ -168,7 +168,7 @@ public final class Dispatcher {
       case PeerMessage.Introduce introduce -> node.peers().learn(introduce);
       case PeerMessage.Moved moved -> node.peers().learn(moved.node());
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
-      case PeerMessage.WallClock reading -> node.clock().onReading(from, reading.millis());
+      case PeerMessage.WallClock reading -> node.clock().onReading(from, reading);
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);
       case PeerMessage.Fenced fenced -> directoryCopy.onReplacedBy(fenced.incarnation());

@@ -18,6 +18,7 @@ import dev.braid.broker.seal.SealPlanner;
 import dev.braid.log.Standing;
 import dev.braid.log.Ticks;
 import dev.braid.log.store.Entry;
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Routes;
@@ -213,7 +214,9 @@ final class Leader {
         term.log(),
         term.lanes().catalog().version(),
         housekeeper.areSealsKnown(),
-        feeds.recalled());
+        feeds.recalled(),
+        Era.of(term.lanes().clock().timeMillis()),
+        term.clock().eraAgeMillis());
   }
 
   Stream<NodeReport.OfQuota> quotas() {

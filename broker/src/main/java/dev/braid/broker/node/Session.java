@@ -245,7 +245,8 @@ public final class Session implements Client {
   private void welcome() {
     ownClusterId = fence.clusterId();
     send(
-        new Reply.Welcome(Limits.PROTOCOL_VERSION, node.id(), ownClusterId, node.clock().millis()));
+        new Reply.Welcome(
+            Limits.PROTOCOL_VERSION, node.id(), ownClusterId, node.clock().logMillis()));
   }
 
   public void end(Problem.Code code, String message) {

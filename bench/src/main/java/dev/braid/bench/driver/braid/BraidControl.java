@@ -13,6 +13,7 @@ import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.client.BraidException;
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -193,7 +194,7 @@ final class BraidControl implements Control {
                         seal.parents(),
                         seal.children().stream().map(LaneInfo::id).toList(),
                         seal.reason(),
-                        seal.timeMillis() * Time.MILLISECOND))
+                        Era.timeOfDay(seal.timeMillis()) * Time.MILLISECOND))
             .toList();
     return new Lineage(lanes, seals);
   }

@@ -1,0 +1,63 @@
+package dev.braid.broker.controller;
+
+import dev.braid.broker.cluster.ClusterClock;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.model.Era;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LogInfo;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Turns the time of day at which a group is to start into a time of the logs. It is one time for
+ * all of them, or the group could read a parent's last messages and skip its child's first.
+ *
+ * <p>A start in an {@link Era} skips all earlier eras. So it is chosen only if every log has been
+ * in that era since before the start, by elapsed time. Era 0 may be too early, but is never too
+ * late.
+ */
+final class StartTimes {
+  /** A start that is further ahead than this may be right, and the clocks wrong. */
+  private static final long MOST_AHEAD_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final Directory directory;
+  private final ClusterClock clock;
+
+  /** By log. An old one can only make a start earlier. */
+  private final Map<Integer, PeerMessage.Adopted> reports = new HashMap<>();
+
+  StartTimes(Directory directory, ClusterClock clock) {
+    this.directory = directory;
+    this.clock = clock;
+  }
+
+  void hear(PeerMessage.Adopted adopted) {
+    reports.put(adopted.log(), adopted);
+    clock.onEra(adopted.era());
+  }
+
+  /** Empty while it cannot be told, because a log has yet to report. */
+  OptionalLong inLogs(long startMillis) {
+    if (startMillis <= GroupSettings.BEGINNING || clock.era() == 0) {
+      return OptionalLong.of(Math.min(startMillis, Era.logMillis(0, startMillis)));
+    }
+    int era = clock.era();
+    long ageMillis = Long.MAX_VALUE;
+    for (LogInfo log : directory.logsOfLanes()) {
+      PeerMessage.Adopted report = reports.get(log.id());
+      if (report != null) {
+        era = Math.min(era, report.era());
+        ageMillis = Math.min(ageMillis, report.eraAgeMillis());
+      } else if (log.term() > 0) {
+        return OptionalLong.empty();
+      }
+    }
+    long agoMillis = clock.millis() - startMillis;
+    // Clocks may differ in speed by a tenth.
+    boolean isInEra = agoMillis >= -MOST_AHEAD_MILLIS && agoMillis <= ageMillis - ageMillis / 10;
+    return OptionalLong.of(Era.logMillis(isInEra ? era : 0, startMillis));
+  }
+}

@@ -1,0 +1,34 @@
+package dev.braid.broker.lane;
+
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.model.Era;
+
+/** The uptime at which a log's time entered its {@link Era}. */
+public final class EraStart {
+  /** The age of a log's first era: it has stored nothing in an earlier one. */
+  private static final long FOR_EVER = Long.MAX_VALUE;
+
+  private static final long FIRST_ERA = -1;
+
+  private long uptimeMillis;
+
+  /** From the end of a checkpoint, where earlier versions wrote nothing. */
+  EraStart(ByteReader in) {
+    uptimeMillis = in.remaining() > 0 ? in.varint() : FIRST_ERA;
+  }
+
+  void write(ByteWriter out) {
+    out.varint(uptimeMillis);
+  }
+
+  void onEntry(LogClock before, LogClock after) {
+    if (before.timeMillis() > 0 && Era.of(after.timeMillis()) > Era.of(before.timeMillis())) {
+      uptimeMillis = after.uptimeMillis();
+    }
+  }
+
+  public long ageMillis(long nowUptimeMillis) {
+    return uptimeMillis == FIRST_ERA ? FOR_EVER : nowUptimeMillis - uptimeMillis;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.braid.sim.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Every clock goes back by years: because it was wrong, or because it is now. Nodes cannot tell
+ * which. A group that starts at a time must be exact after the first, and skip nothing after
+ * either.
+ */
+class ClocksGoBackTest {
+  private static final long YEARS = Duration.ofDays(20 * 365).toMillis();
+
+  private final Shop shop = Shop.byHand(3, 3);
+
+  enum Meanwhile {
+    NOTHING,
+    SPLIT,
+    RESTART
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aStartIsExactOnceClocksThatWereAheadAreRight(Meanwhile meanwhile) {
+    setClocks(YEARS);
+    send();
+    setClocks(0);
+    send();
+    switch (meanwhile) {
+      case NOTHING -> {}
+      case SPLIT -> shop.openLanes().forEach(lane -> shop.admin.split(lane.id(), 3));
+      case RESTART -> {
+        shop.cluster.nodes().forEach(node -> node.machine().kill());
+        shop.cluster.nodes().forEach(SimNode::start);
+        shop.cluster.awaitWhole();
+      }
+    }
+    send();
+    long start = shop.world.wallMillis();
+    List<Sent> later = send();
+
+    assertThat(readFrom(start)).containsExactlyInAnyOrderElementsOf(later);
+    assertThat(later.getFirst().stored().orElseThrow().timeMillis())
+        .isCloseTo(start, within(2_000L));
+  }
+
+  @Test
+  void aStartFromWhileTheyWereAheadSkipsNothingLater() {
+    setClocks(YEARS);
+    long start = shop.world.wallMillis();
+    List<Sent> later = send();
+    setClocks(0);
+    later.addAll(send());
+
+    assertThat(readFrom(start)).containsAll(later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStartFromBeforeTheyFellBehindSkipsNothingLater(boolean putRight) {
+    long start = shop.world.wallMillis();
+    setClocks(-YEARS);
+    List<Sent> later = send();
+    setClocks(putRight ? 0 : -YEARS);
+    later.addAll(send());
+
+    assertThat(readFrom(start)).containsAll(later);
+  }
+
+  @Test
+  void clocksThatWereWrongBothWaysSkipNothing() {
+    long start = shop.world.wallMillis();
+    List<Sent> later = send();
+    for (long skew : new long[] {YEARS, -YEARS, 0}) {
+      setClocks(skew);
+      later.addAll(send());
+    }
+
+    assertThat(readFrom(start)).containsAll(later);
+  }
+
+  @Test
+  void aBootWithoutTheTimeChangesNoTimestamp() {
+    long start = shop.world.wallMillis();
+    shop.cluster.nodes().forEach(node -> node.machine().skewWallClock(-YEARS));
+    shop.run(60);
+    List<Sent> sent = send();
+    setClocks(0);
+
+    assertThat(readFrom(start)).containsAll(sent);
+    assertThat(sent.getFirst().stored().orElseThrow().timeMillis()).isGreaterThan(start);
+  }
+
+  private void setClocks(long skewMillis) {
+    shop.cluster.nodes().forEach(node -> node.machine().skewWallClock(skewMillis));
+    shop.run(200);
+  }
+
+  private List<Sent> send() {
+    shop.run(1);
+    Traffic traffic = shop.everyone().at(50);
+    shop.run(2);
+    traffic.stop();
+    shop.run(3);
+    assertThat(traffic.sends()).isNotEmpty().allMatch(Sent::isSaved);
+    return new ArrayList<>(traffic.sends());
+  }
+
+  private List<Sent> readFrom(long startMillis) {
+    Crew crew = shop.crew("ledger", new GroupSettings(startMillis, true)).hire(2, 20_000);
+    shop.run(10);
+    return crew.group.handled();
+  }
+}
