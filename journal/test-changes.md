@@ -428,6 +428,15 @@ Slow tests, which include most reproductions on real processes and `EndlessElect
 | `DiskLosses.review` | No longer waits a second after the cluster is whole | Stricter: `false-in-sync` is fixed |
 | `healthy-after-a-failed-restart.sh` | It waits with `health --node ID`, where the tester's first version had `health` | It follows the runbook, which changed |
 
+## Pledges
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `Operator.settle` | No longer vouches whenever a node was destroyed. It does only if `KnownStops` matches every stopped log to an open bug; the seed is then counted apart under that name, and goes on | Stricter: a stop that a pledge should have prevented now fails `RECOVERS`. The match goes by who ran and was in sync, not by whether they pledged |
+| `GuardsTest.aNewLeaderFindsALagging…` | Two cases, with the same steps and limit. In one, `Cluster` annuls pledges as the controller does. The other, which is the old test, is marked | It now shows [controller-waits-for-a-holder](bugs/controller-waits-for-a-holder.md) |
+| `FaultsIT.twoNodesThatRestart…`, `MonitoringTest` | Node 1 restarts along with node 2. `FaultsIT` vouches for both | They need a replica that waits, which one restart no longer gives |
+| `ReplacementTest` | Passes a second argument to `Directory.restore` | Its signature changed |
+
 ## Round three, first session: a second reader
 
 Someone who wrote none of the changes read their diffs, from f2b069a to fa3521d6, and ran none of the tests.

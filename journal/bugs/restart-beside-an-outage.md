@@ -1,40 +1,38 @@
 # restart-beside-an-outage
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
 ## How it showed
 
-A restart while another replica is down stops the log until that one returns, or an operator vouches. A hasty rolling restart chains such waits.
+A restart while another replica had long been down stopped the log until that one returned, or an operator vouched.
 
 ## Cause
 
-Replica A restarts while C is down, and B runs on. A's disk may be an old copy, which has forgotten what only C saw, so A waits for C (`Inquiry.missing`). The log stops although two intact disks are running.
+Replica A restarts while C is down, and B runs on. A's disk may be an old copy, which has forgotten what only C saw, so A waited for C (`Inquiry.missing`).
 
 ## Fix
 
-None yet. Two designs exist, and were compared by reading.
+Once A and B have both probed C in vain, about a second into the outage, each gives the other a **pledge** (`Pledges`): no Raft message will pass between it and C until it is released. The pledge states its log, so it is a testimony that cannot go stale. The holder keeps it only in memory. When A or C restarts, it stands in for the other's testimony.
 
-| | A ticket (in the refused work, d4f5477) | A pledge (a model and a prototype, not in the tree) |
-| --- | --- | --- |
-| The rule | A replica that stops cleanly gets a one-use ticket from one peer, which keeps it in memory for 30 s | Once C has been silent for 300 ms, A promises B to exchange no Raft message with C until B releases it. B keeps that in memory, and it stands in for C's testimony |
-| Mends | A clean restart that takes under 30 s: one of the four cases of `RestartBesideAnOutageTest` | Any restart, even from an old copy, 2 s or more after C went out; and C's return while B is down |
-| Rests on | A lease, and so on clocks. Its review found three ways to reuse a ticket, each of which lost messages | No clock. The controller annuls a pledge whose holder is silent |
-| Costs | A vouch, or a holder on a new disk, waits up to 34 s | 20 small messages a second in an outage. The controller's own log cannot be annulled, so it stalls if a cut moves from C to B |
+- A restart ends no pledge: the holder's testimony binds the pledger again. A vouch skips that testimony, so the pledger also has it on disk (`Bonds`).
+- When C is back, A asks B for its release. If B is silent, the controller annuls the log's pledges.
+- Only B records the [epoch](readmitted-disk.md) of a replica that a pledge clears. So the controller records it too, before the replica joins. That one commit also tells the replica of any annulment. A release carries the holder's epochs, and a superseded disk gets none.
+- A disk that is new, or was admitted in another's place, still waits for both witnesses. A damaged one or an old copy may use its own pledge.
 
-The pledge is the one to build: most restarts beside an outage are crashes, or outlast 30 s. Before it lands, its model needs vouches, changes of members and [epochs](readmitted-disk.md), which came after it:
+A ticket for clean restarts (d4f5477) was not taken: it rests on clocks, and mends no crash.
 
-- A replica that a pledge clears can have its new epoch saved only by B. So its second round must take the pledge too, and C must learn that epoch before it deals with A again. A release can carry it, but an annulment bypasses B: a superseded copy of A could then work with C while the new one works with B. The annulment needs to name the epoch.
-- B must take no pledge and give no release to a superseded epoch (`EpochFile.admits`).
-- A copy from before A's last start now counts as lost, and may use no pledge. `ROLLED_BACK` restores such a copy at its second restart, so that case needs a pledge to clear a lost disk. That looks safe while B is intact, and is not modelled.
-
-The claim that a crash just after the first failure cannot be mended holds. With B cut off, A and C may or may not have saved a message before both lose power, and an old copy of A's disk looks the same in both cases. Epochs do not help, since A did not restart in between.
+Three stops remain, each with a page: [a restart in the outage's first second](restart-before-a-pledge.md), [two restarts at once](two-restarts-beside-an-outage.md), and one that this fix brought, [in the controller's own log](controller-waits-for-a-holder.md).
 
 ## Cost
 
-None yet.
+- Availability: that new stop. In other logs, writes wait for the controller after such a restart, and when B fails before C is back.
+- Nobody can record an epoch for the controller's own log. If A joined it on a pledge, and before C is back B is wiped and an earlier copy of A's disk takes A's place, that copy is not noticed. Those are two lost disks, and so outside promise 1, but it used to be noticed. `pledge-epochs.pml` shows it.
+- In an outage each survivor sends 20 small messages a second for each log, and replaces a small file once.
+- Protocol: five messages between replicas, and two changes to the directory. Nodes of the old version cannot run beside the new. Clients are not affected.
+- Format: a file `bonds` in a replica's folder, and a list at the end of the directory. Old folders open.
 
 ## Test
 
-`RestartBesideAnOutageTest`, `MajorityAliveTest`, `OverlappingOutagesTest`; `check/run restarts`.
+`RestartBesideAnOutageTest`, `OverlappingOutagesTest`, `MajorityAliveTest`; `models/pledge.pml`, `pledge-epochs.pml` and `pledge-members.pml`; `check/run restarts`.

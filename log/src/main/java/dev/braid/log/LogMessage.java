@@ -9,6 +9,9 @@ public sealed interface LogMessage {
   /** Raft's own messages. */
   sealed interface OfRaft extends LogMessage {}
 
+  /** What makes and ends a {@link Pledge}. */
+  sealed interface OfPledge extends LogMessage {}
+
   /** A request for part of a replica's closed segments. */
   sealed interface Fetch extends LogMessage {}
 
@@ -74,6 +77,7 @@ public sealed interface LogMessage {
    *     empty
    * @param lost its disk was found empty, damaged or superseded, and has not caught up
    * @param epochs its own, and its record of the others'
+   * @param pledges those that it holds
    */
   @Tag(11)
   record Testimony(
@@ -82,29 +86,44 @@ public sealed interface LogMessage {
       Point last,
       List<Members> members,
       boolean lost,
-      List<Epochs.Latest> epochs)
+      List<Epochs.Latest> epochs,
+      List<Pledge> pledges)
       implements LogMessage {
     public static Testimony ofEmpty(long nonce, int term, List<Epochs.Latest> epochs) {
-      return new Testimony(nonce, term, Point.START, List.of(), true, epochs);
+      return new Testimony(nonce, term, Point.START, List.of(), true, epochs, List.of());
     }
 
     /** It names the voters that remain, of whom an asker with an old disk may know nothing. */
     public static Testimony ofDeleted(long nonce, Members reported) {
-      return new Testimony(nonce, 0, Point.START, List.of(reported), true, List.of());
+      return new Testimony(nonce, 0, Point.START, List.of(reported), true, List.of(), List.of());
     }
 
     public long epochOf(ReplicaId replica) {
-      return epochs.stream()
-          .filter(it -> it.replica().equals(replica))
-          .mapToLong(Epochs.Latest::epoch)
-          .max()
-          .orElse(0);
+      return Epochs.find(replica, epochs);
     }
   }
 
   /** The sender has recorded this epoch for the receiver, and ignores its earlier ones. */
   @Tag(12)
   record Superseded(long epoch) implements LogMessage {}
+
+  /** Only a replica that has joined answers it. */
+  @Tag(13)
+  record Probe(boolean answer) implements OfPledge {}
+
+  /** The sender cannot hear {@code absent}, and would hold a pledge that comes with this ticket. */
+  @Tag(14)
+  record Offer(ReplicaId absent, long ticket, boolean holding) implements OfPledge {}
+
+  @Tag(15)
+  record Pledged(long ticket, Pledge pledge, List<Epochs.Latest> epochs) implements OfPledge {}
+
+  @Tag(16)
+  record Release(long nonce) implements OfPledge {}
+
+  /** Its last two parts are a testimony's: the sender may be the only witness of an epoch. */
+  @Tag(17)
+  record Released(long nonce, boolean lost, List<Epochs.Latest> epochs) implements OfPledge {}
 
   /**
    * Asks for a part of the checkpoint. The part at 0 is of the latest, and the rest of the same.

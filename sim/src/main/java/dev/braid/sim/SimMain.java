@@ -7,6 +7,7 @@ import dev.braid.sim.run.Scenario;
 import dev.braid.sim.scale.ScaleCommand;
 import dev.braid.sim.scorecard.ScorecardCommand;
 import dev.braid.sim.soak.SoakCommand;
+import dev.braid.sim.system.KnownStops;
 import dev.braid.sim.system.SystemScenario;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -67,9 +68,9 @@ public final class SimMain implements Callable<Integer> {
   private boolean search(Scenario scenario) {
     long start = System.nanoTime();
     Campaign campaign = Campaign.run(scenario, from, seeds, threads, System.out::println);
-    if (listMarks) {
-      campaign.seedsByMark().forEach((mark, count) -> System.out.printf("%8d  %s%n", count, mark));
-    }
+    campaign.seedsByMark().entrySet().stream()
+        .filter(it -> listMarks || it.getKey().startsWith(KnownStops.MARK))
+        .forEach(it -> System.out.printf("%8d  %s%n", it.getValue(), it.getKey()));
     System.out.printf(
         "%d seeds, %d failed: %.1f simulated hours in %.1f s%n",
         seeds,

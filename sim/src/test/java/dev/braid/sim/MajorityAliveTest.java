@@ -33,10 +33,9 @@ class MajorityAliveTest {
   private static final LogSettings SMALL_SEGMENTS =
       new LogSettings(1 << 20, 32_768, 4 << 20, 100 << 20, 4 << 20, false);
 
-  /** {@code Inquiry} waits for both other replicas, and no repair starts without a leader. */
+  /** A pledge stands in for the lost one. No repair would start without a leader. */
   @ParameterizedTest(name = "a second replica restarts: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "restart-beside-an-outage", cases = "true")
   void aRestartAfterTheLossOfAMachineStopsNoLog(boolean restarts) {
     SimCluster cluster = SimCluster.start(6);
     cluster.admin().createTopic(TOPIC, 6, FIXED);

@@ -1,6 +1,7 @@
 package dev.braid.log.store;
 
 import dev.braid.log.Epochs;
+import dev.braid.log.Pledge;
 import dev.braid.log.Point;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
@@ -42,6 +43,12 @@ public final class Recovery {
     public static final Codec<SavedEpochs> CODEC = Codec.of(SavedEpochs.class);
   }
 
+  /** The pledges that bind a replica. */
+  public record SavedBonds(List<Pledge.Bond> all) {
+    public static final String FILE = "bonds";
+    public static final Codec<SavedBonds> CODEC = Codec.of(SavedBonds.class);
+  }
+
   /** How much of a damaged segment is searched at a time. */
   private static final int SEARCH_BYTES = 256 << 10;
 
@@ -52,6 +59,7 @@ public final class Recovery {
   private final List<Entry> entries = new ArrayList<>();
   private final List<Segment.Part> broken = new ArrayList<>();
   private final Optional<SavedEpochs> epochs;
+  private final Optional<SavedBonds> bonds;
   private int term;
   private int segment;
   private int at;
@@ -68,6 +76,7 @@ public final class Recovery {
     this.checkpoint = readSmall(files, Checkpoint.FILE, Checkpoint::decode);
     this.term = readSmall(files, TERM_FILE, bytes -> SmallFile.decode(TERM, bytes)).orElse(0);
     this.epochs = readSmall(files, SavedEpochs.FILE, it -> SmallFile.decode(SavedEpochs.CODEC, it));
+    this.bonds = readSmall(files, SavedBonds.FILE, it -> SmallFile.decode(SavedBonds.CODEC, it));
     if (checkpoint.isEmpty()) {
       damaged |= names.stream().anyMatch(name -> name.endsWith(".log"));
       return;
@@ -239,7 +248,8 @@ public final class Recovery {
   /** Queues the changes that make the folder hold just what was recovered. */
   public void tidy(Folder folder) {
     Set<String> kept =
-        new HashSet<>(List.of(Checkpoint.FILE, TERM_FILE, LOSS_FILE, SavedEpochs.FILE));
+        new HashSet<>(
+            List.of(Checkpoint.FILE, TERM_FILE, LOSS_FILE, SavedEpochs.FILE, SavedBonds.FILE));
     Set<String> listed = new HashSet<>();
     checkpoint.ifPresent(it -> it.parts().forEach(part -> listed.add(part.name())));
     checkpoint.ifPresent(
@@ -269,6 +279,10 @@ public final class Recovery {
 
   public Optional<Checkpoint> checkpoint() {
     return checkpoint;
+  }
+
+  public List<Pledge.Bond> bonds() {
+    return bonds.map(SavedBonds::all).orElse(List.of());
   }
 
   public int term() {

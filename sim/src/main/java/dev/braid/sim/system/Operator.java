@@ -39,6 +39,9 @@ public final class Operator {
 
   private static final int MOST_NODES = 6;
 
+  /** With every fault healed, a log that has no leader for this long has stopped. */
+  private static final long STOPPED_NANOS = 10 * SECOND;
+
   private final SimCluster cluster;
   private final World world;
   private final Dice dice;
@@ -49,6 +52,8 @@ public final class Operator {
   private final List<Action> mix;
   private final Set<Action> used = EnumSet.noneOf(Action.class);
   private final Refunds refunds;
+  private final KnownStops stops;
+  private Set<String> knownBugs = Set.of();
 
   Operator(SimCluster cluster, Nemesis nemesis, Commands commands, Orders orders, LateGroup audit) {
     this.cluster = cluster;
@@ -60,6 +65,7 @@ public final class Operator {
     this.audit = audit;
     this.mix = dice.swarm(List.of(Action.values()), dice.pick(List.of(0.25, 0.6, 1.0)));
     this.refunds = new Refunds(cluster, commands, dice.fork());
+    this.stops = new KnownStops(cluster);
   }
 
   /** Runs the world until the topics that it will work on exist. */
@@ -164,9 +170,17 @@ public final class Operator {
       if (left.size() < 3) {
         cluster.addNode();
       }
-      // A replica that restarted while another was gone waits for this.
       cluster.await("the rest are running", () -> left.stream().allMatch(SimNode::isRunning));
       world.runFor(2 * SECOND);
+      for (long end = world.now() + STOPPED_NANOS; world.now() < end && stops.isAnyStopped(); ) {
+        world.runFor(100 * MILLISECOND);
+      }
+    }
+    knownBugs = lostOne ? stops.match() : Set.of();
+    stops.endWatch();
+    if (!knownBugs.isEmpty()) {
+      // The seed is counted apart, and goes on so that its safety is still checked.
+      world.say("stopped by " + knownBugs);
       left.forEach(this::vouchAndRepeatIfFenced);
     }
     commands.awaitAnswers();
@@ -174,6 +188,11 @@ public final class Operator {
       cluster.nodes().forEach(node -> commands.send(new Operation.DrainNode(node.id(), false)));
       commands.awaitAnswers();
     }
+  }
+
+  /** The open bugs that had stopped a log until it vouched. */
+  Set<String> knownBugs() {
+    return knownBugs;
   }
 
   Refunds refunds() {

@@ -187,6 +187,7 @@ public final class SystemScenario implements Target {
     marks.put("style " + plan.style(), 1L);
     nemesis.used().forEach(fault -> marks.put("fault " + fault, 1L));
     operator.used().forEach(action -> marks.put("command " + action, 1L));
+    operator.knownBugs().forEach(bug -> marks.put(KnownStops.MARK + bug, 1L));
     cluster.history().sends().forEach(sent -> marks.put("answer " + sent.answer(), 1L));
     cluster.lineage().seals().forEach(seal -> marks.put("seal " + seal.kind(), 1L));
     cluster.nodes().stream()
