@@ -1,5 +1,6 @@
 package dev.braid.broker.controller;
 
+import dev.braid.broker.RolledBackException;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
@@ -73,6 +74,15 @@ final class ControllerLeader {
   /** The version of the directory in which nothing was found to move. */
   private long tidyVersion;
 
+  /**
+   * A node has heard of more than this replica has applied. Either it has been deposed, and will
+   * commit nothing more, or the controller's log has been rolled back.
+   */
+  private boolean behindANode;
+
+  private long highestVersion;
+  private long highestCatalogVersion;
+
   ControllerLeader(NodeContext node, Replica replica, Directory directory, Receipts receipts) {
     this.node = node;
     this.replica = replica;
@@ -92,6 +102,10 @@ final class ControllerLeader {
       node.peers().answer(heartbeat, directory, node.id(), List.of());
       propose();
       return;
+    }
+    highestVersion = Math.max(highestVersion, heartbeat.version());
+    for (PeerMessage.Adopted adopted : heartbeat.adopted()) {
+      highestCatalogVersion = Math.max(highestCatalogVersion, adopted.version());
     }
     liveness.observe(heartbeat, node.nanos());
     stalled.hear(from, heartbeat.stalled(), node.nanos());
@@ -129,6 +143,12 @@ final class ControllerLeader {
   /** Even a read waits for a commit, which shows that this node still leads. */
   void propose() {
     if (!replica.canPropose()) {
+      return;
+    }
+    behindANode =
+        highestVersion > directory.version() || highestCatalogVersion > directory.catalogVersion();
+    if (behindANode) {
+      replica.propose(Controller.encode(List.of(), List.of()));
       return;
     }
     List<Change> changes = new ArrayList<>();
@@ -329,6 +349,9 @@ final class ControllerLeader {
   }
 
   void onApplied() {
+    if (behindANode) {
+      throw new RolledBackException(Ids.CONTROLLER_LOG, "a node has a newer directory");
+    }
     answers.forEach(Runnable::run);
     answers.clear();
     releaseHeld();

@@ -18,6 +18,7 @@ public final class Housekeeper {
   private final Expiry expiry;
   private final Retention retention;
   private final LaggingGroups lagging;
+  private final RollbackCheck rollback;
   private final Runnable onAdopted;
   private long adopting;
 
@@ -26,6 +27,7 @@ public final class Housekeeper {
     this.expiry = new Expiry(term);
     this.retention = new Retention(term, expiry);
     this.lagging = new LaggingGroups(term);
+    this.rollback = new RollbackCheck(term);
     this.onAdopted = onAdopted;
   }
 
@@ -60,6 +62,7 @@ public final class Housekeeper {
 
   public void tick() {
     term.clock().tick();
+    rollback.tick();
     forgetSilentProducers();
     retention.tick();
     lagging.review();

@@ -1,0 +1,29 @@
+# uneven-backup
+
+- Status: fixed
+- Class: Loss
+- Found by: a tester of the core, in the second session
+
+## How it showed
+
+Five nodes were restored from snapshots that were a few seconds apart. Health said that all was well. A topic then acknowledged 120 new messages and delivered none, and the next `topic create` stopped two nodes.
+Where lanes had split between the snapshots, a fifth of all sends failed for good.
+
+## Cause
+
+Each log recovered to its newest copy, so logs recovered to different moments, and nothing compared them. The controller gave out again the versions and IDs that other nodes remembered with other meanings.
+
+## Fix
+
+Such a cluster is refused. A log's leader looks for a commit of its own log that others remember and it lacks: the controller, for a newer directory or catalog in a heartbeat; any other, for a lane or a seal in the directory.
+A deposed leader may lack one too, so it commits one more entry. If it still lacks it then, its node stops and says why. The runbook now says how to take a backup.
+
+The restore itself stays outside promise 1. A difference can go unseen if the newer nodes start only after the others have made as many changes of their own, so the runbook says to start all of them before any client.
+
+## Cost
+
+An uneven backup cannot be started at all. Nor can a cluster go on after a false `vouch` has cost it a seal or a change of the directory.
+
+## Test
+
+`UnevenBackupIT`.
