@@ -1,5 +1,7 @@
 # Poison messages
 
+*Round three replaced the evidence that is chosen below: now [the handler says](bugs/partial-outage-dead-letters.md) which messages are poison.*
+
 **Decision.** A failing message gets a slice of its own and is tried on other workers. It is dead-lettered only for failures that fall between successes of the same worker.
 The lane's leader, not the worker, writes and replays dead letters. It numbers them, and commits the count with the group's progress.
 Parked sub-keys live in the cursor, and pass to a lane's children through the gate.

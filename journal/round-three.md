@@ -22,7 +22,6 @@ Nobody has attacked the fixes of the testers' own later finds. No more than CI's
 - `Admin.releaseSubKey` ignores `from` if the sub-key is released already.
 - An `OutOfMemoryError` inside `resend` might unpause a sub-key without sending its message.
 - `Braid.close` from a handler closes producers under running calls. `Recalls.onReturn` does not check the group.
-- A large failing message may be evicted too soon ever to be dead-lettered.
 - Paced refusals (`Redirects.turn`) are charged to nobody. Another topic once waited 9 s.
 - `consume --idle` ends with 0 in an outage.
 - `check/Api.java` would not notice a failure that is wrongly called final.

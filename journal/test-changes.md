@@ -6,6 +6,13 @@ who did not write the change check it.
 **How.** We read every line removed or altered, in any commit, in `system-tests`, `sim`, `log-tests`, `audit` and the bench's
 checker and chaos run. Pure additions, renames and formatting are not listed.
 
+## Round three: poison messages
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `DeadLetterTest`, `SealedPoisonTest`, `ManyPoisonsTest`, `MassReleaseTest`, `SlowCallRejoinTest`, `ClientLimitsTest`, `PoisonTest`, `PoisonIT`, `Billing`, `check/Driver.java` | Where a limit on attempts meets a poison message, or a worker with old code, the handler throws `PoisonMessageException` (`Crew.rejectOn`). One expected header names that class. Outages throw what they did | [The API changed](bugs/partial-outage-dead-letters.md). Loads, times, seeds and the other assertions are the same |
+| `PlantedBugsTest`, "an outage counts against a message" | It is planted in `Inbox.blamesMessage` | That now decides what counts |
+
 ## Round three: writes
 
 | Test | Change | Why |

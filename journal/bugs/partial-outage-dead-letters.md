@@ -1,6 +1,6 @@
 # partial-outage-dead-letters
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: round two's [refused work](../refused-work.md), and reproduced here
 
@@ -8,20 +8,24 @@
 
 An outage of a handler's database dead-letters good messages, if the handler needs no database for some others.
 
-It first showed with a handler that ignored one message in five, which is fixed.
+It first showed with a handler that ignored one message in five.
 
 ## Cause
 
-`CallOutcomes` counts an attempt once any other message has succeeded since the last one, however many new messages are failing.
+The worker guessed from the pattern of failures: an attempt counted once another message had succeeded. A first fix also weighed successes against new failures, and a tester still had 95 of 95 sound accounts parked.
+
+No such rule can work. While one shard of a database is down, or one row is locked, the handler throws on the same messages, at the same times, as if those were poison. One run must dead-letter nothing and the other must, and only the handler can tell them apart.
 
 ## Fix
 
-No attempt counts while a worker's new messages have lately failed more often than its calls have succeeded (`CallOutcomes`). **Still open:** an outage that spares half of the calls or more still looks like bad messages, as the guarantees say: nothing in a worker can tell the two apart. So does one that fails 19 messages in 20, if sub-keys have many messages: those behind a failing one are never called, and so never weighed. A tester who attacked the fix had 95 of 95 sound accounts parked. Left to try: weigh the messages that queue behind a failing one.
+The guess is deleted. An attempt counts only if the handler throws `PoisonMessageException`, or something that it caused. Two workers must still reject the message, if two are live, and another failure is no longer a second opinion.
 
 ## Cost
 
-After a run of bad messages, a worker needs up to 16 successes before attempts count again.
+**The API changes.** A limit on attempts does nothing for a handler that never throws the new exception. Its poison messages wait and are reported, as without a limit. A handler that throws it wrongly on every worker is believed, up to 100 sub-keys a lane.
+
+The frames are the same, but `Failure.countedAttempts` now counts rejections.
 
 ## Test
 
-`DeadLetterTest.anOutageThatSparesSomeMessagesDeadLettersNothing`. `anOutageThatSparesMostMessagesDeadLettersNothing` is marked, and so is `OutageOfAccountsIT`.
+`DeadLetterTest` (its four outages), `OutageOfAccountsIT`, and a planted bug.

@@ -18,7 +18,7 @@ That fix is undone. Counting only from the first attempt that counts would still
 
 ## Cost
 
-[sealed-poison](sealed-poison.md) is as it was.
+None: [sealed-poison](sealed-poison.md) has since been fixed in another way.
 
 ## Test
 

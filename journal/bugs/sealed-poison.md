@@ -1,6 +1,6 @@
 # sealed-poison
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -10,17 +10,15 @@ A poison message just before a split is never dead-lettered, so the whole sale w
 
 ## Cause
 
-An attempt counts only after another message has succeeded. In a sealed lane the other messages are soon all in the children, which wait for the poison message. Each waits for the other.
+An attempt counted only after another message had succeeded. In a sealed lane the other messages are soon all in the children, which wait for the poison message. Each waited for the other.
 
 ## Fix
 
-None yet. One was tried and undone: in a sealed lane, all attempts counted once one had. That dead-lettered sound messages ([sealed-outage](sealed-outage.md)).
-
-If no message follows the poison, and the workers have no other lane with traffic, the handler fails on all that it is given, exactly as in an outage. Dead-lettering the message would break the promise that an outage dead-letters nothing, and trying a child's message would break promise 3. The message is reported as stuck, and `group dead-letter` frees the lane.
+The handler now [says which messages are poison](partial-outage-dead-letters.md), so counting needs no other message, nor a worker that is succeeding. A first fix, which guessed, was [undone](sealed-outage.md).
 
 ## Cost
 
-None yet.
+As on that page. A failure that the handler does not call poison still holds up a sealed lane's children, as it does with no limit on attempts: it may be an outage.
 
 ## Test
 

@@ -8,6 +8,7 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicSettings;
@@ -64,8 +65,8 @@ public interface Admin extends AutoCloseable {
    * Gives a group a dead-letter topic, for life. It must keep its messages for ever, as one that
    * has to be created does. Calling this again changes only the attempts.
    *
-   * @param attempts how often a message must fail while others succeed, or {@link
-   *     DeadLetterPolicy#MANUAL}
+   * @param attempts how often the handler must throw {@link PoisonMessageException} on a message,
+   *     or {@link DeadLetterPolicy#MANUAL}
    */
   void setDeadLetters(String topic, String group, String deadLetterTopic, int attempts);
 

@@ -8,6 +8,7 @@ import dev.braid.client.Braid;
 import dev.braid.client.Worker;
 import dev.braid.client.WorkerOptions;
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.PoisonMessageException;
 import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -124,7 +125,11 @@ public final class PostgresLedger implements BatchHandler {
   }
 
   private static long cents(Delivery event) {
-    return Long.parseLong(new String(event.message().value(), UTF_8).split(" ", 2)[0]);
+    try {
+      return Long.parseLong(new String(event.message().value(), UTF_8).split(" ", 2)[0]);
+    } catch (NumberFormatException e) {
+      throw new PoisonMessageException(e); // Unlike an SQLException, it may be dead-lettered.
+    }
   }
 
   private static Array column(

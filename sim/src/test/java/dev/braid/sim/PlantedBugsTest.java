@@ -110,7 +110,7 @@ class PlantedBugsTest {
   @CsvSource(
       textBlock =
           """
-          an outage counts against a message, client.core.CallOutcomes, hasSucceededBetween, true, ONLY_POISON
+          an outage counts against a message, client.core.Inbox, blamesMessage, true, ONLY_POISON
           progress passes a lost dead letter, broker.group.DeadLetterWriter, isAcknowledged, true, SAVED
           children start before the dead letters, broker.lane.Parking, isSettledAt, true, NO_GAPS
           live messages overtake a replay, broker.group.ReplayFlow, isComplete, true, NO_GAPS

@@ -3,7 +3,6 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
@@ -19,9 +18,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /**
  * An outage that fails most calls dead-letters nothing, even if sub-keys have many messages.
  *
- * <p>A worker weighs its successes only against failures of new messages. Once each account's first
- * payment has failed, the rest wait behind it, and no new message fails. Sixteen messages that need
- * no database then make every attempt count.
+ * <p>Once each account's first payment has failed, the rest wait behind it, and no new message
+ * fails. To the worker, that looks just like so many poison messages.
  */
 @Tag("slow")
 class OutageOfAccountsIT {
@@ -33,7 +31,6 @@ class OutageOfAccountsIT {
   private final AtomicInteger succeeded = new AtomicInteger();
 
   @Test
-  @KnownBug("partial-outage-dead-letters")
   void anOutageThatSparesOneMessageInTwentyParksNoAccount() {
     sendInAnOutage(ACCOUNTS);
   }

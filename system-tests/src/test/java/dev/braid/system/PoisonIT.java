@@ -7,6 +7,7 @@ import dev.braid.client.Producer;
 import dev.braid.client.WorkerOptions;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.server.local.LocalNode;
 import dev.braid.view.GroupLag;
 import dev.braid.view.ParkedRow;
@@ -99,9 +100,18 @@ class PoisonIT {
 
   private void book(List<Delivery> batch) {
     if (!fixed) {
-      batch.forEach(delivery -> assertThat(Long.parseLong(textOf(delivery))).isNotNegative());
+      batch.forEach(PoisonIT::parse);
     }
     booked.addAll(batch);
+  }
+
+  /** An operator may pass over any failure, and the policy only a rejection. */
+  private static void parse(Delivery delivery) {
+    try {
+      assertThat(Long.parseLong(textOf(delivery))).isNotNegative();
+    } catch (NumberFormatException e) {
+      throw delivery.message().subKey().equals("parked") ? new PoisonMessageException(e) : e;
+    }
   }
 
   private void send(String order, String... amounts) {

@@ -9,7 +9,7 @@ import java.util.List;
  * A message on which a group's handler keeps throwing.
  *
  * @param replayed whether it is a dead letter, whose offset is its number
- * @param countedAttempts those that count towards dead-lettering it
+ * @param countedAttempts those that rejected it as poison, and count towards dead-lettering it
  * @param holdsUpChildren whether its lane is sealed, so that the lane's children wait for it
  */
 public record StuckMessage(
@@ -36,7 +36,7 @@ public record StuckMessage(
         failure.offset(),
         stuck.replayed(),
         failure.attempts(),
-        1 + failure.countedAttempts(),
+        failure.countedAttempts(),
         stuck.millis() / 1e3,
         Long.toHexString(stuck.worker()),
         lane.sealed(),

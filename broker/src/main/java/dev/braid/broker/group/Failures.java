@@ -30,8 +30,8 @@ import java.util.function.Function;
  *
  * <p>A message that keeps failing goes to another worker, which tells a bad worker from a bad
  * message. It goes in a slice of its own, so that other sub-keys move on; unless its worker fails
- * everything, in which case the whole slice goes. It is dead-lettered only for attempts that failed
- * between successes of the same worker, and an outage has none of those.
+ * everything, in which case the whole slice goes. It is dead-lettered only for attempts that its
+ * handler rejected as poison: no pattern of failures tells that from an outage of a few rows.
  *
  * <p>All this is in memory. A new leader counts again from 0, which can only delay a dead letter.
  */
@@ -53,8 +53,11 @@ final class Failures {
     final boolean replayed;
     final long position;
     final long sinceNanos;
-    final long firstWorker;
-    boolean failedOnAnother;
+
+    /** The first worker to reject it, or 0; and whether a second has. */
+    long rejectedBy;
+
+    boolean rejectedByAnother;
 
     /** The workers on which a call with it has timed out. */
     final Set<Long> hungWorkers = new HashSet<>();
@@ -70,7 +73,6 @@ final class Failures {
       this.replayed = flow instanceof ReplayFlow;
       this.position = flow.range.contains(claimed) ? claimed : flow.range.start();
       this.sinceNanos = now;
-      this.firstWorker = flow.worker;
       this.failure = failure;
       this.grant = flow.grant;
     }
@@ -81,12 +83,19 @@ final class Failures {
         earlierCounted = counted();
         grant = flow.grant;
       }
-      failedOnAnother |= flow.worker != firstWorker;
       failure = latest;
+      if (wasLastRejected()) {
+        rejectedBy = rejectedBy == 0 ? flow.worker : rejectedBy;
+        rejectedByAnother |= flow.worker != rejectedBy;
+      }
       hungWorkers.removeIf(worker -> flow.feed.team().member(worker) == null);
       if (latest.error().equals(Failure.TIMEOUT)) {
         hungWorkers.add(flow.worker);
       }
+    }
+
+    boolean wasLastRejected() {
+      return failure.countedAttempts() > 0 && !failure.error().equals(Failure.TIMEOUT);
     }
 
     int counted() {
@@ -234,7 +243,7 @@ final class Failures {
             < MAX_SHARED_SLICES;
   }
 
-  /** Its failures would stop the slice from reading on, and so look like an outage for ever. */
+  /** Its failures would stop the slice from reading on, and so its other keys. */
   private void isolateKey(Flow flow, long position) {
     term.mark("group.failing_key_isolated");
     feed.isolate(flow, Position.keyRange(position), 0);
@@ -252,8 +261,7 @@ final class Failures {
   private void decide(Flow flow, Failing message) {
     boolean workerAtFault = flow.member().health() == HandlerHealth.FAILING;
     long other = feed.team().another(flow.worker, term.node().host().random());
-    if (!workerAtFault
-        && (message.failedOnAnother || other == 0)
+    if ((message.rejectedByAnother || other == 0)
         && hasUsedItsAttempts(message)
         && feed.deadLetters.obstacleTo(message.failure.subKey()).isEmpty()) {
       park(flow, message.failure, "the group's policy", _ -> {});
@@ -267,16 +275,13 @@ final class Failures {
     }
   }
 
-  /** The first failure always counts, but is never enough. A timeout proves nothing. */
   private boolean hasUsedItsAttempts(Failing message) {
-    return message.counted() > 0
-        && !message.failure.error().equals(Failure.TIMEOUT)
+    return message.wasLastRejected()
         && feed.deadLetters
             .policy()
             .filter(
                 it ->
-                    it.attempts() != DeadLetterPolicy.MANUAL
-                        && 1 + message.counted() >= it.attempts())
+                    it.attempts() != DeadLetterPolicy.MANUAL && message.counted() >= it.attempts())
             .isPresent();
   }
 

@@ -131,8 +131,8 @@ final class Rebalancer {
 
   /**
    * The leaders of its worker's other slices see the same excess, so each sheds only by chance. A
-   * backlog would only fill the other worker, and a failing message is judged by the successes
-   * beside it.
+   * backlog would only fill the other worker, and {@link Failures} chooses where a failing message
+   * goes.
    */
   private Optional<Member> withFewerSlices(Flow flow, double load) {
     Member from = flow.member();

@@ -154,8 +154,8 @@ final class GroupCommand {
               paramLabel = "N",
               defaultValue = "0",
               description =
-                  "Dead-letters a message that has failed N times while others succeeded. Default:"
-                      + " only 'group dead-letter' does")
+                  "Dead-letters a message on which the handler has thrown PoisonMessageException N"
+                      + " times. Default: only 'group dead-letter' does")
           int attempts,
       @Mixin ClusterOptions cluster) {
     cluster.change(

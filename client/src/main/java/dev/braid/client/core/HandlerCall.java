@@ -30,11 +30,6 @@ public final class HandlerCall {
   long beganAt;
   long timesOutAt;
 
-  /** Its place among the worker's calls, and that of the latest to have succeeded when it began. */
-  long number;
-
-  long latestSuccess;
-
   HandlerCall() {}
 
   public int size() {

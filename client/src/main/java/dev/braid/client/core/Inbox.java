@@ -5,6 +5,7 @@ import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.HandlerHealth;
+import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
@@ -24,6 +25,9 @@ import java.util.Objects;
  */
 public final class Inbox {
   private static final int MAX_CREDIT_BYTES = 1 << 20;
+
+  /** A chain of causes may be a loop. */
+  private static final int MAX_CAUSES = 32;
 
   /** Longer than a connection can hold a frame without breaking. */
   private static final long REMEMBER_NANOS = 20 * 60 * Clock.SECOND;
@@ -74,24 +78,20 @@ public final class Inbox {
    */
   public synchronized HandlerCall begin() {
     askedAt = clock.nanos();
-    HandlerCall call = scheduler.begin(askedAt, outcomes.isAllFailing());
-    if (call != null) {
-      outcomes.onBegun(call);
-    }
-    return call;
+    return scheduler.begin(askedAt, outcomes.isAllFailing());
   }
 
   /** The handler has returned. Says whether another call may be able to begin. */
   public synchronized boolean succeed(HandlerCall call) {
     long now = clock.nanos();
-    outcomes.onSucceeded(call, now);
+    outcomes.onSucceeded(now);
     scheduler.onHandled(call, now);
     return afterCall(call, now);
   }
 
   /** The handler has thrown. Says whether another call may be able to begin. */
   public boolean fail(HandlerCall call, Throwable error) {
-    return fail(call, describe(error));
+    return fail(call, describe(error), blamesMessage(error));
   }
 
   /** An exception's own methods are the application's code, and may fail too. */
@@ -103,12 +103,29 @@ public final class Inbox {
     }
   }
 
-  private synchronized boolean fail(HandlerCall call, String error) {
+  private static boolean blamesMessage(Throwable error) {
+    try {
+      Throwable cause = error;
+      for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++) {
+        if (cause instanceof PoisonMessageException) {
+          return true;
+        }
+        cause = cause.getCause();
+      }
+      return false;
+    } catch (Throwable broken) {
+      return false;
+    }
+  }
+
+  private synchronized boolean fail(HandlerCall call, String error, boolean rejected) {
     long now = clock.nanos();
     if (call.size() == 1 && call.state != HandlerCall.State.TIMED_OUT) {
-      outcomes.onFailedAlone(call, call.messages.get(0), now);
-      if (call.messages.get(0).delivery.attempt() > 1) { // Most failures end with the first retry.
-        reportFailure(call.messages.get(0), error);
+      Pending message = call.messages.get(0);
+      message.rejections = rejected ? message.rejections + 1 : 0;
+      outcomes.onFailedAlone(message, now);
+      if (message.delivery.attempt() > 1) { // Most failures end with the first retry.
+        reportFailure(message, error);
       }
     }
     scheduler.onFailed(call, now);
@@ -132,7 +149,7 @@ public final class Inbox {
               delivery.id(),
               SubKey.of(delivery.message()),
               delivery.attempt(),
-              message.countedFailures,
+              message.rejections,
               error);
       reports.send(
           message.slice.node,

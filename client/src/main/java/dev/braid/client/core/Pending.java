@@ -44,16 +44,11 @@ final class Pending {
   /** When it may be tried again, once it has failed alone. */
   long retryAt;
 
-  /**
-   * How many calls have failed on it alone under this grant, and how many of those {@link
-   * CallOutcomes} counts.
-   */
+  /** How many calls have failed on it alone under this grant. */
   int failures;
 
-  int countedFailures;
-
-  /** How many calls had begun when it last failed. */
-  long callsAtFailure;
+  /** How many of the last of those, in a row, said that it is poison. */
+  int rejections;
 
   Pending(HeldSlice slice, Delivery delivery, long position, int recordBytes) {
     this.slice = slice;

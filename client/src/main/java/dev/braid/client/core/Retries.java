@@ -24,8 +24,7 @@ final class Retries {
 
   /**
    * With this many failing sub-keys a slice reads no further. When everything fails, as when a
-   * database is down, this bounds the rate of calls. It is more than a lane may park, since a dead
-   * letter needs a success beside it, and the next sound message may be behind them all.
+   * database is down, this bounds the rate of calls. It is more than a lane may park.
    */
   private static final int MAX_FAILING_SUB_KEYS = 128;
 

@@ -8,8 +8,8 @@ package dev.braid.protocol.model;
  * somebody replays them. Give it one if that topic is watched. See journal/poison.md.
  *
  * @param topic the ID of the dead-letter topic
- * @param attempts a message goes there once it has failed this often while others succeeded; or
- *     {@link #MANUAL}
+ * @param attempts a message goes there once its handler has thrown {@link PoisonMessageException}
+ *     this often; or {@link #MANUAL}
  */
 public record DeadLetterPolicy(int topic, int attempts) {
   /** Only an operator dead-letters a message. */

@@ -4,8 +4,8 @@ package dev.braid.protocol.model;
  * A message on which a worker's handler throws.
  *
  * @param attempts how often it has failed, on this worker and on earlier ones
- * @param countedAttempts the retries under this grant that failed although the worker had succeeded
- *     with another message since the attempt before. An outage does not explain those
+ * @param countedAttempts how many of the last attempts under this grant, in a row, ended in a
+ *     {@link PoisonMessageException}
  * @param error the last exception's class and message
  */
 public record Failure(

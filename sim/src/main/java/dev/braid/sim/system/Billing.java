@@ -12,6 +12,7 @@ import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -76,7 +77,11 @@ final class Billing {
     boolean broken = dice.chance(brokenChance);
     worker
         .accepting(delivery -> healed || !(broken || outage || isRejected(delivery)))
-        .throwing(delivery -> new Exception(isPoison(delivery.id()) ? POISON : "no database"));
+        .throwing(
+            delivery ->
+                isPoison(delivery.id())
+                    ? new PoisonMessageException(POISON)
+                    : new Exception("no database"));
   }
 
   private boolean isPoison(MessageId id) {

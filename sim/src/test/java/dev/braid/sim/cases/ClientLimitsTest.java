@@ -50,8 +50,8 @@ class ClientLimitsTest {
   }
 
   /**
-   * A slice reads no further than 128 failing sub-keys, so nothing succeeds or is counted. With
-   * other lanes to succeed in, it recovers: the first two cases are controls.
+   * A slice reads no further than 128 failing sub-keys, so nothing succeeds. With other lanes to
+   * succeed in, it recovers: the first two cases are controls.
    */
   @ParameterizedTest(name = "{0} bad orders, policy: {1}, {2} lanes")
   @CsvSource({"100, true, 1", "200, false, 8", "200, true, 1", "200, false, 1"})
@@ -61,7 +61,7 @@ class ClientLimitsTest {
     if (policy) {
       shop.admin.call(new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 2));
     }
-    ledger.throwOn(it -> it.message().key().equals("buggy"));
+    ledger.rejectOn(it -> it.message().key().equals("buggy"));
     for (int i = 0; i < orders; i++) {
       shop.producers.getFirst().send("buggy", "order" + i);
     }

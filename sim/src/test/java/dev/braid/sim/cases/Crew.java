@@ -7,6 +7,7 @@ import dev.braid.client.core.HandlerLimits;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimGroup;
@@ -25,6 +26,7 @@ final class Crew {
   private final SimCluster cluster;
   private final Map<MessageId, Long> handledAt = new HashMap<>();
   private Predicate<Delivery> throwsOn = _ -> false;
+  private boolean blamesMessage;
 
   Crew(SimCluster cluster, SimGroup group) {
     this.cluster = cluster;
@@ -44,6 +46,11 @@ final class Crew {
               .costing(costNanos)
               .costingPerCall(callNanos)
               .accepting(delivery -> !throwsOn.test(delivery))
+              .throwing(
+                  _ ->
+                      blamesMessage
+                          ? new PoisonMessageException("rejected")
+                          : new Exception("rejected"))
               .observedBy(delivery -> handledAt.putIfAbsent(delivery.id(), cluster.world().now())));
     }
     cluster.world().runFor(SECOND / 4);
@@ -52,6 +59,13 @@ final class Crew {
 
   void throwOn(Predicate<Delivery> test) {
     throwsOn = test;
+    blamesMessage = false;
+  }
+
+  /** Throws on these, and says that they are poison. */
+  void rejectOn(Predicate<Delivery> test) {
+    throwsOn = test;
+    blamesMessage = true;
   }
 
   boolean hasHandled(Sent sent) {

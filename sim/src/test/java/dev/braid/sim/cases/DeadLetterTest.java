@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.lane.Parking;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
@@ -13,6 +12,7 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.model.TopicSettings;
@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +41,7 @@ class DeadLetterTest {
     Crew fraud = shop.crew("fraud", GroupSettings.DEFAULT).hire(1, MILLISECOND / 10);
     deadLetterAfter(4);
     Sent poison = shop.producers.getFirst().send("shop", "bad");
-    ledger.throwOn(delivery -> delivery.id().equals(poison.id()));
+    ledger.rejectOn(delivery -> delivery.id().equals(poison.id()));
     shop.run(0.1);
     Traffic order = shop.merchant("shop").ofOneOrder("bad").at(50);
     shop.run(5);
@@ -107,7 +108,8 @@ class DeadLetterTest {
         .containsEntry("braid.dead-letter.id", poison.id().toString())
         .containsEntry("braid.dead-letter.topic", Shop.TOPIC)
         .containsEntry("braid.dead-letter.group", "ledger")
-        .containsEntry("braid.dead-letter.error", "java.lang.Exception: rejected");
+        .containsEntry(
+            "braid.dead-letter.error", PoisonMessageException.class.getName() + ": rejected");
     assertThat(shop.admin.call(new Operation.DeleteTopic(DEAD_LETTERS)))
         .isInstanceOf(Result.Failed.class);
   }
@@ -130,7 +132,10 @@ class DeadLetterTest {
   void aMessageThatOnlyOneWorkerRejectsIsNotDeadLettered() {
     deadLetterAfter(2);
     shop.run(2);
-    ledger.readerOf(shop.startingLanes.getFirst()).accepting(it -> it.offset() % 50 != 0);
+    ledger
+        .readerOf(shop.startingLanes.getFirst())
+        .accepting(it -> it.offset() % 50 != 0)
+        .throwing(_ -> new PoisonMessageException("unknown kind"));
     shop.run(20);
     shop.close();
 
@@ -143,7 +148,7 @@ class DeadLetterTest {
     deadLetterAfter(2);
     LaneInfo parent = lane();
     List<SimNode> stopped = stopTheLogOf(moveApart(shop.admin.openLanes(DEAD_LETTERS).getFirst()));
-    ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
+    ledger.rejectOn(delivery -> delivery.message().subKey().equals("bad"));
     shop.producers.getFirst().send("shop", "bad");
     shop.cluster.await("it is parked", () -> !shop.cursorOf(parent).parked().isEmpty());
     shop.run(10);
@@ -203,7 +208,7 @@ class DeadLetterTest {
   void aDeadLetterThatFailsAgainIsParkedAgainAndCanBeDiscarded() {
     deadLetterAfter(3);
     List<Sent> order = parkOrder(3);
-    ledger.throwOn(delivery -> delivery.id().equals(order.get(1).id()));
+    ledger.rejectOn(delivery -> delivery.id().equals(order.get(1).id()));
     release(0);
     shop.run(20);
 
@@ -238,7 +243,7 @@ class DeadLetterTest {
   @Test
   void atTheCapAMessageWaitsUntilASubKeyIsReleased() {
     deadLetterAfter(2);
-    ledger.throwOn(delivery -> delivery.message().subKey().startsWith("bad"));
+    ledger.rejectOn(delivery -> delivery.message().subKey().startsWith("bad"));
     for (int i = 0; i <= Parking.MAX_SUB_KEYS; i++) {
       shop.producers.getFirst().send("shop", "bad" + i);
       shop.run(0.5);
@@ -248,7 +253,7 @@ class DeadLetterTest {
     assertThat(cursor().stuck()).hasSize(1);
 
     SubKey first = parked().subKey();
-    ledger.throwOn(
+    ledger.rejectOn(
         delivery ->
             delivery.message().subKey().startsWith("bad")
                 && !SubKey.of(delivery.message()).equals(first));
@@ -290,9 +295,26 @@ class DeadLetterTest {
   }
 
   @Test
-  @KnownBug("partial-outage-dead-letters")
   void anOutageThatSparesMostMessagesDeadLettersNothing() {
     failForAWhile(delivery -> delivery.id().counter() % 5 == 0);
+  }
+
+  @Test
+  void aRejectionCountsWhenAStageHasWrappedIt() {
+    deadLetterAfter(2);
+    ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
+    ledger.workers.forEach(
+        it -> it.throwing(_ -> new CompletionException(new PoisonMessageException("rejected"))));
+    shop.producers.getFirst().send("shop", "bad");
+
+    shop.cluster.await("it is parked", () -> !cursor().parked().isEmpty());
+  }
+
+  /** An outage is no second opinion. */
+  @Test
+  void oneWorkersRejectionsInAnOutageDeadLetterNothing() {
+    ledger.workers.getFirst().throwing(_ -> new PoisonMessageException("unknown kind"));
+    failForAWhile(_ -> true);
   }
 
   private void failForAWhile(Predicate<Delivery> needsDatabase) {
@@ -315,7 +337,7 @@ class DeadLetterTest {
 
   /** Sends so many messages of one order, and waits until all are dead letters. */
   private List<Sent> parkOrder(int messages) {
-    ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
+    ledger.rejectOn(delivery -> delivery.message().subKey().equals("bad"));
     List<Sent> order = shop.merchant("shop").ofOneOrder("bad").burst(messages).sends();
     shop.cluster.await(
         "they are dead letters",

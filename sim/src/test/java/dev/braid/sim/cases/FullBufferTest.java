@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.HandlerLimits;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimWorker;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Poison messages that are together as large as the only worker's buffer. */
 class FullBufferTest {
@@ -24,5 +28,24 @@ class FullBufferTest {
     shop.run(120);
 
     assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
+  }
+
+  /** They take turns in the buffer, so each is evicted after two attempts. */
+  @ParameterizedTest(name = "{0} workers")
+  @ValueSource(ints = {1, 2, 3})
+  void theyAreDeadLettered(int workers) {
+    Shop shop = Shop.byHand(3, 1);
+    var limits = new HandlerLimits(1, 1, SimWorker.HANDLER_TIMEOUT_NANOS, 2 << 20);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT).hire(workers, limits, 0, MILLISECOND);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 8), Result.Done.class);
+    ledger.rejectOn(it -> it.message().key().equals("buggy"));
+    shop.everyone().at(20);
+    for (int i = 0; i < 12; i++) {
+      shop.producers.getFirst().send("buggy", "order" + i, 900_000);
+    }
+    shop.run(300);
+
+    assertThat(shop.cursorOf(shop.startingLanes.getFirst()).parked()).hasSize(12);
   }
 }

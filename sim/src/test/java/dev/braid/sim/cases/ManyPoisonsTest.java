@@ -38,7 +38,7 @@ class ManyPoisonsTest {
   void aRunOfThemThatFitsTheCapIsParkedAndTheLaneGoesOn() {
     Crew ledger = shop.ledger(2, MILLISECOND);
     deadLetterAfter(2);
-    ledger.throwOn(delivery -> delivery.message().key().equals("buggy"));
+    ledger.rejectOn(delivery -> delivery.message().key().equals("buggy"));
     sendBadOrders(Parking.MAX_SUB_KEYS, 0);
     shop.run(0.1);
     Traffic others = shop.everyone().at(20);
@@ -55,7 +55,7 @@ class ManyPoisonsTest {
   void inABusyLaneEveryReleasedSubKeyIsReplayed() {
     Crew ledger = shop.ledger(6, 5 * MILLISECOND);
     deadLetterAfter(2);
-    ledger.throwOn(delivery -> delivery.message().key().equals("buggy"));
+    ledger.rejectOn(delivery -> delivery.message().key().equals("buggy"));
     shop.everyone().at(160);
     sendBadOrders(80, 0.7);
     shop.cluster.await("all are parked", () -> cursor().parked().size() == 80);

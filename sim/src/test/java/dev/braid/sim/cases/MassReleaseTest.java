@@ -27,7 +27,7 @@ class MassReleaseTest {
     List<LaneInfo> halves = shop.admin.split(shop.startingLanes.getFirst().id(), 2);
     shop.admin.call(
         new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 2), Result.Done.class);
-    ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
+    ledger.rejectOn(delivery -> delivery.message().subKey().equals("bad"));
     shop.everyone().at(200);
     List<Sent> bad = new ArrayList<>();
     for (int i = 0; i < 125; i++) {

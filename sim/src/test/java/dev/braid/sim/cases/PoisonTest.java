@@ -129,7 +129,7 @@ class PoisonTest {
     shop.everyone().at(500);
     Sent poison = shop.producers.getFirst().send("hot", "bad");
     Predicate<Delivery> isPoison = delivery -> delivery.id().equals(poison.id());
-    ledger.throwOn(isPoison);
+    ledger.rejectOn(isPoison);
     ledger.workers.forEach(
         worker ->
             worker.delaying(it -> isPoison.test(it) && it.attempt() > 3 ? 3_600 * SECOND : 0));

@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -19,14 +18,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * <p>Trigger: a lane is sealed shortly after it has stored a poison message, and the group's
  * workers have no other lane with traffic. A topic of one lane is the plain case.
  *
- * <p>Cause: an attempt counts only after another message has succeeded ({@code
- * CallOutcomes.onFailedAlone}). Every other message is in the children, and {@code ParentGate}
- * holds those until the poison message is dead-lettered. Each waits for the other.
+ * <p>Every other message is then in the children, which {@code ParentGate} holds until the poison
+ * message is dead-lettered. So that must not wait for another message to succeed.
  */
 class SealedPoisonTest {
   @ParameterizedTest(name = "a sale follows: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "sealed-poison", cases = "true")
   void aPoisonMessageJustBeforeASaleIsDeadLettered(boolean sale) {
     Shop shop = new Shop(3, 1);
     Crew ledger = shop.ledger(8, MILLISECOND);
@@ -36,7 +33,7 @@ class SealedPoisonTest {
     shop.run(5);
 
     Sent poison = shop.producers.getFirst().send("shop", "bad");
-    ledger.throwOn(delivery -> delivery.id().equals(poison.id()));
+    ledger.rejectOn(delivery -> delivery.id().equals(poison.id()));
     Traffic hot = shop.merchant("hot").at(sale ? 4_000 : 10);
     shop.run(2);
     hot.stop();
@@ -52,16 +49,36 @@ class SealedPoisonTest {
         .isZero();
   }
 
-  /** Nothing can succeed between its attempts, so it looks just like an outage. */
+  /** Nothing can succeed between its attempts, so only the handler can tell it from an outage. */
   @Test
-  @KnownBug("sealed-poison")
   void aPoisonMessageThatIsTheLastOfItsLaneIsDeadLettered() {
     Shop shop = Shop.byHand(3, 1);
     Crew ledger = shop.ledger(2, MILLISECOND);
     shop.admin.call(
         new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "orders.dead", 2), Result.Done.class);
-    ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
+    ledger.rejectOn(delivery -> delivery.message().subKey().equals("bad"));
     shop.producers.getFirst().send("shop", "bad");
+    shop.run(0.1);
+
+    shop.admin.split(shop.startingLanes.getFirst().id(), 2);
+    Traffic others = shop.everyone().burst(100);
+    shop.run(120);
+
+    assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
+  }
+
+  /** Their workers fail all that they are given. */
+  @ParameterizedTest(name = "{0} workers")
+  @ValueSource(ints = {1, 3})
+  void soIsARunOfThem(int workers) {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.ledger(workers, MILLISECOND);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "orders.dead", 2), Result.Done.class);
+    ledger.rejectOn(delivery -> delivery.message().key().equals("buggy"));
+    for (int i = 0; i < 40; i++) {
+      shop.producers.getFirst().send("buggy", "order" + i);
+    }
     shop.run(0.1);
 
     shop.admin.split(shop.startingLanes.getFirst().id(), 2);

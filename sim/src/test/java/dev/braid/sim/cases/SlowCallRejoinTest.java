@@ -37,7 +37,7 @@ class SlowCallRejoinTest {
     Crew ledger = hire(callMillis);
     shop.admin.call(
         new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "orders.dead", 2), Result.Done.class);
-    ledger.throwOn(delivery -> delivery.message().key().equals("buggy"));
+    ledger.rejectOn(delivery -> delivery.message().key().equals("buggy"));
     shop.everyone().at(200);
     List<Sent> bad = new ArrayList<>();
     for (int i = 0; i < 80; i++) {
