@@ -19,7 +19,6 @@ Nobody has attacked the fixes of the testers' own later finds. No more than CI's
 - A readmitted disk takes its epoch before it has caught up. Losing another node just then should stop the log for good.
 - `Peers.onHeard` takes a clone's `machine` for the live node's.
 - A delete that failed as unavailable, and is run again, probably says "unknown topic" while a log still acknowledges.
-- `Admin.releaseSubKey` ignores `from` if the sub-key is released already.
 - An `OutOfMemoryError` inside `resend` might unpause a sub-key without sending its message.
 - `Braid.close` from a handler closes producers under running calls. `Recalls.onReturn` does not check the group.
 - Paced refusals (`Redirects.turn`) are charged to nobody. Another topic once waited 9 s.

@@ -83,7 +83,9 @@ public interface Admin extends AutoCloseable {
    * before they are.
    *
    * @param parked the ID of a {@link ParkedSubKey} that {@link #inspect} shows in this lane
-   * @param from the number of the first dead letter to replay; earlier ones are discarded
+   * @param from the number of the first dead letter to replay; earlier ones are discarded, unless
+   *     they have been handled. It fails if one of those has yet to be stored, or is being replayed
+   *     for an earlier release
    */
   void releaseSubKey(long lane, int group, long parked, long from);
 

@@ -142,6 +142,12 @@ final class DeadLetters {
           Result.Failed.of(
               Problem.Code.INVALID, "that sub-key is not parked in lane " + feed.lane.id()));
       return;
+    } else if (release.from() > parked.get().letters()) {
+      done.accept(
+          Result.Failed.of(
+              Problem.Code.INVALID,
+              "that sub-key has had only " + parked.get().letters() + " dead letters"));
+      return;
     }
     propose(
         new Parking.Release(release.parked(), release.from()),
@@ -151,6 +157,12 @@ final class DeadLetters {
             done.accept(
                 Result.Failed.of(
                     Problem.Code.INVALID, "the group has left lane " + feed.lane.id()));
+          } else if (parking().find(release.parked()).orElse(parked.get()).replayed()
+              < release.from()) {
+            done.accept(
+                Result.Failed.of(
+                    Problem.Code.INVALID,
+                    "that sub-key has been released already, from an earlier dead letter"));
           } else {
             feed.audit(
                 "an operator released "

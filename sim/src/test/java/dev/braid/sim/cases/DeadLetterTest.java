@@ -222,6 +222,21 @@ class DeadLetterTest {
   }
 
   @Test
+  void aReleaseThatCannotDiscardWhatItAsksIsRefused() {
+    deadLetterAfter(2);
+    parkOrder(3);
+    ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
+    long lane = lane().id();
+    var beyond = new Operation.ReleaseSubKey(lane, cursor().group(), parked().id(), 4);
+    var tooLate = new Operation.ReleaseSubKey(lane, cursor().group(), parked().id(), 2);
+
+    assertThat(shop.admin.call(beyond)).asString().contains("INVALID", "only 3");
+    release(1);
+    release(1);
+    assertThat(shop.admin.call(tooLate)).asString().contains("INVALID", "released already");
+  }
+
+  @Test
   void aDeadLetterThatRetentionHasDeletedStopsTheReplay() {
     deadLetterAfter(2);
     parkOrder(2);
