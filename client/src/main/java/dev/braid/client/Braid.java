@@ -143,24 +143,22 @@ public final class Braid implements AutoCloseable {
 
   /**
    * Closes the workers and then the producers that are still open, and ends the threads. From a
-   * handler, it does not wait for the workers: the threads end once those have stopped.
+   * handler, it returns at once, and does the rest when the workers have stopped: their last calls
+   * may still send.
    */
   @Override
   public void close() {
     List<ThreadedWorker> closing = List.copyOf(workers);
     closing.forEach(ThreadedWorker::beginClose);
-    boolean mayWait = closing.stream().noneMatch(ThreadedWorker::wouldWaitForItself);
-    if (mayWait) {
-      closing.forEach(ThreadedWorker::awaitClose);
+    if (closing.stream().anyMatch(ThreadedWorker::wouldWaitForItself)) {
+      new Thread(this::close, "braid-close").start();
+      return;
     }
+    closing.forEach(ThreadedWorker::awaitClose);
     try {
       closeProducers();
     } finally {
-      if (mayWait) {
-        endThreads();
-      } else {
-        new Thread(this::close, "braid-close").start();
-      }
+      endThreads();
     }
   }
 

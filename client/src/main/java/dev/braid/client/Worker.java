@@ -34,7 +34,8 @@ public interface Worker extends AutoCloseable {
    * Finishes the calls under way, and any messages that those have overtaken; then returns its
    * slices with their progress, and stops. That takes at most twice the {@linkplain
    * WorkerOptions#handlerTimeout handler timeout}, and leaves running only calls that have timed
-   * out. From the handler, it does not wait for that.
+   * out. From the thread that calls the handler, it does not wait for that. Any other thread that a
+   * call waits for must leave this to a new thread, or it waits for itself until the timeout.
    */
   @Override
   void close();

@@ -3,6 +3,7 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Braid;
+import dev.braid.client.Producer;
 import dev.braid.client.Worker;
 import dev.braid.client.WorkerOptions;
 import dev.braid.knownbugs.KnownBug;
@@ -86,6 +87,38 @@ class ClosingClientIT {
     WorkerOptions options = WorkerOptions.DEFAULT.withConcurrency(4);
     Worker worker = braid.worker("pay", "ledger", options, _ -> braid.close());
     assertThat(worker.stopped().exceptionally(_ -> null)).succeedsWithin(SOON);
+  }
+
+  /** Workers are closed before producers, so that their last calls can still send. */
+  @Test
+  void otherCallsMayStillSendOnceAHandlerHasClosedTheClient() {
+    cluster.admin.createTopic("receipts", 1, TopicSettings.DEFAULT);
+    Producer receipts = braid.producer("receipts");
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    braid.worker(
+        "pay",
+        "auditor",
+        _ -> {
+          begun.join();
+          braid.close();
+          closed.complete(null);
+        });
+    CompletableFuture<Object> receipt = new CompletableFuture<>();
+    braid.worker(
+        "pay",
+        "ledger",
+        delivery -> {
+          begun.complete(null);
+          closed.join();
+          try {
+            receipt.complete(receipts.send(delivery.message()).join());
+          } catch (RuntimeException e) {
+            receipt.completeExceptionally(e);
+          }
+        });
+
+    assertThat(receipt).succeedsWithin(SOON);
   }
 
   /**
