@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One message that hangs its handler stops other keys, in a group of one or two workers, or of three that take batches.
+One message that hangs its handler stops other keys, in a group of one or two workers. It also did so with more.
 
 ## Cause
 
@@ -16,7 +16,11 @@ A call that has timed out cannot be stopped, and keeps its place among its worke
 
 Once a message has stopped two workers, and as many as are still working, it gets a slice of its own and is sent to nobody (`Failures.isHeldBack`). It is tried again when one of those recovers or goes, or more workers join. It is reported as stuck, and can be skipped or dead-lettered.
 
-**Still open:** a group of one or two workers still stops until a third starts: only a second timeout tells a bad message from a bad worker. A new leader counts again. A tester who attacked the fix stopped three workers of batches too, since a batch's timeout is not held against the message (`Failures.onTimeout`).
+A worker whose batch timed out now counts too, once a message that the batch may have held has timed out alone.
+
+**Still open:** a group of one or two workers that each make one call at a time stops until a third starts. **No fix is possible** while a call cannot be stopped, and a handler is promised no more calls at once than it asked for. A lone worker then has no call left. With two, a message that hangs every handler and a worker that hangs on any message look the same until the second worker has tried it, and the guarantees promise that a hung worker's messages go to another.
+
+A new leader also counts again, so each failover can cost two more workers. To mend that, the hung workers would have to be committed with the slice, which has not been tried.
 
 ## Cost
 
@@ -24,4 +28,4 @@ A sound message whose calls hung on two bad workers waits for them, where anothe
 
 ## Test
 
-`ClientLimitsTest.oneMessageThatHangsItsHandlerStopsNoOtherKey`. `aHungMessageStopsNoOtherKeyOfTwoWorkers` is marked, and so is `HungBatchIT`.
+`ClientLimitsTest.oneMessageThatHangsItsHandlerStopsNoOtherKey`. For batches, `HungCallsTest` and `HungBatchIT`. `aHungMessageStopsNoOtherKeyOfTwoWorkers` is marked.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.WorkerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
@@ -22,8 +21,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /**
  * Three workers outlast one message that hangs its handler, as the guarantees say.
  *
- * <p>A batch that times out is not reported as a failure of any message, so its worker is not
- * counted among those that the message has hung. The message then takes both of the others.
+ * <p>A batch that times out is not reported as a failure of any message, but its worker must count
+ * among those that the message has hung. Otherwise the message takes both of the others.
  */
 @Tag("slow")
 class HungBatchIT {
@@ -36,7 +35,6 @@ class HungBatchIT {
   private final CountDownLatch over = new CountDownLatch(1);
 
   @Test
-  @KnownBug("hung-call-takes-every-worker")
   void threeWorkersOfBatchesOutlastAHungMessage() {
     hangOneMessage(WorkerOptions.DEFAULT);
   }

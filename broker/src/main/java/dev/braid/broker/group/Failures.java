@@ -89,9 +89,6 @@ final class Failures {
         rejectedByAnother |= flow.worker != rejectedBy;
       }
       hungWorkers.removeIf(worker -> flow.feed.team().member(worker) == null);
-      if (latest.error().equals(Failure.TIMEOUT)) {
-        hungWorkers.add(flow.worker);
-      }
     }
 
     boolean wasLastRejected() {
@@ -109,8 +106,8 @@ final class Failures {
     }
   }
 
-  /** A call that timed out had messages of this range, all of them below an offset. */
-  private record TimedOut(Range range, boolean replayed, long below) {
+  /** A worker's call that timed out had messages of this range, all of them below an offset. */
+  private record TimedOut(long worker, Range range, boolean replayed, long below) {
     boolean isAheadOf(Flow flow) {
       return range.overlaps(flow.range)
           && flow.nextOffset() < below
@@ -144,7 +141,7 @@ final class Failures {
   void onTimeout(Flow flow, long below) {
     timedOut.removeIf(
         it -> it.range.equals(flow.range) || feed.flows().stream().noneMatch(it::isAheadOf));
-    timedOut.add(new TimedOut(flow.range, flow instanceof ReplayFlow, below));
+    timedOut.add(new TimedOut(flow.worker, flow.range, flow instanceof ReplayFlow, below));
   }
 
   /** The flow was returned unasked, as it is when a failing message takes too much of a buffer. */
@@ -226,6 +223,10 @@ final class Failures {
       failing.add(message);
     }
     message.update(flow, failure);
+    if (failure.error().equals(Failure.TIMEOUT)) {
+      message.hungWorkers.add(flow.worker);
+      message.hungWorkers.addAll(workersOfBatchesAhead(flow));
+    }
     if (flow.isActive() && flow.member() != null) {
       Optional<Long> key = report.failingKey().filter(position -> mayIsolateKey(flow, position));
       if (key.isPresent()) {
@@ -234,6 +235,11 @@ final class Failures {
         decide(flow, message);
       }
     }
+  }
+
+  /** Those that have hung in a batch which may have held the flow's next message. */
+  private List<Long> workersOfBatchesAhead(Flow flow) {
+    return timedOut.stream().filter(it -> it.isAheadOf(flow)).map(TimedOut::worker).toList();
   }
 
   private boolean mayIsolateKey(Flow flow, long position) {

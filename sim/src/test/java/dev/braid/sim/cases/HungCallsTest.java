@@ -75,6 +75,27 @@ class HungCallsTest {
     shop.close();
   }
 
+  /** The first to hang does so in a batch, which names no message. */
+  @Test
+  void aMessageThatHangsABatchStopsOnlyTwoOfThreeWorkers() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger =
+        shop.crew("ledger", GroupSettings.DEFAULT)
+            .hire(3, SimWorker.limits(500, 1), 50 * MILLISECOND, 0);
+    ledger.workers.forEach(
+        worker -> worker.delaying(it -> it.message().subKey().equals("bad") ? FOR_GOOD : 0));
+    Traffic beside = shop.everyone().at(200);
+    shop.run(2);
+    shop.producers.getFirst().send("shop", "bad");
+    shop.run(0.2);
+    beside.stop();
+    shop.run(120);
+    Traffic others = shop.everyone().burst(100);
+    shop.run(30);
+
+    assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
+  }
+
   /** The old worker is alive and within its timeout, though it is about to stop. */
   @Test
   void aGroupThatIsCreatedAgainLaterWaitsForACallOfTheOldOne() {
