@@ -3,6 +3,7 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.HandlerHealth;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -70,6 +72,17 @@ class OversizedEntryTest {
     assertThat(payments.stream().filter(Sent::isSaved).count())
         .as("another topic's payments that are saved after 20 s; the replicas are %s", replicas())
         .isEqualTo(payments.size());
+  }
+
+  /** These are the fewest parents that can pass on over 12 MiB. */
+  @Test
+  @Tag("slow")
+  @KnownBug("parked-too-much")
+  void theGroupGoesOnToTheChildOfEighteen() {
+    parkInParentsOfAMerge(18);
+    shop.run(10);
+
+    assertThat(shop.cursorOf(merged).waitingFor()).isEmpty();
   }
 
   private void assertPaymentsSurviveARestart(int parents) {
