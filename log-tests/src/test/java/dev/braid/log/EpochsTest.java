@@ -5,6 +5,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.store.Recovery;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.world.SimDisk;
@@ -51,6 +52,30 @@ class EpochsTest {
     leader.start();
     cluster.write(1);
     cluster.awaitAgreement();
+  }
+
+  @ParameterizedTest(name = "the third replica is {0}")
+  @ValueSource(strings = {"in sync", "behind"})
+  @KnownBug(value = "superseded-by-an-old-disk", cases = "behind")
+  void aLogOutlivesALossWhileAnOldDiskCatchesUp(String third) {
+    SimDisk.Backup old = supersede(false);
+    if (third.equals("in sync")) {
+      cluster.heal();
+      cluster.awaitAgreement();
+    }
+    cluster.lose = letter -> letter.message() instanceof LogMessage.Append;
+    SimDisk.Backup successor = swap(old);
+    cluster.await("it has joined", () -> swapped.role() == Role.CATCHING_UP);
+    leader.machine.kill();
+    cluster.heal();
+    cluster.world.runFor(10 * SECOND);
+
+    if (cluster.leader().isEmpty()) {
+      swap(successor);
+      cluster.world.runFor(SECOND);
+      swapped.run(swapped.replica::vouch);
+    }
+    cluster.write(1);
   }
 
   /** A witness that forgot the epoch in a power cut would let the old disk pass for intact. */
