@@ -16,14 +16,14 @@ Nobody has attacked the fixes of the testers' own later finds. No more than CI's
 
 ### Leads that nobody has reproduced
 
-- A readmitted disk takes its epoch before it has caught up. Losing another node just then should stop the log for good.
-- `Peers.onHeard` takes a clone's `machine` for the live node's.
 - A delete that failed as unavailable, and is run again, probably says "unknown topic" while a log still acknowledges.
 - An `OutOfMemoryError` inside `resend` might unpause a sub-key without sending its message.
 - *Refuted:* that `Recalls.onReturn` must check the group. It acts only for the worker that holds the grant, whose ID `CheckedPass.judgeStatus` has had proved; and it commits nothing.
 - Paced refusals (`Redirects.turn`) are charged to nobody. Another topic once waited 9 s.
 - `consume --idle` ends with 0 in an outage.
 - `check/Api.java` would not notice a failure that is wrongly called final.
+
+Refuted: `Peers.onHeard` takes a `machine` only from the address that it sends to, since cd1378b1 (`ClonedDiskTest.aCopyOnTheLeadersMachine…`).
 
 ### Tests that depend on their seed
 

@@ -281,16 +281,24 @@ public final class Peers {
     }
   }
 
-  /** A message has come from the node's admitted incarnation. */
+  /**
+   * A message has come from the node's admitted incarnation. Of two copies of that disk which are
+   * both heard, every node sends to the one that the directory names.
+   */
   public void onHeard(NodeInfo node) {
     Line line = byNode.get(node.id());
     if (line != null) {
       line.unansweredSince = 0;
-      line.machine = line.address.equals(node.address()) ? node.machine() : line.machine;
-      if (line.provisional) {
+      boolean reached = line.address.equals(node.address());
+      line.machine = reached ? node.machine() : line.machine;
+      if (line.provisional || (!reached && isListed(node))) {
         followDirectory(node.id());
       }
     }
+  }
+
+  private boolean isListed(NodeInfo node) {
+    return directory.node(node.id()).filter(it -> it.info().equals(node)).isPresent();
   }
 
   /** As the node last said, which may be ahead of the directory. An unknown one is on its own. */

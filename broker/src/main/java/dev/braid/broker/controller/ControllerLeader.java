@@ -96,7 +96,7 @@ final class ControllerLeader {
 
   void onHeartbeat(PeerMessage.Heartbeat heartbeat) {
     int from = heartbeat.node().id();
-    if (!liveness.hear(heartbeat.node(), heartbeat.incarnation(), node.nanos())
+    if (!liveness.hear(heartbeat, node.nanos())
         || heartbeat.incarnation() != directory.incarnationOf(from)) {
       // Its news does not count, but it must learn which disk is admitted.
       node.peers().answer(heartbeat, directory, node.id(), List.of());

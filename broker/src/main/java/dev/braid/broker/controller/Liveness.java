@@ -33,6 +33,7 @@ final class Liveness {
   private static final class Heard {
     NodeInfo info;
     long incarnation;
+    boolean answered;
     long firstHeardAt;
     long heardAt;
     long version = -1;
@@ -54,18 +55,30 @@ final class Liveness {
    * Takes the node to be up to date from now on. False for a disk that has been replaced, and for a
    * second node with a live one's ID.
    */
-  boolean hear(NodeInfo node, long incarnation, long now) {
+  boolean hear(PeerMessage.Heartbeat heartbeat, long now) {
+    NodeInfo node = heartbeat.node();
+    long incarnation = heartbeat.incarnation();
     if (incarnation < directory.incarnationOf(node.id())
-        || isAliveElsewhere(node, incarnation, now)) {
+        || (isAliveElsewhere(node, incarnation, now) && !displacesACopy(heartbeat))) {
       return false;
     }
     Heard last = heard.computeIfAbsent(node.id(), id -> new Heard());
     last.firstHeardAt = last.info != null && isAlive(last, now) ? last.firstHeardAt : now;
     last.info = node;
     last.incarnation = incarnation;
+    last.answered = heartbeat.answered();
     last.heardAt = now;
     last.version = directory.version();
     return true;
+  }
+
+  /** Of two copies of one disk, the node is the one that the answers reach. */
+  private boolean displacesACopy(PeerMessage.Heartbeat heartbeat) {
+    Heard last = heard.get(heartbeat.node().id());
+    return last != null
+        && last.incarnation == heartbeat.incarnation()
+        && !last.answered
+        && heartbeat.answered();
   }
 
   private boolean isAliveElsewhere(NodeInfo node, long incarnation, long now) {

@@ -27,6 +27,7 @@ final class Link implements Connection.Listener {
   private static final long PROBE_NANOS = 500 * Clock.MILLISECOND;
 
   private final int node;
+  private final Address address;
   private final Loop loop;
   private final Listener listener;
   private final Connection connection;
@@ -44,6 +45,7 @@ final class Link implements Connection.Listener {
   /** Only a node of that cluster will serve it; or any node, if {@code clusterId} is 0. */
   Link(Host host, Contact contact, long clusterId, int node, Address address, Listener listener) {
     this.node = node;
+    this.address = address;
     this.loop = host.loop();
     this.listener = listener;
     this.heardAt = loop.nanos();
@@ -63,6 +65,10 @@ final class Link implements Connection.Listener {
 
   boolean isTunnel() {
     return via != Ids.NO_NODE;
+  }
+
+  boolean leadsTo(Address other) {
+    return address.equals(other);
   }
 
   /** The node that checks this client's rights. */

@@ -86,8 +86,19 @@ final class Links implements Link.Listener {
 
   void learn(List<Routes.ToNode> nodes) {
     for (Routes.ToNode node : nodes) {
-      peers.computeIfAbsent(node.node(), id -> new Peer()).address = node.address();
+      Peer peer = peers.computeIfAbsent(node.node(), id -> new Peer());
+      peer.address = node.address();
+      if (mayHaveMoved(peer) && host.loop().nanos() >= peer.spareAt) {
+        closeSpare(peer);
+        peer.spare = dial(node.node(), Ids.NO_NODE);
+        peer.spareAt = host.loop().nanos() + UNUSABLE_NANOS;
+      }
     }
+  }
+
+  /** A node that has been replaced may run on at its old address, and answer to no purpose. */
+  private static boolean mayHaveMoved(Peer peer) {
+    return peer.link != null && !peer.link.isTunnel() && !peer.link.leadsTo(peer.address);
   }
 
   List<Integer> nodes() {
