@@ -6,13 +6,13 @@
 
 ## How it showed
 
-One of the controller's replicas, C, is out for a second or more. Another, B, fails before C is back. When C returns, the controller's log waits for B, or for a vouch for A; health says that A "cannot work with" C. Meanwhile so does any other log in the same state, which in a cluster of three is every log.
+One of the controller's replicas, C, is out for a second or more. Another, B, crashes or is cut off before C is back. When C returns, the controller's log waits for B, or for a vouch for A; health says that A "cannot work with" C. Meanwhile so does any other log in the same state, which in a cluster of three is every log.
 
 If C had restarted, the log waited before too. **If C was only cut off or paused, this stop is new.**
 
 ## Cause
 
-A has pledged to B that it will not work with C, and only B can release it. For other logs the controller annuls the pledge. Nobody can for its own.
+A has pledged to B that it will not work with C, and only B can release it. For other logs the controller annuls the pledge. Nobody can for its own. A holder that stops cleanly releases its pledger first.
 
 ## Fix
 

@@ -17,7 +17,7 @@ Replica A restarts while C is down, and B runs on. A's disk may be an old copy, 
 Once A and B have both probed C in vain, about a second into the outage, each gives the other a **pledge** (`Pledges`): no Raft message will pass between it and C until it is released. The pledge states its log, so it is a testimony that cannot go stale. The holder keeps it only in memory. When A or C restarts, it stands in for the other's testimony.
 
 - A restart ends no pledge: the holder's testimony binds the pledger again. A vouch skips that testimony, so the pledger also has it on disk (`Bonds`).
-- When C is back, A asks B for its release. If B is silent, the controller annuls the log's pledges.
+- When C is back, or B is about to stop, A asks B for its release. If B is silent, the controller annuls the log's pledges.
 - Only B records the [epoch](readmitted-disk.md) of a replica that a pledge clears. So the controller records it too, before the replica joins. That one commit also tells the replica of any annulment. A release carries the holder's epochs, and a superseded disk gets none.
 - A disk that is new, or was admitted in another's place, still waits for both witnesses. A damaged one or an old copy may use its own pledge.
 
@@ -30,7 +30,7 @@ Three stops remain, each with a page: [a restart in the outage's first second](r
 - Availability: that new stop. In other logs, writes wait for the controller after such a restart, and when B fails before C is back.
 - Nobody can record an epoch for the controller's own log. If A joined it on a pledge, and before C is back B is wiped and an earlier copy of A's disk takes A's place, that copy is not noticed. Those are two lost disks, and so outside promise 1, but it used to be noticed. `pledge-epochs.pml` shows it.
 - In an outage each survivor sends 20 small messages a second for each log, and replaces a small file once.
-- Protocol: five messages between replicas, and two changes to the directory. Nodes of the old version cannot run beside the new. Clients are not affected.
+- Protocol: six messages between replicas, and two changes to the directory. Nodes of the old version cannot run beside the new. Clients are not affected.
 - Format: a file `bonds` in a replica's folder, and a list at the end of the directory. Old folders open.
 
 ## Test

@@ -118,6 +118,10 @@ public sealed interface LogMessage {
   @Tag(15)
   record Pledged(long ticket, Pledge pledge, List<Epochs.Latest> epochs) implements OfPledge {}
 
+  /** In place of an offer: the sender may be about to stop, so its pledger should be released. */
+  @Tag(18)
+  record Leaving(ReplicaId absent) implements OfPledge {}
+
   @Tag(16)
   record Release(long nonce) implements OfPledge {}
 

@@ -134,6 +134,17 @@ class RestartBesideAnOutageTest {
     assertThatWritesResume();
   }
 
+  /** As in a rolling restart that does not wait for health. */
+  @Test
+  void aHolderThatStopsCleanlyReleasesItsPledger() {
+    c.stop();
+    world.runFor(5 * SECOND);
+    b.stop();
+    cluster.await("B has stopped", () -> !b.machine().isUp());
+    c.start();
+    assertThatWritesResume();
+  }
+
   @Test
   void aVouchEndsTheWaitForAHolderThatIsGone() {
     loseBAfterACutOfC(0);

@@ -121,12 +121,25 @@ final class Bonds {
     if (!byHolder.isEmpty()) {
       for (State state : byHolder.values()) {
         state.waived &= !state.bond.holder().equals(peer);
-        if (state.bond.against().equals(peer) && state.nonce == 0) {
-          state.nonce = context.host().random().nextLong() | 1;
-          state.askedAt = context.nanos();
-          askForRelease(state);
+        if (state.bond.against().equals(peer)) {
+          seekRelease(state);
         }
       }
+    }
+  }
+
+  /** The pledge would go with its holder, but the bond would stay. */
+  void onLeaving(ReplicaId holder) {
+    if (byHolder.containsKey(holder)) {
+      seekRelease(byHolder.get(holder));
+    }
+  }
+
+  private void seekRelease(State state) {
+    if (state.nonce == 0) {
+      state.nonce = context.host().random().nextLong() | 1;
+      state.askedAt = context.nanos();
+      askForRelease(state);
     }
   }
 

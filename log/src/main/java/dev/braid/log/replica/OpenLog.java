@@ -270,6 +270,11 @@ final class OpenLog implements Raft.Owner {
         detail);
   }
 
+  /** Unlike its {@link #standing}, this does not go by the speed of the disk. */
+  boolean isWilling() {
+    return owner.standing().willing();
+  }
+
   boolean isServing() {
     return serving;
   }

@@ -139,6 +139,11 @@ public final class Pledges {
           pledge(from, offer, open, version);
         }
       }
+      case LogMessage.Leaving(ReplicaId absent) -> {
+        onPresent(from);
+        absences.suspect(absent);
+        bonds.onLeaving(from);
+      }
       case LogMessage.Pledged(long ticket, Pledge pledge, List<Epochs.Latest> known) -> {
         epochs.learn(from, false, known);
         if (!bonds.shuns(from) && absences.isAbsent(pledge.against())) {
@@ -196,17 +201,17 @@ public final class Pledges {
     if (open.isServing()) {
       voters.forEach(absences::suspectIfSilent);
     }
-    absences.suspects().forEach(it -> probe(it, voters));
+    absences.suspects().forEach(it -> probe(it, voters, open.isWilling()));
   }
 
-  private void probe(ReplicaId suspect, List<ReplicaId> voters) {
+  private void probe(ReplicaId suspect, List<ReplicaId> voters, boolean staying) {
     context.send(suspect, new LogMessage.Probe(false));
     for (ReplicaId peer : voters) {
       if (absences.isAbsent(suspect)
           && !peer.equals(suspect)
           && !peer.equals(context.self())
           && !bonds.shuns(peer)) {
-        context.send(peer, held.offer(peer, suspect));
+        context.send(peer, staying ? held.offer(peer, suspect) : new LogMessage.Leaving(suspect));
       }
     }
   }
