@@ -17,7 +17,6 @@ Nobody has attacked the fixes of the testers' own later finds. No more than CI's
 ### Leads that nobody has reproduced
 
 - A delete that failed as unavailable, and is run again, probably says "unknown topic" while a log still acknowledges.
-- An `OutOfMemoryError` inside `resend` might unpause a sub-key without sending its message.
 - *Refuted:* that `Recalls.onReturn` must check the group. It acts only for the worker that holds the grant, whose ID `CheckedPass.judgeStatus` has had proved; and it commits nothing.
 - Paced refusals (`Redirects.turn`) are charged to nobody. Another topic once waited 9 s.
 - `consume --idle` ends with 0 in an outage.

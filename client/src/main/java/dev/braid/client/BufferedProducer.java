@@ -225,7 +225,7 @@ final class BufferedProducer implements Producer {
     } else if (!hasRoom()) {
       throw refuse(pending, FULL);
     }
-    return admit(pending, pending);
+    return admit(pending);
   }
 
   /**
@@ -275,10 +275,7 @@ final class BufferedProducer implements Producer {
     } else if (!isNext(failure) || !hasRoomFor(pending)) {
       throw refusal(pending, failure.outcome(), isNext(failure) ? FULL : PAUSED);
     }
-    paused.onResent(pending.subKey, pending.messageId.counter());
-    forgetReported();
-    long deadlineNanos = loop.nanos() + retryNanos;
-    return admit(pending, () -> pending.runAgain(failure.retry.failures, deadlineNanos));
+    return admit(pending);
   }
 
   private boolean isAwaited(SendException failure) {
@@ -302,20 +299,31 @@ final class BufferedProducer implements Producer {
     return failed.holdsRoom || hasRoom();
   }
 
-  private CompletableFuture<MessageId> admit(Pending pending, Runnable handOver) {
-    pending.future = new CompletableFuture<>();
-    pending.admission = admissions++;
-    pending.isAdmitted = true;
-    bufferedBytes += pending.holdsRoom ? 0 : pending.bytes;
-    pending.holdsRoom = true;
-    unanswered.add(pending);
+  /** If it were left half done, a later send of the sub-key could follow a gap. */
+  private CompletableFuture<MessageId> admit(Pending pending) {
     try {
+      Runnable handOver = pending.failures == 0 ? pending : unpause(pending);
+      pending.future = new CompletableFuture<>();
+      pending.admission = admissions++;
+      pending.isAdmitted = true;
+      bufferedBytes += pending.holdsRoom ? 0 : pending.bytes;
+      pending.holdsRoom = true;
+      unanswered.add(pending);
       loop.execute(handOver);
-    } catch (OutOfMemoryError e) {
+      return pending.future;
+    } catch (RuntimeException | Error e) {
       loop.fail(e);
       throw e;
     }
-    return pending.future;
+  }
+
+  /** Returns the task that hands it to the core again. */
+  private Runnable unpause(Pending pending) {
+    paused.onResent(pending.subKey, pending.messageId.counter());
+    forgetReported();
+    int failures = pending.failures;
+    long deadlineNanos = loop.nanos() + retryNanos;
+    return () -> pending.runAgain(failures, deadlineNanos);
   }
 
   @Override

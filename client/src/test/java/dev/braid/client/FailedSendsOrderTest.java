@@ -277,6 +277,29 @@ class FailedSendsOrderTest {
     assertThat(refusalOf(() -> producer.send(event("closed"))).isRetriable()).isFalse();
   }
 
+  /** Any allocation may throw. Here a reading of the clock stands for one. */
+  @ParameterizedTest(name = "after {0} readings")
+  @ValueSource(ints = {0, 1})
+  void nothingFollowsAResendThatAnErrorHasStruck(int readings) {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var first = producer.send(event("authorised"));
+    runTasks();
+    timeOut(first);
+    int[] left = {readings};
+    fake.onClockRead =
+        () -> {
+          if (left[0]-- == 0) {
+            throw new OutOfMemoryError();
+          }
+        };
+
+    assertThatThrownBy(() -> producer.resend(failureOf(first))).isInstanceOf(Error.class);
+    sendQuietly(producer, "captured");
+    endOutage();
+
+    assertThat(wire.appended).doesNotContain("captured");
+  }
+
   /** Returns the first attempt. */
   private CompletableFuture<MessageId> sendUntilSaved(Producer producer, String event) {
     CompletableFuture<MessageId> attempt = producer.send(event(event));

@@ -18,6 +18,9 @@ public final class FakeHost implements Loop, Connection {
   public final Host host = new Host(this, this::dial, new Random(1));
   public long now = 1;
 
+  /** Runs whenever the clock is read, and may throw. */
+  public Runnable onClockRead = () -> {};
+
   private Connection dial(Address address, Connection.Listener listener) {
     dialled.add(listener);
     return this;
@@ -35,6 +38,7 @@ public final class FakeHost implements Loop, Connection {
 
   @Override
   public long nanos() {
+    onClockRead.run();
     return now;
   }
 
