@@ -14,11 +14,11 @@ A send that came while its sub-key's failures were being reported was refused, a
 
 ## Fix
 
-`send`, and a `resend` that is out of turn, wait until that sub-key's callbacks have run.
+`send`, and a `resend` that is out of turn, are [held](send-in-a-callback.md) until that sub-key's callbacks have run.
 
 ## Cost
 
-Such a send waits for the callbacks, up to 5 s, even with a `maxBlock` of zero. A send that is refused for a full buffer must still be resent by its caller.
+A send that is refused for a full buffer must still be resent by its caller.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # send-in-a-callback
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester who attacked the fix of [send-beside-a-resend](send-beside-a-resend.md)
 
@@ -12,16 +12,16 @@ All 10 orders stayed paused. And if the sender holds a lock that the retry takes
 
 ## Cause
 
-A send waits while its sub-key's failures are being reported, but no callback may wait. So it is refused, and its resend is out of turn.
+A send waited while its sub-key's failures were being reported, but no callback may wait. So it was refused, and its resend was out of turn.
 
 ## Fix
 
-None yet. Left to try: hold such a send without waiting, and admit or fail it once the report is over.
+No send waits for a report any more. It is held, without blocking its caller, until the callbacks have run (`FailureReport`). It is then admitted if they resent or gave up all that came before it, and fails like any paused send otherwise. So is a `resend` that is out of turn.
 
 ## Cost
 
-None yet.
+None. Such a refusal now comes through the future, and is not thrown.
 
 ## Test
 
-`SendInACallbackIT`.
+`SendInACallbackIT`, `FailedSendsOrderTest`.

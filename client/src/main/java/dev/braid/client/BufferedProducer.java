@@ -11,13 +11,11 @@ import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -34,9 +32,6 @@ final class BufferedProducer implements Producer {
 
   /** However small the buffer, this many failed sends may wait to be resent or given up. */
   private static final int MIN_REMEMBERED_FAILURES = 1 << 16;
-
-  /** Callbacks must not block, but one might wait for a lock that a sender holds. */
-  private static final long REPORT_NANOS = 5 * Loop.SECOND;
 
   private static final String PAUSED =
       "an earlier message of this sub-key failed: pass its failure to resend() first, or call"
@@ -64,17 +59,10 @@ final class BufferedProducer implements Producer {
   // Guarded by this.
   private final UnansweredSends<Pending> unanswered = new UnansweredSends<>();
   private final PausedSubKeys paused = new PausedSubKeys();
+  private final FailureReport report = new FailureReport();
   private long counter;
   private long admissions;
   private long bufferedBytes;
-
-  /** The failures of one sub-key that are being reported, less some that have been. */
-  private final ArrayDeque<Pending> unreported = new ArrayDeque<>();
-
-  /** Their sub-key, and the thread that runs their callbacks. Null between reports. */
-  private SubKey reporting;
-
-  private Thread reporter;
 
   /** A send was refused and not remembered, so any new one might follow a gap. */
   private boolean overflowed;
@@ -91,7 +79,7 @@ final class BufferedProducer implements Producer {
     // Written under the lock, and by other threads only while the core owes it no answer.
     CompletableFuture<MessageId> future;
     long admission;
-    boolean isAdmitted;
+    boolean isAccepted;
     boolean holdsRoom;
     int failures;
 
@@ -134,7 +122,9 @@ final class BufferedProducer implements Producer {
       if (isInCore) {
         List<Pending> failed = failSubKey(SubKey.of(message()));
         failed.forEach(each -> each.report(reason));
-        onReported(failed);
+        List<Pending> refused = admitHeld();
+        refused.forEach(each -> each.future.completeExceptionally(refusalOfHeld(each)));
+        onReported(failed, refused);
       }
     }
 
@@ -142,9 +132,12 @@ final class BufferedProducer implements Producer {
       if (!isRetriable()) {
         onStuck(this, reason);
       }
-      Outcome outcome = mayBeWritten() ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN;
       future.completeExceptionally(
-          new SendException(messageId, outcome, reason, isRetriable() ? retry() : null));
+          new SendException(messageId, outcome(), reason, isRetriable() ? retry() : null));
+    }
+
+    private Outcome outcome() {
+      return mayBeWritten() ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN;
     }
 
     private Retry retry() {
@@ -154,7 +147,7 @@ final class BufferedProducer implements Producer {
     @Override
     protected boolean mayBeResent() {
       synchronized (BufferedProducer.this) {
-        return isAdmitted || paused.awaits(subKey, messageId.counter());
+        return isAccepted || paused.awaits(subKey, messageId.counter());
       }
     }
 
@@ -207,10 +200,7 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized CompletableFuture<MessageId> send(Message message) {
-    await(() -> closed || overflowed || paused.isPaused(message) || hasRoom(), maxBlockNanos);
-    if (reporting != null && awaitReport(PausedSubKeys.asStored(message.key(), message.subKey()))) {
-      await(() -> closed || paused.isPaused(message) || hasRoom(), maxBlockNanos);
-    }
+    await(() -> closed || overflowed || isRefused(message) || hasRoom(), maxBlockNanos);
     Pending pending = new Pending(Records.encode(id, counter++, loop.nanos(), message));
     overflowed |= paused.failures() >= maxFailures;
     if (closed) {
@@ -220,22 +210,17 @@ final class BufferedProducer implements Producer {
           "not written: the producer takes no new messages, because "
               + maxFailures
               + " failed sends were passed neither to resend() nor to resume()");
-    } else if (paused.isPaused(message)) {
+    } else if (isRefused(message)) {
       throw refuse(pending, PAUSED);
     } else if (!hasRoom()) {
       throw refuse(pending, FULL);
     }
-    return admit(pending);
+    return accept(pending, paused.isPaused(message));
   }
 
-  /**
-   * The callbacks of a sub-key's failures may be about to resend them all, and another thread's
-   * send would otherwise be refused for coming between. Returns whether it waited.
-   */
-  private boolean awaitReport(SubKey subKey) {
-    return subKey.equals(reporting)
-        && reporter != Thread.currentThread()
-        && await(() -> !subKey.equals(reporting), REPORT_NANOS);
+  private boolean isRefused(Message message) {
+    return paused.isPaused(message)
+        && !report.holds(PausedSubKeys.asStored(message.key(), message.subKey()));
   }
 
   private SendException refuse(Pending pending, String reason) {
@@ -246,7 +231,7 @@ final class BufferedProducer implements Producer {
   /** Behind a failure that cannot be resent, nothing can. */
   private SendException refusal(Pending pending, Outcome outcome, String reason) {
     String stuck = paused.whyStuck(pending.subKey);
-    return stuck == null || paused.isNext(pending.subKey, pending.messageId.counter())
+    return stuck == null || isNext(pending)
         ? new SendException(pending.messageId, outcome, reason, pending.retry())
         : new SendException(pending.messageId, outcome, STUCK + stuck);
   }
@@ -257,10 +242,7 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized CompletableFuture<MessageId> resend(SendException failure) {
-    if (isAwaited(failure) && !isNext(failure)) {
-      awaitReport(failure.retry.pending.subKey);
-    }
-    await(() -> closed || !isNext(failure) || hasRoomFor(failure.retry.pending), maxBlockNanos);
+    await(() -> closed || !isInTurn(failure) || hasRoomFor(failure.retry.pending), maxBlockNanos);
     if (!isAwaited(failure)) {
       throw new IllegalStateException(
           failure.getMessage()
@@ -272,10 +254,10 @@ final class BufferedProducer implements Producer {
     Pending pending = failure.retry.pending;
     if (closed) {
       throw new SendException(failure.id(), failure.outcome(), CLOSED);
-    } else if (!isNext(failure) || !hasRoomFor(pending)) {
-      throw refusal(pending, failure.outcome(), isNext(failure) ? FULL : PAUSED);
+    } else if (!isInTurn(failure) || !hasRoomFor(pending)) {
+      throw refusal(pending, failure.outcome(), isInTurn(failure) ? FULL : PAUSED);
     }
-    return admit(pending);
+    return accept(pending, !isNext(pending));
   }
 
   private boolean isAwaited(SendException failure) {
@@ -286,9 +268,14 @@ final class BufferedProducer implements Producer {
         && paused.awaits(retry.pending.subKey, failure.id().counter());
   }
 
-  private boolean isNext(SendException failure) {
+  /** Whether its turn has come, or it can be held until then. */
+  private boolean isInTurn(SendException failure) {
     return isAwaited(failure)
-        && paused.isNext(failure.retry.pending.subKey, failure.id().counter());
+        && (isNext(failure.retry.pending) || report.holds(failure.retry.pending.subKey));
+  }
+
+  private boolean isNext(Pending failed) {
+    return paused.isNext(failed.subKey, failed.messageId.counter());
   }
 
   private boolean hasRoom() {
@@ -300,16 +287,19 @@ final class BufferedProducer implements Producer {
   }
 
   /** If it were left half done, a later send of the sub-key could follow a gap. */
-  private CompletableFuture<MessageId> admit(Pending pending) {
+  private CompletableFuture<MessageId> accept(Pending pending, boolean hold) {
     try {
-      Runnable handOver = pending.failures == 0 ? pending : unpause(pending);
+      report.forgetReported();
       pending.future = new CompletableFuture<>();
-      pending.admission = admissions++;
-      pending.isAdmitted = true;
       bufferedBytes += pending.holdsRoom ? 0 : pending.bytes;
       pending.holdsRoom = true;
-      unanswered.add(pending);
-      loop.execute(handOver);
+      if (hold) {
+        onFailed(pending, SubKey.of(pending.message()));
+        report.hold(pending);
+      } else {
+        admit(pending);
+      }
+      pending.isAccepted = true;
       return pending.future;
     } catch (RuntimeException | Error e) {
       loop.fail(e);
@@ -317,10 +307,16 @@ final class BufferedProducer implements Producer {
     }
   }
 
+  private void admit(Pending pending) {
+    Runnable handOver = pending.failures == 0 ? pending : unpause(pending);
+    pending.admission = admissions++;
+    unanswered.add(pending);
+    loop.execute(handOver);
+  }
+
   /** Returns the task that hands it to the core again. */
   private Runnable unpause(Pending pending) {
     paused.onResent(pending.subKey, pending.messageId.counter());
-    forgetReported();
     int failures = pending.failures;
     long deadlineNanos = loop.nanos() + retryNanos;
     return () -> pending.runAgain(failures, deadlineNanos);
@@ -328,20 +324,7 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized void resume(String key, String subKey) {
-    SubKey stored = PausedSubKeys.asStored(key, subKey);
-    forgetReported();
-    if (!unreported.isEmpty() && unreported.peek().subKey.equals(stored)) {
-      long last = unreported.getLast().messageId.counter();
-      paused.resume(stored, unreported.peek().messageId.counter(), last + 1);
-    } else {
-      paused.resume(stored, 0, 0);
-    }
-  }
-
-  private void forgetReported() {
-    while (!unreported.isEmpty() && unreported.peek().future.isDone()) {
-      unreported.remove();
-    }
+    report.resume(paused, PausedSubKeys.asStored(key, subKey));
   }
 
   /** Returns its unanswered sends: those that the core holds, and those on their way to it. */
@@ -352,34 +335,53 @@ final class BufferedProducer implements Producer {
       pending.isInCore = false;
       onFailed(pending, subKey);
     }
-    unreported.addAll(failed);
-    reporting = subKey;
-    reporter = Thread.currentThread();
+    report.begin(subKey, failed);
     return failed;
   }
 
   private void onFailed(Pending pending, SubKey subKey) {
-    pending.isAdmitted = false;
+    pending.isAccepted = false;
     pending.failures++;
     pending.subKey = subKey;
     paused.onFailed(subKey, pending.messageId.counter());
   }
 
+  /** Returns those that must fail, because an earlier failure has not been resent. */
+  private synchronized List<Pending> admitHeld() {
+    List<Pending> refused = new ArrayList<>();
+    for (Pending pending : report.held()) {
+      if (!closed && isNext(pending)) {
+        admit(pending);
+      } else {
+        pending.isAccepted = false;
+        refused.add(pending);
+      }
+    }
+    report.stopHolding(refused);
+    return refused;
+  }
+
+  private synchronized SendException refusalOfHeld(Pending pending) {
+    return closed
+        ? new SendException(pending.messageId, pending.outcome(), CLOSED)
+        : refusal(pending, pending.outcome(), PAUSED);
+  }
+
   /** Until now they have kept their room, for resends in their callbacks. */
-  private synchronized void onReported(List<Pending> failed) {
-    unreported.clear();
-    reporting = null;
+  private synchronized void onReported(List<Pending> failed, List<Pending> refused) {
+    report.end();
     failed.forEach(this::freeRoomIfIdle);
+    refused.forEach(this::freeRoomIfIdle);
   }
 
   private synchronized void onSaved(Pending pending) {
     unanswered.remove(pending);
-    pending.isAdmitted = false;
+    pending.isAccepted = false;
     freeRoomIfIdle(pending);
   }
 
   private synchronized void freeRoomIfIdle(Pending pending) {
-    if (pending.holdsRoom && !pending.isAdmitted && !pending.isKept()) {
+    if (pending.holdsRoom && !pending.isAccepted && !pending.isKept()) {
       pending.holdsRoom = false;
       bufferedBytes -= pending.bytes;
     }
@@ -388,8 +390,9 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized void flush() {
+    boolean noneHeld = await(() -> !report.hasHeld(), Long.MAX_VALUE);
     long next = admissions;
-    if (!await(() -> areAnsweredBefore(next), Long.MAX_VALUE)) {
+    if (!noneHeld || !await(() -> areAnsweredBefore(next), Long.MAX_VALUE)) {
       Waits.requireOff(loop, "flush() or close()");
       throw new BraidException(
           new Problem(Problem.Code.UNAVAILABLE, "interrupted before every send was answered"));
@@ -397,25 +400,12 @@ final class BufferedProducer implements Producer {
   }
 
   private boolean areAnsweredBefore(long next) {
-    return reporting == null
+    return !report.isUnderWay()
         && (unanswered.oldest() == null || unanswered.oldest().admission >= next);
   }
 
-  /** False if the time ran out, the thread was interrupted, or it is in a callback. */
   private boolean await(BooleanSupplier condition, long timeoutNanos) {
-    try {
-      for (long start = loop.nanos(); !condition.getAsBoolean(); ) {
-        long left = timeoutNanos - (loop.nanos() - start);
-        if (left <= 0 || Waits.isInCallback(loop)) {
-          return false;
-        }
-        TimeUnit.NANOSECONDS.timedWait(this, left);
-      }
-      return true;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return false;
-    }
+    return Waits.await(this, loop, condition, timeoutNanos);
   }
 
   @Override
@@ -449,7 +439,7 @@ final class BufferedProducer implements Producer {
     List<Pending> left;
     synchronized (this) {
       closed = true;
-      left = new ArrayList<>(unreported);
+      left = report.unanswered();
       for (Pending it = unanswered.oldest(); it != null; it = it.next) {
         left.add(it);
       }
@@ -463,7 +453,7 @@ final class BufferedProducer implements Producer {
       while (unanswered.oldest() != null) {
         unanswered.remove(unanswered.oldest());
       }
-      reporting = null;
+      report.end();
       closers.remove(closer);
       notifyAll();
     }

@@ -25,9 +25,9 @@ import java.util.concurrent.CompletableFuture;
  * }
  * }</pre>
  *
- * <p>A send waits while its sub-key's failures are being reported, so with that retry it is refused
- * only for a full buffer, or behind a failure that is final. What it then throws must be resent or
- * given up too.
+ * <p>A send that comes while its sub-key's failures are being reported is held until their
+ * callbacks have run, so with that retry it is refused only for a full buffer, or behind a failure
+ * that is final. What it then throws must be resent or given up too.
  *
  * <p>Never retry with {@link #send}. That makes a new message, whatever its contents, and the
  * paused sub-key refuses it.

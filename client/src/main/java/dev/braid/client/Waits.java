@@ -3,6 +3,8 @@ package dev.braid.client;
 import dev.braid.net.ClientThreads;
 import dev.braid.protocol.port.Loop;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Rules for the calls that keep an application's thread waiting. */
 final class Waits {
@@ -18,6 +20,23 @@ final class Waits {
   /** Callbacks run on loops, and one that waited would stop all the clients of its own. */
   static boolean isInCallback(Loop loop) {
     return loop.isCurrentThread() || ClientThreads.isCurrentThread();
+  }
+
+  /** False if the time ran out, the thread was interrupted, or it is in a callback. */
+  static boolean await(Object heldLock, Loop loop, BooleanSupplier condition, long timeoutNanos) {
+    try {
+      for (long start = loop.nanos(); !condition.getAsBoolean(); ) {
+        long left = timeoutNanos - (loop.nanos() - start);
+        if (left <= 0 || isInCallback(loop)) {
+          return false;
+        }
+        TimeUnit.NANOSECONDS.timedWait(heldLock, left);
+      }
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   static void requireOff(Loop loop, String call) {

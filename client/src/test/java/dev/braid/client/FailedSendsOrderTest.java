@@ -300,6 +300,51 @@ class FailedSendsOrderTest {
     assertThat(wire.appended).doesNotContain("captured");
   }
 
+  @ParameterizedTest(name = "the callback resends: {0}")
+  @ValueSource(booleans = {true, false})
+  @Timeout(30)
+  void anotherThreadsSendDuringACallbackFollowsItsFailure(boolean resends) {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var first = producer.send(event("authorised"));
+    List<CompletableFuture<MessageId>> later = new ArrayList<>();
+    var unused =
+        first.exceptionallyCompose(
+            failure -> {
+              later.add(
+                  CompletableFuture.supplyAsync(() -> producer.send(event("captured"))).join());
+              return resends ? producer.resend((SendException) failure) : first;
+            });
+    runTasks();
+    timeOut(first);
+
+    assertThat(later.get(0).isDone()).isEqualTo(!resends);
+    if (!resends) {
+      assertThat(producer.resend(failureOf(first))).isNotDone();
+      assertThat(producer.resend(failureOf(later.get(0)))).isNotDone();
+    }
+    endOutage();
+    assertThat(wire.appended).containsExactly("authorised", "captured");
+  }
+
+  @Test
+  @Timeout(30)
+  void resumingDoesNotGiveUpASendThatIsHeld() {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var first = producer.send(event("authorised"));
+    var unused =
+        first.whenComplete(
+            (id, failure) -> {
+              CompletableFuture.runAsync(() -> sendQuietly(producer, "captured")).join();
+              producer.resume("merchant", "order");
+              sendQuietly(producer, "refunded");
+            });
+    runTasks();
+    timeOut(first);
+    endOutage();
+
+    assertThat(wire.appended).endsWith("captured", "refunded");
+  }
+
   /** Returns the first attempt. */
   private CompletableFuture<MessageId> sendUntilSaved(Producer producer, String event) {
     CompletableFuture<MessageId> attempt = producer.send(event(event));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.SendException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.TopicSettings;
@@ -41,7 +40,6 @@ class SendInACallbackIT {
   /** Each event is sent once another producer has saved it. An own thread is the control. */
   @ParameterizedTest(name = "in a callback of the other producer: {0}")
   @ValueSource(booleans = {true, false})
-  @KnownBug(value = "send-in-a-callback", cases = "true")
   void everyOrderGoesOnAfterTheOutage(boolean inCallback) {
     start(cluster);
     start(healthy);
@@ -61,7 +59,6 @@ class SendInACallbackIT {
   /** The sender and the retry each take one lock of the application's, for a moment. */
   @ParameterizedTest(name = "they take the same lock: {0}")
   @ValueSource(booleans = {true, false})
-  @KnownBug(value = "send-in-a-callback", cases = "true")
   void aSendUnderALockHoldsUpNoCallback(boolean same) {
     start(cluster);
     Object senders = new Object();
