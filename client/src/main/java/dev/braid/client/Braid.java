@@ -45,16 +45,33 @@ public final class Braid implements AutoCloseable {
   private final Duration timeout;
   private final SecureRandom identities = new SecureRandom();
   private final Map<Host, MapFetcher> maps = new ConcurrentHashMap<>();
-  private final Set<Runnable> closers = ConcurrentHashMap.newKeySet();
+  private final Set<BufferedProducer> producers = ConcurrentHashMap.newKeySet();
   private final Set<ThreadedWorker> workers = ConcurrentHashMap.newKeySet();
   private final Set<Consumer<Result>> operations = ConcurrentHashMap.newKeySet();
+  private final Runnable stopClients = this::stopClients;
+  private volatile Error threadError;
 
   private Braid(Builder builder) {
     this.contact = new Contact(builder.seeds, builder.tokenToSend());
     this.secure = builder.credentials.isPresent();
     this.timeout = builder.timeout;
     this.threads =
-        ClientThreads.start("braid", builder.threads, builder.credentials.map(Tls::read));
+        ClientThreads.start(
+            "braid", builder.threads, builder.credentials.map(Tls::read), this::onThreadError);
+  }
+
+  /** The heap may be full, so it allocates nothing outside {@code persist}. */
+  private void onThreadError(Error error) {
+    threadError = error;
+    FailStop.persist(stopClients);
+  }
+
+  /** Any of them may have lost a task or a timer, and would wait for ever. New ones can start. */
+  private void stopClients() {
+    maps.clear();
+    producers.forEach(producer -> producer.fail(threadError));
+    workers.forEach(worker -> worker.fail(threadError));
+    failOperations("the client's thread threw " + threadError);
   }
 
   /** With default settings, given {@code host:port} of one or more nodes, separated by commas. */
@@ -75,7 +92,7 @@ public final class Braid implements AutoCloseable {
     Contact own = newContact();
     Host host = threads.next();
     MapFetcher shared = maps.computeIfAbsent(host, it -> new MapFetcher(it, contact));
-    return new BufferedProducer(host, shared, own, topic, identityOf(own), options, closers);
+    return new BufferedProducer(host, shared, own, topic, identityOf(own), options, producers);
   }
 
   public Worker worker(String topic, String group, Handler handler) {
@@ -165,9 +182,9 @@ public final class Braid implements AutoCloseable {
   /** All of them, though some may throw, as they do if this thread is interrupted. */
   private void closeProducers() {
     RuntimeException first = null;
-    for (Runnable closer : List.copyOf(closers)) {
+    for (Producer producer : List.copyOf(producers)) {
       try {
-        closer.run();
+        producer.close();
       } catch (RuntimeException e) {
         first = first == null ? e : first;
       }
@@ -179,11 +196,14 @@ public final class Braid implements AutoCloseable {
 
   private void endThreads() {
     threads.close();
-    Result closed =
+    failOperations("the client was closed");
+  }
+
+  private void failOperations(String why) {
+    Result failed =
         Result.Failed.of(
-            Problem.Code.UNAVAILABLE,
-            "the client was closed, and the operation may have been carried out");
-    operations.forEach(operation -> operation.accept(closed));
+            Problem.Code.UNAVAILABLE, why + ", and the operation may have been carried out");
+    operations.forEach(operation -> operation.accept(failed));
   }
 
   /** Settings for a {@link Braid}. Only the seeds are required. */

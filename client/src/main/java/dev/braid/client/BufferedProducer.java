@@ -49,8 +49,7 @@ final class BufferedProducer implements Producer {
   private final long maxBlockNanos;
   private final long bufferBytes;
   private final long maxFailures;
-  private final Set<Runnable> closers;
-  private final Runnable closer = this::close;
+  private final Set<BufferedProducer> open;
   private volatile CompletableFuture<Void> ready = new CompletableFuture<>();
 
   /** As last counted. A callback on another thread may not wait for a new count. */
@@ -164,7 +163,7 @@ final class BufferedProducer implements Producer {
       String topic,
       long id,
       ProducerOptions options,
-      Set<Runnable> closers) {
+      Set<BufferedProducer> open) {
     this.sharedLoop = host.loop();
     Runnable failAll = () -> FailStop.persist(this::failAll);
     Runnable handOver = () -> sharedLoop.execute(failAll);
@@ -175,8 +174,8 @@ final class BufferedProducer implements Producer {
     this.maxBlockNanos = Waits.nanos(options.maxBlock());
     this.bufferBytes = options.bufferBytes();
     this.maxFailures = Math.max(MIN_REMEMBERED_FAILURES, bufferBytes / SEND_OVERHEAD_BYTES);
-    this.closers = closers;
-    closers.add(closer);
+    this.open = open;
+    open.add(this);
     loop.execute(() -> core.start(maps, loop::run, retryNanos, this::onStarted));
   }
 
@@ -410,7 +409,7 @@ final class BufferedProducer implements Producer {
 
   @Override
   public Stats stats() {
-    if (!closers.contains(closer)) {
+    if (!open.contains(this)) {
       // The loop may still be closing its connections, so they cannot be counted from here.
       return stats(0);
     } else if (loop.isCurrentThread()) {
@@ -429,9 +428,14 @@ final class BufferedProducer implements Producer {
   public synchronized void abort() {
     closed = true;
     notifyAll();
-    if (closers.remove(closer)) {
+    if (open.remove(this)) {
       loop.execute(this::stop);
     }
+  }
+
+  /** Its loop may have lost one of its tasks. */
+  void fail(Error cause) {
+    loop.fail(cause);
   }
 
   /** A task has thrown, so the core may have dropped a send, and cannot say what is written. */
@@ -454,7 +458,7 @@ final class BufferedProducer implements Producer {
         unanswered.remove(unanswered.oldest());
       }
       report.end();
-      closers.remove(closer);
+      open.remove(this);
       notifyAll();
     }
     stop();

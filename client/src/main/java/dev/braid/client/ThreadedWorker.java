@@ -81,6 +81,11 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     loop.execute(() -> core.start(Waits.nanos(timeout), () -> ready.complete(null)));
   }
 
+  /** Its loop may have lost one of its tasks. */
+  void fail(Error cause) {
+    loop.fail(cause);
+  }
+
   private void run() {
     try {
       long watchAt = loop.nanos() + WATCH_NANOS;

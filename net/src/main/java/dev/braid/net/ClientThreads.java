@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,22 +23,39 @@ public final class ClientThreads implements AutoCloseable {
 
   /** What a task throws is logged, and its loop goes on, since other clients share it. */
   public static ClientThreads start(String name, int count) {
-    return start(name, count, Optional.empty());
+    return start(name, count, Optional.empty(), error -> {});
   }
 
-  /** Threads that dial by TLS, if it is given. */
-  public static ClientThreads start(String name, int count, Optional<Tls> tls) {
+  /**
+   * Threads that dial by TLS, if it is given.
+   *
+   * @param onError hears, on a thread, of an error that no task caught, as when the heap is full.
+   *     Any task, timer or frame of that thread may have been lost. It must not throw
+   */
+  public static ClientThreads start(
+      String name, int count, Optional<Tls> tls, Consumer<Error> onError) {
     if (count < 1) {
       throw new IllegalArgumentException("at least one thread is needed, not " + count);
     }
     ClientThreads threads = new ClientThreads();
     for (int i = 0; i < count; i++) {
-      NettyLoop loop = new NettyLoop(name + "-" + i, e -> LOG.error("a task failed", e)).paced();
+      NettyLoop loop = new NettyLoop(name + "-" + i, e -> onFailure(e, onError)).paced();
       loop.execute(() -> IS_ONE.set(true));
       threads.loops.add(loop);
       threads.hosts.add(loop.newHost(tls));
     }
     return threads;
+  }
+
+  private static void onFailure(Throwable failure, Consumer<Error> onError) {
+    if (failure instanceof Error error) {
+      onError.accept(error);
+    }
+    try {
+      LOG.error("a task failed", failure);
+    } catch (OutOfMemoryError stillFull) {
+      // The thread must outlive it, since it has its clients' answers to give.
+    }
   }
 
   /** Whether this thread is one of them, of any client in the process. */

@@ -40,7 +40,7 @@ final class NettyLoop implements Loop {
   }
 
   NettyLoop(String name, Consumer<Throwable> onFailure) {
-    this.thread = Transport.newThread(name);
+    this.thread = Transport.newThread(name, onFailure::accept);
     this.onFailure = onFailure;
   }
 
@@ -100,14 +100,14 @@ final class NettyLoop implements Loop {
     if (stopped) {
       return;
     }
-    if (pace != null) {
-      if (pace.beginTurn()) {
-        atEndOfTurn(() -> {}); // So that the turn has an end, even if it sends nothing.
-      }
-      pace.count(1);
-    }
-    heldNanos = holdsClock ? runningNanos() : 0;
     try {
+      if (pace != null) {
+        if (pace.beginTurn()) {
+          atEndOfTurn(() -> {}); // So that the turn has an end, even if it sends nothing.
+        }
+        pace.count(1);
+      }
+      heldNanos = holdsClock ? runningNanos() : 0;
       task.run();
     } catch (Throwable failure) {
       onFailure.accept(failure);

@@ -17,6 +17,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Epoll where it is available, and NIO elsewhere. */
 final class Transport {
@@ -36,6 +37,15 @@ final class Transport {
   private Transport() {}
 
   static SingleThreadIoEventLoop newThread(String name) {
+    return newThread(
+        name,
+        error -> {
+          throw error;
+        });
+  }
+
+  /** If Netty's own code throws an error, the thread goes on unless {@code onError} throws too. */
+  static SingleThreadIoEventLoop newThread(String name, Consumer<Error> onError) {
     IoHandlerFactory io = EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     return new SingleThreadIoEventLoop(
         null,
@@ -43,7 +53,19 @@ final class Transport {
         io,
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
-        TASK_QUANTUM_MILLIS);
+        TASK_QUANTUM_MILLIS) {
+      @Override
+      protected void run() {
+        while (true) {
+          try {
+            super.run();
+            return;
+          } catch (Error error) {
+            onError.accept(error);
+          }
+        }
+      }
+    };
   }
 
   /** Closes the thread's sockets and, unless called from that thread, waits for it to end. */

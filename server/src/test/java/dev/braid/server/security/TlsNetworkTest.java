@@ -43,7 +43,8 @@ class TlsNetworkTest {
   void start(@TempDir Path folder) {
     authority = Authority.in(folder);
     threads =
-        ClientThreads.start("test", 1, Optional.of(Tls.read(authority.client(Authority.ADMIN))));
+        ClientThreads.start(
+            "test", 1, Optional.of(Tls.read(authority.client(Authority.ADMIN))), _ -> {});
     client = threads.next();
   }
 
