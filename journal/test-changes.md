@@ -22,6 +22,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `ForgottenFailuresTest` | Goes through `Producer`, with the same counts | It called methods of `PausedSubKeys` that are gone |
 | `ClonesShareIdsTest`, `ProducerOutageTest`, `SimProducer`, `BinarySubKeyTest` | They make records as a producer now does, with a salt, and take the ID from the record. `BinarySubKeyTest` only follows `History`'s signature | An ID has [a third part](bugs/clones-share-ids.md). Both clones have one salt, which is the worst case |
 | `Load`, the audit's `Shop` | They foresee only an ID's first two parts. `Shop` takes the third from the answer, and `Load`'s history still compares all three | The third cannot be foreseen |
+| `LostMapFetchIT` | Its tester's version also accepted a dead thread. This one does not | [That is fixed too](bugs/client-thread-dies.md) |
 | `Shoppers` | Three seeds in ten have one more producer, which resends for 10 s | So that the seeds judge resends |
 | `DeletedTopicTest.aNewProducerOfARecreatedTopic…` | It goes on once the directory has dropped the topic, not once the delete is answered | That answer, while a log was cut off, was [send-after-delete](bugs/send-after-delete.md). The faults, their times and the assertion are the same |
 | `ClientLimitsTest.aLargeMessageCrosses…` (both) | The link has a queue for each direction, at the same speeds | With one queue, nothing could come back for the 7 s that the message took, which no real link does and no client could tell from a cut. Both still fail without the fix |
