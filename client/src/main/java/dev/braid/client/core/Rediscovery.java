@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 final class Rediscovery {
   private static final long PAUSE_NANOS = Clock.SECOND;
   private static final long CALL_NANOS = 3 * Clock.SECOND;
-  private static final int MAX_DOUBLINGS = 3;
 
   private final Host host;
   private final Contact contact;
@@ -19,7 +18,6 @@ final class Rediscovery {
   private final BooleanSupplier isLost;
   private final Consumer<Result.TopicMap> found;
   private boolean underWay;
-  private int attempts;
 
   Rediscovery(
       Host host,
@@ -34,18 +32,19 @@ final class Rediscovery {
     this.found = found;
   }
 
-  /** Backs off, with jitter, since in an outage every client is lost at once. */
+  /**
+   * With jitter, since in an outage every client is lost at once. The pause never grows, since it
+   * would outlast the outage.
+   */
   void onDialFailed() {
     if (!underWay) {
       underWay = true;
-      long pause = PAUSE_NANOS << Math.min(attempts, MAX_DOUBLINGS);
-      host.loop().schedule(pause / 2 + host.random().nextLong(pause), this::askIfLost);
+      host.loop().schedule(PAUSE_NANOS / 2 + host.random().nextLong(PAUSE_NANOS), this::askIfLost);
     }
   }
 
   private void askIfLost() {
     underWay = isLost.getAsBoolean();
-    attempts = underWay ? attempts + 1 : 0;
     if (underWay) {
       Call.start(host, contact, fetch, CALL_NANOS, this::onResult);
     }
