@@ -7,5 +7,6 @@
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-log</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-known-bugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

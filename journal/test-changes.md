@@ -36,6 +36,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `EvictionTest` | Passes `null` for `Archive`'s new guard | It swaps no segment |
 | `CompactionTest.aFullFollowerTakesItsPeersCompactedSegments` | Renamed `aFullFollowerCompactsByWhatItsPeersRetain`. Its mark, `log.compacted_by_peer`, now counts rewrites on a peer's word, and not fetches | A full follower no longer fetches. The steps and assertions are the same |
 | Every seed | `LATE_REPAIR` is a new fault, and a log's first leader draws one more random number, so each seed tells another story. `Copies` is a new check | [repair-during-merge](bugs/repair-during-merge.md), [frames-in-messages](bugs/frames-in-messages.md) |
+| `SheddingTest`, `ForwardingRoomTest` | One more `null` for `NodeContext`; the room's size is passed as a supplier | Signatures, for [no-memory-budget](bugs/no-memory-budget.md) |
 
 ## Weaker, and now mended
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A node's limits are never added up, so several loads at once can run it out of heap. A worker's `bufferBytes` also omitted decoded objects.
+A node's limits were never added up, so several loads at once could run it out of heap. A worker's `bufferBytes` also omitted decoded objects.
 
 ## Cause
 
@@ -14,25 +14,20 @@ Each limit was chosen alone, as a constant.
 
 ## Fix
 
-In part. Each single way that was known to fill the default heap is closed: [deduplication](deduplication-fills-the-heap.md), [the directory's history](topic-churn.md), [lanes](splits-by-hand.md), [meters](meters-fill-the-heap.md), [answers](held-maps.md), and [tunnels and relays](tunnel-backlog.md). A worker's `bufferBytes` now counts decoded messages too, at 320 bytes each and 112 for a header.
+In part. Each single way that was known to fill the default heap is closed: [deduplication](deduplication-fills-the-heap.md), [the directory's history](topic-churn.md), [lanes](splits-by-hand.md), [meters](meters-fill-the-heap.md), [answers](held-maps.md), and [tunnels and relays](tunnel-backlog.md). A worker's `bufferBytes` counts decoded messages too, at 320 bytes each and 112 for a header.
 
-**Still open:** only deduplication and forwarding follow the heap (`HeapBudget`), and the limits together exceed it. For a node that leads three logs, with 600 MiB:
+`HeapBudget` now adds the limits up. Committed state comes first, since no replica can refuse it; so nothing here refuses a split, or a restart.
 
-| what | at most, MiB |
-| --- | --- |
-| deduplication, by its own estimate | 200 |
-| 24,000 lanes and 48,000 cursors, idle (measured) | 140 |
-| appends that are queued or held | 150 |
-| half-sent requests and unread replies | 128 |
-| requests and replies between threads | 96 |
-| relays and tunnels | 75 |
+- Each second a node estimates its state: lanes, cursors, indexes, deduplication, and checkpoints with their copies.
+- Buffers share what that leaves of 85% of the heap, and at least a tenth of it. `BufferLimits` scales them all alike: half-sent requests, what waits between threads, appends that are held, queued or unsynced, relays and tunnels. One pool, charged for each message by every thread, was not needed, and would let one kind starve the rest.
+- A log's room for deduplication gives way to its lanes, by up to a half.
 
-Indexes, checkpoints and connections come on top. So several loads at once can still stop a node. Fixed shares that add up would halve what each allows: they need one pool, which the I/O threads charge too.
+**Still open:** state that was admitted cannot be taken back. If deduplication is full first, and a node is then given all the lanes that it may have, and floods of tiny messages, its state exceeds the default heap by the estimate. Refusing the lanes would let one tenant's producers block another's topic, or a sale; a fixed division would halve the producers that every cluster can have. Nor do the limits on lanes and indexes follow a smaller heap, or more than three replicas. Connections are limited only by their number.
 
 ## Cost
 
-A worker holds fewer small messages behind a slow or failing one, for the same `bufferBytes`.
+Defaults: half-sent requests may take 64 MiB, and no longer share 128 with unread replies. Once state passes about 80 MiB, or the heap is smaller, clients are held back sooner. Beside 8,000 lanes with two groups, a log has 43 MiB for deduplication and not 67. A worker holds fewer small messages behind a slow or failing one, for the same `bufferBytes`. Not timed.
 
 ## Test
 
-`SmallHeapIT` shows what is left. `InboxTest.theBufferBoundsDecodedMessagesToo` passes.
+`SmallHeapIT`, `StateBytesTest`, `InboxTest.theBufferBoundsDecodedMessagesToo`. `HeapBudgetTest` adds the limits up, and its marked case shows what is left, by the estimate and not on a real heap.

@@ -1,6 +1,10 @@
 package dev.braid.broker;
 
-/** How a node's heap is divided among the things that its clients can make it hold. */
+/**
+ * How a node's heap is divided among the things that its clients can make it hold. Committed state
+ * comes first, since a replica cannot refuse it: lanes, indexes, deduplication and checkpoints.
+ * Buffers share what that leaves, and a full one only holds clients back.
+ */
 public record HeapBudget(long heapBytes) {
   /** The heap that a node is given unless its operator says otherwise. */
   public static final HeapBudget DEFAULT = new HeapBudget(600L << 20);
@@ -8,13 +12,48 @@ public record HeapBudget(long heapBytes) {
   /** A checkpoint copies one log's state, so no log may have more than this part of the whole. */
   private static final int LEAST_REPLICAS = 3;
 
-  /** For the requests that it is passing on to other nodes, in relays and tunnels. */
+  /** The rest is for the collector. */
+  private static final double USABLE = 0.85;
+
+  /** What an empty node holds. */
+  private static final long BASE_BYTES = 16 << 20;
+
+  /** Buffers have this part of the heap whatever the state takes, so that a node always serves. */
+  private static final int LEAST_BUFFERS_DIVISOR = 10;
+
+  /**
+   * The full limits on half-sent requests (64 MiB), on what waits between threads (96), and on
+   * appends that wait for an election (16).
+   */
+  private static final long NODE_BUFFER_BYTES = 176 << 20;
+
+  /** Those on a leader's appends: held (32 MiB), queued (12), and written but not synced (36). */
+  private static final long LEADER_BUFFER_BYTES = 80 << 20;
+
+  /** With its copies in checkpoints, deduplication state takes twice its own size. */
+  private static final int DEDUPLICATION_COPIES = 2;
+
+  /** The full limit on the requests that it is passing on, in relays and tunnels. */
   public long forwardingBytes() {
     return heapBytes / 8;
   }
 
-  /** For the deduplication state of one log, on a node that holds so many replicas. */
+  /** For the deduplication state of one log with few lanes, on a node with so many replicas. */
   public long deduplicationBytes(int replicas) {
     return heapBytes / 3 / Math.max(LEAST_REPLICAS, replicas);
+  }
+
+  /** The same, for a log whose lanes take so much. It gives way to them, by up to a half. */
+  public long deduplicationBytes(int replicas, long laneBytes) {
+    long full = deduplicationBytes(replicas);
+    return Math.max(full / 2, full - laneBytes / DEDUPLICATION_COPIES);
+  }
+
+  /** The part of their full limits that buffers may have, on a node that leads so many logs. */
+  public double bufferScale(long stateBytes, int leaders) {
+    long spare = (long) (USABLE * heapBytes) - BASE_BYTES - stateBytes;
+    long room = Math.max(spare, heapBytes / LEAST_BUFFERS_DIVISOR);
+    long full = NODE_BUFFER_BYTES + forwardingBytes() + leaders * LEADER_BUFFER_BYTES;
+    return Math.min(1, (double) room / full);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Makes the system calls for a share of a node's clients, so that its loop need not. Frames and
@@ -19,14 +20,14 @@ final class IoThread {
   /** With this much waiting for the loop, a socket that delivers more is no longer read. */
   static final long OUTSTANDING_BYTES = 2 << 20;
 
-  /** Each socket is read once more before it is paused. With this much waiting, none is. */
-  private static final long MOST_OUTSTANDING_BYTES = 8 * OUTSTANDING_BYTES;
+  /** Each socket is read once more before it is paused. Past its share of this, none is. */
+  private static final long NODE_OUTSTANDING_BYTES = 32 << 20;
 
   /** What a frame costs beyond its bytes, so that tiny ones are bounded too. */
   static final int EVENT_BYTES = 96;
 
-  /** With this much on the heap for this thread to write, none of its connections is writable. */
-  private static final long UNWRITTEN_BYTES = 16 << 20;
+  /** With its share of this on the heap to write, none of this thread's connections is writable. */
+  private static final long NODE_UNWRITTEN_BYTES = 32 << 20;
 
   private static final AttributeKey<Client> CLIENT = AttributeKey.valueOf("braid-client");
 
@@ -34,6 +35,10 @@ final class IoThread {
 
   private final NettyLoop loop;
   private final LoopInbox inbox;
+
+  /** This thread's present share of a limit for the whole node. */
+  private final LongUnaryOperator share;
+
   private final AtomicLong outstandingBytes = new AtomicLong();
 
   // Owned by this thread.
@@ -53,7 +58,13 @@ final class IoThread {
   private final Consumer<DirectWriter> resume = unused -> resume();
   private List<Consumer<DirectWriter>> posted = new ArrayList<>();
 
-  IoThread(String name, NettyLoop loop, LoopInbox inbox, SlowClients slowClients) {
+  IoThread(
+      String name,
+      NettyLoop loop,
+      LoopInbox inbox,
+      SlowClients slowClients,
+      LongUnaryOperator share) {
+    this.share = share;
     this.slowClients = slowClients;
     this.thread = Transport.newThread(name);
     this.loop = loop;
@@ -89,7 +100,7 @@ final class IoThread {
 
   /** From the loop. Once replies are off the heap, {@link SlowClients} bounds them. */
   boolean hasRoom() {
-    return chargedBytes - takenBytes.get() < UNWRITTEN_BYTES;
+    return chargedBytes - takenBytes.get() < share.applyAsLong(NODE_UNWRITTEN_BYTES);
   }
 
   PrincipalQueues.Queue queueOf(String principal) {
@@ -224,7 +235,7 @@ final class IoThread {
         isPaused = true;
         paused.add(this);
         socket.config().setAutoRead(false);
-        if (outstandingBytes.get() + eventBytes > MOST_OUTSTANDING_BYTES) {
+        if (outstandingBytes.get() + eventBytes > share.applyAsLong(NODE_OUTSTANDING_BYTES)) {
           awaitLoop();
         }
       }

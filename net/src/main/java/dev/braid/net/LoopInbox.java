@@ -1,5 +1,6 @@
 package dev.braid.net;
 
+import dev.braid.protocol.port.BufferLimits;
 import dev.braid.protocol.port.Clock;
 import java.util.Collections;
 import java.util.Iterator;
@@ -25,6 +26,7 @@ final class LoopInbox {
   final PrincipalQueues principals;
 
   private final NettyLoop loop;
+  private final BufferLimits buffers;
 
   /** Bounded by what each {@link IoThread} may have outstanding. */
   private final Queue<List<Runnable>> batches = new ConcurrentLinkedQueue<>();
@@ -33,7 +35,8 @@ final class LoopInbox {
   private final Runnable visit = this::visit;
   private Iterator<Runnable> inHand = Collections.emptyIterator();
 
-  LoopInbox(NettyLoop loop) {
+  LoopInbox(NettyLoop loop, BufferLimits buffers) {
+    this.buffers = buffers;
     this.loop = loop;
     this.principals = new PrincipalQueues(loop);
   }
@@ -53,7 +56,7 @@ final class LoopInbox {
   private void visit() {
     long began = loop.nanos();
     int handled = principals.isEmpty() ? 0 : 1;
-    while (hasEvent() && !principals.isFull()) {
+    while (hasEvent() && !principals.isFull(buffers)) {
       loop.run(inHand.next());
       if (++handled % EVENTS_PER_CLOCK_READING == 0 && loop.nanos() - began > VISIT_NANOS) {
         break;

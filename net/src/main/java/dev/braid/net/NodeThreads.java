@@ -1,6 +1,7 @@
 package dev.braid.net;
 
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.BufferLimits;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import io.netty.channel.Channel;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,7 @@ public final class NodeThreads implements AutoCloseable {
   public static final int STRANGERS = 1_024;
 
   private final NettyLoop loop;
+  private final BufferLimits buffers = new BufferLimits();
   private final Host host;
   private final Optional<TlsAcceptor> tlsAcceptor;
   private final List<IoThread> ioThreads = new ArrayList<>();
@@ -49,10 +52,11 @@ public final class NodeThreads implements AutoCloseable {
     tlsAcceptor = tls.map(it -> new TlsAcceptor(it, ioThreadCount));
     loop = new NettyLoop("braid-loop", onFailure).holdingClock();
     host = loop.newHost(tls);
-    LoopInbox inbox = new LoopInbox(loop);
+    LoopInbox inbox = new LoopInbox(loop, buffers);
     for (int i = 0; i < ioThreadCount; i++) {
-      SlowClients slowClients = new SlowClients(SlowClients.NODE_BYTES / ioThreadCount);
-      ioThreads.add(new IoThread("braid-io-" + i, loop, inbox, slowClients));
+      LongUnaryOperator limit = nodeBytes -> buffers.of(nodeBytes) / ioThreadCount;
+      SlowClients slowClients = new SlowClients(ioThreadCount, buffers);
+      ioThreads.add(new IoThread("braid-io-" + i, loop, inbox, slowClients, limit));
     }
   }
 
@@ -75,6 +79,11 @@ public final class NodeThreads implements AutoCloseable {
 
   public Host host() {
     return host;
+  }
+
+  /** The limits that these threads keep to, for whoever knows how much heap is left. */
+  public BufferLimits buffers() {
+    return buffers;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.braid.net;
 
+import dev.braid.protocol.port.BufferLimits;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -92,8 +93,8 @@ final class PrincipalQueues {
     return active.isEmpty();
   }
 
-  boolean isFull() {
-    return totalBytes > NODE_BYTES;
+  boolean isFull(BufferLimits buffers) {
+    return totalBytes > buffers.of(NODE_BYTES);
   }
 
   /** Gives queues their turns until none holds an event, or for about this long. */

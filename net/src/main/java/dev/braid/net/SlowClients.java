@@ -1,5 +1,7 @@
 package dev.braid.net;
 
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.port.BufferLimits;
 import dev.braid.protocol.port.Clock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
@@ -7,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the memory that one I/O thread's clients tie up by being slow: in requests that they have
@@ -15,21 +18,22 @@ import java.util.Set;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 final class SlowClients {
-  /** Shared out among the I/O threads. */
-  static final long NODE_BYTES = 128 << 20;
+  /** Shared out among the I/O threads. Replies wait off the heap, and requests on it. */
+  private static final long NODE_REPLY_BYTES = 128 << 20;
+
+  private static final long NODE_REQUEST_BYTES = 64 << 20;
 
   /** Past half the bound, a client that has stalled for this long is cut off already. */
   private static final long STALL_NANOS = Clock.SECOND;
 
-  private final long limitBytes;
+  private final Holders halfSent;
+  private final Holders unread;
 
-  /** The half-sent requests and unread replies that hold any memory, the longest stalled first. */
-  private final Set<Held> holders = new LinkedHashSet<>();
-
-  private long totalBytes;
-
-  SlowClients(long limitBytes) {
-    this.limitBytes = limitBytes;
+  SlowClients(int threads, BufferLimits buffers) {
+    // However little heap is left, one request of any size may take its time.
+    long least = 2L * Limits.REQUEST_BYTES;
+    this.halfSent = new Holders(() -> Math.max(least, buffers.of(NODE_REQUEST_BYTES) / threads));
+    this.unread = new Holders(() -> NODE_REPLY_BYTES / threads);
   }
 
   private static final class Held {
@@ -42,25 +46,45 @@ final class SlowClients {
     }
   }
 
-  private void set(Held held, long bytes, boolean moved) {
-    if (held.bytes > 0 && (moved || bytes == 0)) {
-      holders.remove(held);
+  /** The half-sent requests, or the unread replies, that hold any memory. */
+  private static final class Holders {
+    private final LongSupplier limit;
+
+    /** The longest stalled first. */
+    private final Set<Held> holders = new LinkedHashSet<>();
+
+    private long totalBytes;
+
+    Holders(LongSupplier limit) {
+      this.limit = limit;
     }
-    if (bytes > 0 && holders.add(held)) {
-      held.movedAt = System.nanoTime();
+
+    void set(Held held, long bytes, boolean moved) {
+      if (held.bytes > 0 && (moved || bytes == 0)) {
+        holders.remove(held);
+      }
+      if (bytes > 0 && holders.add(held)) {
+        held.movedAt = System.nanoTime();
+      }
+      totalBytes += bytes - held.bytes;
+      held.bytes = bytes;
     }
-    totalBytes += bytes - held.bytes;
-    held.bytes = bytes;
+
+    void trim() {
+      long limitBytes = limit.getAsLong();
+      while (totalBytes > limitBytes / 2) {
+        Held stalest = holders.iterator().next();
+        if (totalBytes <= limitBytes && System.nanoTime() - stalest.movedAt < STALL_NANOS) {
+          return;
+        }
+        stalest.owner.cutOff();
+      }
+    }
   }
 
   private void trim() {
-    while (totalBytes > limitBytes / 2) {
-      Held stalest = holders.iterator().next();
-      if (totalBytes <= limitBytes && System.nanoTime() - stalest.movedAt < STALL_NANOS) {
-        return;
-      }
-      stalest.owner.cutOff();
-    }
+    halfSent.trim();
+    unread.trim();
   }
 
   /** Stands between one socket, or its TLS, and its reader. */
@@ -86,7 +110,7 @@ final class SlowClients {
       long steps = reader.steps();
       context.fireChannelRead(bytes);
       if (!gone) {
-        set(request, reader.heldBytes(), reader.steps() > steps);
+        halfSent.set(request, reader.heldBytes(), reader.steps() > steps);
         trim();
       }
     }
@@ -101,7 +125,7 @@ final class SlowClients {
               sent -> {
                 unsentBytes -= size;
                 if (!gone && replies.bytes > 0) {
-                  set(replies, unsentBytes, true);
+                  unread.set(replies, unsentBytes, true);
                 }
               });
     }
@@ -110,7 +134,7 @@ final class SlowClients {
     public void flush(ChannelHandlerContext unused) {
       context.flush();
       if (!gone) {
-        set(replies, unsentBytes, false);
+        unread.set(replies, unsentBytes, false);
         trim();
       }
     }
@@ -124,8 +148,8 @@ final class SlowClients {
     @Override
     public void handlerRemoved(ChannelHandlerContext unused) {
       gone = true;
-      set(request, 0, true);
-      set(replies, 0, true);
+      halfSent.set(request, 0, true);
+      unread.set(replies, 0, true);
     }
   }
 }

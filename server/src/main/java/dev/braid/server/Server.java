@@ -97,7 +97,7 @@ public final class Server implements AutoCloseable {
     Host real = threads.host();
     Host host =
         new Host(decorators.loop(loop), decorators.network(real.network(), loop), real.random());
-    broker = new Broker(host, decorators.disk(disk, loop), settings.broker());
+    broker = new Broker(host, decorators.disk(disk, loop), settings.broker(), threads.buffers());
     security.rules().ifPresent(this::enforce);
     security.watch(rules -> loop.execute(() -> enforce(rules)));
     boolean founding = settings.broker().formatNodes() > 0;

@@ -2,7 +2,6 @@ package dev.braid.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.Limits;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
@@ -24,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class SmallHeapIT {
   /** The first is the control. */
-  @KnownBug(value = "no-memory-budget", cases = "120", sometimes = true)
   @ParameterizedTest(name = "{0} requests of 1 MB")
   @ValueSource(ints = {8, 120})
   void halfSentRequestsStopNoNode(int requests, @TempDir Path folder) throws IOException {

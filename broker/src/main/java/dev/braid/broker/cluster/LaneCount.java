@@ -1,7 +1,9 @@
 package dev.braid.broker.cluster;
 
+import dev.braid.broker.lane.Lane;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicInfo;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
@@ -19,6 +21,11 @@ public record LaneCount(long lanes, long cursors) {
 
   /** Every node knows of every lane. */
   private static final int CLUSTER_LANES = 60_000;
+
+  /** As measured on a leader. */
+  private static final int LANE_BYTES = 3 << 10;
+
+  private static final int CURSOR_BYTES = 3 << 9;
 
   /** Of the logs that have formed. */
   public static LaneCount capacityOf(Directory directory) {
@@ -60,6 +67,15 @@ public record LaneCount(long lanes, long cursors) {
   /** What so many more lanes would add, each with so many cursors. */
   public static LaneCount of(int lanes, int cursorsEach) {
     return new LaneCount(lanes, (long) lanes * cursorsEach);
+  }
+
+  public static LaneCount of(Collection<Lane> lanes) {
+    return new LaneCount(lanes.size(), lanes.stream().mapToLong(it -> it.cursors().size()).sum());
+  }
+
+  /** About how much heap they take. */
+  public long heapBytes() {
+    return lanes * LANE_BYTES + cursors * CURSOR_BYTES;
   }
 
   public LaneCount plus(LaneCount other) {

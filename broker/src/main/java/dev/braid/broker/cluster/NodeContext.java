@@ -4,6 +4,7 @@ import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.Tuning;
 import dev.braid.log.Marks;
 import dev.braid.log.disk.Disk;
+import dev.braid.protocol.port.BufferLimits;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
@@ -17,7 +18,8 @@ public record NodeContext(
     Directory directory,
     Peers peers,
     ClusterClock clock,
-    Stalls stalls) {
+    Stalls stalls,
+    BufferLimits buffers) {
   /** For about this long, a node that has started is compiling, and slow. */
   public static final long COLD_NANOS = 7 * Clock.SECOND;
 

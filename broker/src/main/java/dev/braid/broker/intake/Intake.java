@@ -171,7 +171,8 @@ public final class Intake {
       hold(arrival);
     } else if (term.replica().availableBytes() <= term.proposals().queuedBytes()) {
       arrival.pushBack("the disks of log " + term.log() + " are full");
-    } else if ((term.proposals().queuedBytes() > (queue.deferred > 0 ? LOG_HEAVY_BYTES : LOG_BYTES))
+    } else if (term.proposals().queuedBytes()
+            > term.node().buffers().of(queue.deferred > 0 ? LOG_HEAVY_BYTES : LOG_BYTES)
         || queue.bytes > LANE_BYTES
         || (queue.bytes > LANE_HEAVY_BYTES && meter.isHeaviest(arrival.position))) {
       arrival.pushBack("log " + term.log() + " is overloaded");
@@ -190,7 +191,8 @@ public final class Intake {
   }
 
   private void hold(Arrival arrival) {
-    if (heldByTopic.get(arrival.append.topic()) > HELD_BYTES - heldBytes) {
+    if (heldByTopic.get(arrival.append.topic())
+        > term.node().buffers().of(HELD_BYTES) - heldBytes) {
       arrival.pushBack("lane " + arrival.append.lane() + " is being sealed or opened");
       return;
     }

@@ -1,6 +1,7 @@
 package dev.braid.broker.intake;
 
 import dev.braid.broker.HeapBudget;
+import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.LogInfo;
@@ -57,6 +58,7 @@ final class TopicQuotas {
   private long catalogVersion;
   private List<Usage> oldestFirst = List.of();
   private int mostReplicas;
+  private long laneBytes;
   private DeduplicationShares shares;
 
   TopicQuotas(Term term) {
@@ -142,15 +144,19 @@ final class TopicQuotas {
         oldestFirst.get(rank).rank = rank;
       }
       mostReplicas = countMostReplicas();
+      laneBytes = LaneCount.of(term.lanes().all()).heapBytes();
     }
     shares = divideRoom();
   }
 
-  /** What was admitted before a node gained a replica must not shut the modest topics out. */
+  /**
+   * What was admitted before a node gained a replica, or the log lanes, must not shut the modest
+   * topics out.
+   */
   private DeduplicationShares divideRoom() {
     HeapBudget heap = term.node().settings().heap();
     return new DeduplicationShares(
-        heap.deduplicationBytes(mostReplicas),
+        heap.deduplicationBytes(mostReplicas, laneBytes),
         heap.deduplicationBytes(mostReplicas - 1),
         term.lanes().deduplicationBytes(),
         oldestFirst.stream().mapToLong(it -> it.anyLane.sequences().bytes()).toArray());

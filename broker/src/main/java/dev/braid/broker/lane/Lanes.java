@@ -120,7 +120,7 @@ public final class Lanes {
   public Archive.Snapshot snapshot(int segment) {
     List<IndexFile.Content> runs = new ArrayList<>(openSegment.unused());
     lanes.values().forEach(lane -> lane.index().close().ifPresent(runs::add));
-    openSegment = new OpenSegment();
+    openSegment = openSegment.next();
     List<Lane.Image> images = lanes.values().stream().map(Lane::image).toList();
     Image image =
         new Image(

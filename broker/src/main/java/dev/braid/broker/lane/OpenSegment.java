@@ -19,13 +19,27 @@ public final class OpenSegment {
   /** Fewer logs on a node get no more each, since it may have to take on another's. */
   private static final int FEW_LOGS = 3;
 
+  private static final int INDEX_BYTES_PER_MESSAGE = 24;
+
   private long firstMillis;
   private int messages;
+  private int messagesBefore;
 
   /** By lane, the bytes that are in no run: refused appends, and all of a deleted lane's. */
   private final Map<Long, Long> unusedBytes = new TreeMap<>();
 
   private boolean holdsDeleted;
+
+  OpenSegment next() {
+    OpenSegment next = new OpenSegment();
+    next.messagesBefore = messages;
+    return next;
+  }
+
+  /** The heap that its index takes, with that of the segment before. */
+  public long indexBytes() {
+    return (long) INDEX_BYTES_PER_MESSAGE * (messages + messagesBefore);
+  }
 
   void onSaved(LogClock clock) {
     firstMillis = messages++ == 0 ? clock.timeMillis() : firstMillis;

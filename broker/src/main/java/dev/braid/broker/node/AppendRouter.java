@@ -39,7 +39,8 @@ final class AppendRouter {
 
   void onAppend(Client client, Request.Append append) {
     int log = Ids.logOf(append.lane());
-    if (waitingBytes > WAITING_BYTES || !(waiting.containsKey(log) || isElecting(log))) {
+    if (waitingBytes > node.buffers().of(WAITING_BYTES)
+        || !(waiting.containsKey(log) || isElecting(log))) {
       answer(client, append);
       return;
     }

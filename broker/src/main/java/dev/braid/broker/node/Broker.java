@@ -24,6 +24,7 @@ import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.BufferLimits;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
@@ -66,6 +67,11 @@ public final class Broker implements Connection.Listener {
   private boolean stopping;
 
   public Broker(Host host, Disk disk, BrokerSettings settings) {
+    this(host, disk, settings, new BufferLimits());
+  }
+
+  /** It sets the limits on buffers, which its host's threads should keep to as well. */
+  public Broker(Host host, Disk disk, BrokerSettings settings, BufferLimits buffers) {
     Directory directory = new Directory();
     ClusterClock clock = new ClusterClock(host.loop(), settings.self().id());
     Peers peers =
@@ -79,7 +85,15 @@ public final class Broker implements Connection.Listener {
             this::onRefused);
     node =
         new NodeContext(
-            host, settings, disk, new Marks(), directory, peers, clock, new Stalls(host.loop()));
+            host,
+            settings,
+            disk,
+            new Marks(),
+            directory,
+            peers,
+            clock,
+            new Stalls(host.loop()),
+            buffers);
     networkProbe = new NetworkProbe(node, inboundLoad);
     access = new AccessControl(node);
     roster = new Roster(node);
@@ -194,7 +208,18 @@ public final class Broker implements Connection.Listener {
     dispatcher.closeIdle();
     node.clock().tick();
     replicas.deleteReplaced();
+    scaleBuffers();
     node.loop().schedule(node.loop().untilNext(TIDY_NANOS), this::tidy);
+  }
+
+  private void scaleBuffers() {
+    int leaders = (int) replicas.leaders().count() + 1; // It may win an election at any time.
+    node.buffers().setScale(node.settings().heap().bufferScale(stateBytes(), leaders));
+  }
+
+  /** About how much heap its committed state takes, and will while it saves a checkpoint. */
+  public long stateBytes() {
+    return replicas.stateBytes();
   }
 
   private void onRefused(int peer) {

@@ -1,5 +1,6 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.group.Roster;
@@ -67,6 +68,12 @@ final class LaneLog implements StateMachine {
     return leader;
   }
 
+  long heapBytes() {
+    return LaneCount.of(lanes.all()).heapBytes()
+        + lanes.deduplicationBytes()
+        + lanes.openSegment().indexBytes();
+  }
+
   /** Sends workers part of a backlog, on behalf of the leader. */
   void readFor(int leaderNode, PeerMessage.ReadFor read) {
     new StretchReader(replica, roster)
@@ -117,6 +124,11 @@ final class LaneLog implements StateMachine {
   @Override
   public RewriteBudget rewrites() {
     return rewrites;
+  }
+
+  @Override
+  public long bufferBytes(long fullBytes) {
+    return node.buffers().of(fullBytes);
   }
 
   @Override

@@ -20,6 +20,7 @@ import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,6 +38,9 @@ public final class Replicas {
   private static final String FOLDER = "log-\\d{1,4}-\\d{1,18}";
 
   private static final long STALL_NANOS = 30 * Clock.SECOND;
+
+  /** A state is copied so often on its way into a checkpoint's file. */
+  private static final int CHECKPOINT_COPIES = 3;
 
   private record Hosted(ReplicaId id, Replica replica) {}
 
@@ -220,6 +224,17 @@ public final class Replicas {
 
   public Stream<Replica> all() {
     return hosted.values().stream().map(Hosted::replica);
+  }
+
+  long stateBytes() {
+    LongSummaryStatistics checkpoints =
+        all()
+            .filter(Replica::isOpen)
+            .mapToLong(it -> it.archive().latest().state().length)
+            .summaryStatistics();
+    return laneLogs.values().stream().mapToLong(LaneLog::heapBytes).sum()
+        + checkpoints.getSum()
+        + CHECKPOINT_COPIES * Math.max(0, checkpoints.getMax());
   }
 
   Routes routeTo(int log) {

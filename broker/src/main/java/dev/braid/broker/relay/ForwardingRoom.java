@@ -2,6 +2,7 @@ package dev.braid.broker.relay;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * The memory for requests that wait to be passed on to other nodes. A connection may add to them
@@ -24,22 +25,23 @@ final class ForwardingRoom {
 
     void set(long held) {
       share.bytes += held - bytes;
-      freeBytes -= held - bytes;
+      usedBytes += held - bytes;
       bytes = held;
     }
 
     boolean hasRoom() {
-      return bytes + share.bytes < freeBytes;
+      return bytes + share.bytes < roomBytes.getAsLong() - usedBytes;
     }
   }
 
   /** Bounded by the names that the access rules have had. */
   private final Map<String, Share> shares = new HashMap<>();
 
-  private long freeBytes;
+  private final LongSupplier roomBytes;
+  private long usedBytes;
 
-  ForwardingRoom(long bytes) {
-    freeBytes = bytes;
+  ForwardingRoom(LongSupplier roomBytes) {
+    this.roomBytes = roomBytes;
   }
 
   Charge chargeTo(String principal) {

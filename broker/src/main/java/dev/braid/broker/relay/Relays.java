@@ -33,7 +33,8 @@ public final class Relays {
 
   public Relays(NodeContext node) {
     this.node = node;
-    this.room = new ForwardingRoom(node.settings().heap().forwardingBytes());
+    this.room =
+        new ForwardingRoom(() -> node.buffers().of(node.settings().heap().forwardingBytes()));
   }
 
   public Tunnel openTunnel(Connection client, String principal, Address to) {

@@ -91,14 +91,6 @@ final class LaneRoom {
   }
 
   private LaneCount here(Predicate<Lane> counted) {
-    long lanes = 0;
-    long cursors = 0;
-    for (Lane lane : term.lanes().all()) {
-      if (counted.test(lane)) {
-        lanes++;
-        cursors += lane.cursors().size();
-      }
-    }
-    return new LaneCount(lanes, cursors);
+    return LaneCount.of(term.lanes().all().stream().filter(counted).toList());
   }
 }

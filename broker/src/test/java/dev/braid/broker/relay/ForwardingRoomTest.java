@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class ForwardingRoomTest {
   private static final long BYTES = 1_000;
 
-  private final ForwardingRoom room = new ForwardingRoom(BYTES);
+  private final ForwardingRoom room = new ForwardingRoom(() -> BYTES);
   private final List<ForwardingRoom.Charge> charges = new ArrayList<>();
 
   @Test

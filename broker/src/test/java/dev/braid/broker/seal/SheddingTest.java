@@ -135,6 +135,7 @@ class SheddingTest {
             null,
             null,
             null,
+            null,
             null);
     return new Term(node, 1, 1, null, null, null, null);
   }

@@ -296,7 +296,8 @@ final class OpenLog implements Raft.Owner {
         && !leadership.isHandingOver()
         && raft.isAtRest()
         && applier.isDone()
-        && tail.cachedBytes() < context.settings().cacheBytes() + UNSYNCED_BYTES;
+        && tail.cachedBytes()
+            < context.settings().cacheBytes() + machine.bufferBytes(UNSYNCED_BYTES);
   }
 
   void propose(byte[] body) {

@@ -33,6 +33,11 @@ public interface StateMachine extends Archive.Guard {
     return new RewriteBudget();
   }
 
+  /** What its node's heap now leaves of a limit on a buffer. */
+  default long bufferBytes(long fullBytes) {
+    return fullBytes;
+  }
+
   /** At each tick while it is up to date: a chance to look for {@linkplain Archive#holes holes}. */
   default void audit() {}
 
