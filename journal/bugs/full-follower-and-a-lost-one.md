@@ -1,28 +1,29 @@
 # full-follower-and-a-lost-one
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
 ## How it showed
 
-The delete that would free a full follower cannot commit.
+One follower is full and far behind, and the other is lost. The log cannot commit the delete, the trim or the replacement that would free it.
 
 ## Cause
 
-The log cannot commit the delete that would let its full follower catch up.
+A follower could acknowledge a new entry only once it had room for every segment before it.
 
 ## Fix
 
-None yet. Two ways were weighed, and neither was built:
+Once a leader has been unable to commit for 3 s, it says so with its checkpoint. A voter whose refill does not fit then installs that checkpoint without the segments of which it never had an entry (`Refill.defer`). It may use five eighths of its reserve for the segment that it had open, and for the leader's open one.
 
-- The follower installs the checkpoint without the segments that it never held, and fetches them as [holes](repair-during-merge.md) once there is room. The refused work did that. It needs a replica with holes to give up the lead and never be promoted, and a budget for the entries that follow the checkpoint.
-- Each replica compacts a topic away once the directory has deleted it. That is small, but does nothing for retention, which only the log can commit.
+No copy is lost: each deferred entry was committed by the two other replicas, and neither can defer it. A replica that has lost data never defers, and nor does a learner, so a replacement is always whole. The checkpoint still names the deferred files, so health reports them and the scrubber fetches them once there is room outside the reserve. Until then the replica declines the lead, and hands it over.
 
 ## Cost
 
-None yet.
+Protocol: a new message between replicas. A replica that finds a file missing at a restart does not lead until it has fetched it, if another can. What a deferring replica replaces is checked against the peer's files only as far as the fetched indexes lead, so a peer that has found a hole of its own does not invite it.
+
+A rejoin needs up to two segments of room. With the defaults, a node's logs rejoin one or two at a time, and the rest wait until those free space. If another program has taken most of the reserve, an operator must still add some.
 
 ## Test
 
-`MajorityAliveTest.aDeleteFreesAFullFollowerAfterTheOtherIsLost`.
+`MajorityAliveTest.aDeleteFreesAFullFollowerAfterTheOtherIsLost`, `DeferredSegmentsTest`, and the seeds with small disks, whose operator no longer enlarges them.

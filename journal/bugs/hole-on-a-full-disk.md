@@ -14,7 +14,7 @@ A repair could keep nothing of the reserve.
 
 ## Fix
 
-Repairs may keep up to half of the reserve. The rest is left for the deletes and rewrites that free space.
+Repairs may keep up to half of the reserve. The rest is left for the deletes and rewrites that free space. A follower that has [deferred segments](full-follower-and-a-lost-one.md) keeps none: no group waits for it.
 
 ## Cost
 

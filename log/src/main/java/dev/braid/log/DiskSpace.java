@@ -17,4 +17,12 @@ public record DiskSpace(long freeBytes, long reserveBytes) {
   public long availableBytes() {
     return Math.max(0, freeBytes - reserveBytes);
   }
+
+  /**
+   * How much a voter may write in order to catch up, if its log can commit nothing without it. By
+   * default that is room for two segments, and leaves room to rewrite one.
+   */
+  public long borrowableBytes() {
+    return Math.max(0, freeBytes - reserveBytes * 3 / 8);
+  }
 }

@@ -141,6 +141,12 @@ public sealed interface LogMessage {
   @Tag(21)
   record CheckpointChunk(int at, boolean last, byte[] bytes, byte[] retained) implements Fetched {}
 
+  /**
+   * Comes with a checkpoint: its sender leads, lacks nothing, and has long been unable to commit.
+   */
+  @Tag(27)
+  record Stalled() implements Fetched {}
+
   /** Asks which segments the receiver has for the numbers from {@code from} up to {@code end}. */
   @Tag(24)
   record ListSegments(int from, int end) implements Fetch {}

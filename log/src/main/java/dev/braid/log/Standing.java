@@ -5,7 +5,7 @@ package dev.braid.log;
  *
  * @param willing if not, it hands over the lead, and declines it
  * @param hasRoom if not, it hands over the lead, and gets it only from a leader that is being
- *     replaced
+ *     replaced, or is neither willing nor has room
  */
 public record Standing(boolean willing, boolean hasRoom, Reach reach) {
   public static final Standing GOOD = new Standing(true, true, Reach.CLEAR);

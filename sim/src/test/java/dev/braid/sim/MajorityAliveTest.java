@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Position;
@@ -58,7 +57,6 @@ class MajorityAliveTest {
   /** The log cannot commit the delete that would let its full follower catch up. */
   @ParameterizedTest(name = "the other follower is lost: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "full-follower-and-a-lost-one", cases = "true")
   void aDeleteFreesAFullFollowerAfterTheOtherIsLost(boolean lost) {
     SimCluster cluster = SimCluster.start(6, SMALL_SEGMENTS, SMALL_RESERVE);
     cluster.admin().createTopic(TOPIC, 6, FIXED);

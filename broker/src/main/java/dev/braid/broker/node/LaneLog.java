@@ -158,10 +158,13 @@ final class LaneLog implements StateMachine {
   }
 
   @Override
-  public Predicate<Files> isWhole(Checkpoint later, int from, int end) {
+  public Predicate<Files> isWhole(Checkpoint later, int from, int end, int deferred) {
     Inventory inventory = new Inventory(new Lanes(id, later.state()), ofPeer, later.nextSegment());
     return files ->
-        inventory.holes(files, later.segments(), (low, high) -> low < end && from < high).isEmpty();
+        inventory
+            .holes(files, later.segments(), (low, high) -> low < end && from < high)
+            .headSet(deferred)
+            .isEmpty();
   }
 
   private Compactor compactor() {

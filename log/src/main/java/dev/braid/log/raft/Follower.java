@@ -20,6 +20,9 @@ public final class Follower {
   /** The last entries that it was due were not sent, because its disk is full. */
   boolean noRoom;
 
+  /** It is a voter, and the log has long been unable to commit. */
+  boolean awaited;
+
   /** The term and flow number of the entries that it has been sent, until it answers. */
   int unansweredTerm;
 
@@ -41,6 +44,10 @@ public final class Follower {
 
   public void setSharesItsMachine(boolean shares) {
     sharesItsMachine = shares;
+  }
+
+  public void setAwaited(boolean value) {
+    awaited = value;
   }
 
   public void forgetAnswers() {

@@ -74,7 +74,7 @@ final class Followers {
                 new LogMessage.Append(
                     request.getTerm(), previous, request.getCommitIndex(), flow, false, frames));
     Entry first = tail.entry(previous.index() + 1);
-    follower.noRoom = count > 0 && lacksRoom(follower.space, request);
+    follower.noRoom = count > 0 && lacksRoom(follower, request);
     if (follower.noRoom && previous.index() < archive.latest().point().index()) {
       // Its open segment may be what fills its disk, and only a refill can replace that.
       sendGap(to, request.getTerm(), archive.latest().point(), flow);
@@ -118,17 +118,23 @@ final class Followers {
     return of(follower).noRoom || mustWait.test(follower);
   }
 
-  /** A full follower gets entries only while the log refuses messages, and if it lacks few. */
-  private boolean lacksRoom(DiskSpace space, AppendEntriesRequest request) {
+  /**
+   * A full follower gets entries only while the log refuses messages, and if it lacks few. Once the
+   * log has stalled, that may be all of the open segment, which no refill can bring.
+   */
+  private boolean lacksRoom(Follower follower, AppendEntriesRequest request) {
+    DiskSpace space = follower.space;
     if (!space.isFull()) {
       return false;
     }
+    long previous = request.getPreviousLogIndex();
+    long room = space.freeBytes() / CATCH_UP_DIVISOR;
+    if (follower.awaited && previous >= archive.latest().point().index()) {
+      room = Math.max(room, space.borrowableBytes());
+    }
     boolean withhold =
         leavingFullInTerm == request.getTerm()
-            || !tail.fitsIn(
-                request.getPreviousLogIndex() + 1,
-                request.getCommitIndex(),
-                space.freeBytes() / CATCH_UP_DIVISOR);
+            || !tail.fitsIn(previous + 1, request.getCommitIndex(), room);
     context.marks().hit(withhold ? "log.full_follower_left_behind" : "log.reserve_used");
     return withhold;
   }

@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 final class FileServer {
   private static final long URGENT_NANOS = 500 * Clock.MILLISECOND;
 
+  /** Longer than a slow sync or an election takes. */
+  private static final long STALLED_NANOS = 3 * Clock.SECOND;
+
   /** A checkpoint that a peer is part of the way through. A newer one may have replaced it. */
   private record Transfer(byte[] checkpoint, long askedAt) {}
 
@@ -63,6 +66,9 @@ final class FileServer {
     if (!last) {
       transfers.put(to, new Transfer(whole, context.nanos()));
     }
+    if (last && isStalled() && archive.holes().isEmpty()) {
+      context.send(to, new LogMessage.Stalled());
+    }
     byte[] bytes = Arrays.copyOfRange(whole, at, end);
     context.send(
         to,
@@ -93,6 +99,10 @@ final class FileServer {
 
   private boolean isUrgent() {
     return awaitedIndex > 0 && context.nanos() - awaitedSince > URGENT_NANOS;
+  }
+
+  boolean isStalled() {
+    return awaitedIndex > 0 && context.nanos() - awaitedSince > STALLED_NANOS;
   }
 
   /** Is told the first entry that this replica, as leader, is waiting to commit; or 0. */

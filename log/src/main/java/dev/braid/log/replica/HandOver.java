@@ -91,8 +91,11 @@ final class HandOver {
         candidates(members, wanted, own, slowDisk)
             .filter(peer -> raft.follower(peer).hasBeenFitSince(context.nanos() - FIT_FOR_NANOS));
     // Only another leader can remove this one, so in a full cluster a full replica must do.
+    // It is also better than a full one that is unwilling.
     Stream<ReplicaId> full =
-        isOutgoing(wanted) ? wanted.stream().filter(this::isMerelyFull) : Stream.empty();
+        isOutgoing(wanted) || !(own.willing() || own.hasRoom())
+            ? wanted.stream().filter(this::isMerelyFull)
+            : Stream.empty();
     successor =
         Stream.concat(fit, full)
             .filter(members.voters()::contains)

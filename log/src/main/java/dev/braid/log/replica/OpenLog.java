@@ -220,16 +220,19 @@ final class OpenLog implements Raft.Owner {
       join();
     }
     lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
-    scrubber.tick(applier.members().all(), space());
+    scrubber.tick(applier.members().all(), space(), leadership != null);
     boolean awaitsCommit =
         raft != null && raft.isLeader() && raft.commitIndex() < tail.last().index();
     server.tick(awaitsCommit ? raft.commitIndex() + 1 : 0);
+    if (raft != null && raft.isLeader()) {
+      applier.members().voters().forEach(it -> raft.follower(it).setAwaited(server.isStalled()));
+    }
     machine.compact(space());
     if (leader().isPresent() && applier.isDone() && inquiry.isCoveredBy(tail.last())) {
       machine.audit();
     }
     if (leadership != null) {
-      leadership.tick(applier.members(), owner.wanted(), owner.standing(), isDiskSlow());
+      leadership.tick(applier.members(), owner.wanted(), ownStanding(), isDiskSlow());
       leadership.reviewSpace(applier.members(), space());
       closeIfOld();
       onChange();
@@ -395,8 +398,22 @@ final class OpenLog implements Raft.Owner {
 
   @Override
   public Standing standing() {
+    Standing own = ownStanding();
+    return isDiskSlow() ? new Standing(false, own.hasRoom(), own.reach()) : own;
+  }
+
+  /** A leader without all its files can neither deliver nor trim what they hold. */
+  private Standing ownStanding() {
     Standing node = owner.standing();
-    return isDiskSlow() ? new Standing(false, node.hasRoom(), node.reach()) : node;
+    return scrubber.lacksFiles() ? new Standing(false, false, node.reach()) : node;
+  }
+
+  /**
+   * Whether each entry that it does not have was committed by two other replicas, which keep it. A
+   * replica that has lost data may have been one of the two, and a learner replaces one.
+   */
+  boolean mayDeferSegments() {
+    return hasJoined() && isIntact() && applier.members().voters().contains(context.self());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Recovery;
+import dev.braid.log.store.RewriteBudget;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayDeque;
@@ -34,6 +35,10 @@ import org.slf4j.LoggerFactory;
  * </ol>
  *
  * If the peer drops or compacts a segment meanwhile, the next attempt keeps what this one fetched.
+ *
+ * <p>If they do not fit, and the log has stalled, a voter defers the segments of which it never had
+ * an entry: its checkpoint names them, and its {@link Scrubber} fetches them when there is room.
+ * The log can then commit the trim, delete or replacement that ends the shortage.
  */
 final class Refill {
   private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
@@ -56,6 +61,14 @@ final class Refill {
 
   /** The segments below this number come from this replica's own archive. */
   private int ownBelow;
+
+  /** The segments from this number on are not fetched. */
+  private int deferredFrom = Integer.MAX_VALUE;
+
+  private boolean stalled;
+
+  /** Null unless it has deferred segments, and may use the reserve for the rest. */
+  private RewriteBudget.Loan loan;
 
   private Download download;
   private long plannedBytes;
@@ -89,6 +102,8 @@ final class Refill {
   void receive(ReplicaId from, LogMessage.Fetched answer) {
     if (answer instanceof LogMessage.Chunk chunk && download != null) {
       download.onChunk(from, chunk);
+    } else if (answer instanceof LogMessage.Stalled && from.equals(source)) {
+      stalled = true;
     } else if (answer instanceof LogMessage.CheckpointChunk chunk
         && from.equals(source)
         && received != null
@@ -162,11 +177,13 @@ final class Refill {
     } else if (lacking.isEmpty()) {
       download = null;
       verify();
-    } else if (fits()) {
+    } else if (loan != null || fits()) {
       Lack next = lacking.remove();
       lackingBytes -= next.bytes;
       download = null;
       folder.bulk.read(files -> isHere(files, next.part), here -> fetchUnless(here, next.part));
+    } else if (stalled && open.filter(OpenLog::mayDeferSegments).isPresent() && defer(open.get())) {
+      fetchNext();
     } else {
       context.marks().hit("log.refill_out_of_space");
       outOfSpace = true;
@@ -175,10 +192,31 @@ final class Refill {
     }
   }
 
+  /** Says whether the rest fits. It may have acknowledged part of the segment that it has open. */
+  private boolean defer(OpenLog log) {
+    int from = log.tail.openSegment() + (log.tail.openBytes() > 0 ? 1 : 0);
+    long bytes =
+        lacking.stream().filter(it -> it.part.segment() < from).mapToLong(Lack::bytes).sum();
+    DiskSpace space = folder.space();
+    RewriteBudget budget = log.machine.rewrites();
+    if (bytes > 0 && bytes > Math.min(space.borrowableBytes(), budget.availableBytes(space))) {
+      return false;
+    }
+    context.marks().hit("log.segments_deferred");
+    LOG.warn("log {}: catching up without the segments that do not fit here", context.log());
+    loan = budget.borrow(log.archive, bytes);
+    deferredFrom = from;
+    lacking.removeIf(it -> it.part.segment() >= from);
+    return true;
+  }
+
   /** A peer with a hole must not cost this replica its own copy. */
   private void verify() {
     Predicate<Files> isWhole =
-        open.map(it -> it.machine.isWhole(checkpoint, ownBelow, it.tail.openSegment() + 1))
+        open.map(
+                it ->
+                    it.machine.isWhole(
+                        checkpoint, ownBelow, it.tail.openSegment() + 1, deferredFrom))
             .orElse(_ -> true);
     folder.bulk.read(
         files -> isWhole.test(new FetchedFiles(files)),
@@ -264,6 +302,9 @@ final class Refill {
     if (!over) {
       cancel();
       result.ifPresent(it -> logSuccess(it.point().index()));
+      if (loan != null) {
+        loan.repay();
+      }
       if (result.isEmpty() && checkpoint != null) {
         open.ifPresent(it -> it.archive.release(theirs()));
       }

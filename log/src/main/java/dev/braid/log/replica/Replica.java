@@ -235,7 +235,7 @@ public final class Replica {
               rejoin.inquiry(),
               machine,
               hooks);
-      recovery.broken().forEach(open.scrubber::suspect);
+      recovery.broken().forEach(open.scrubber::onAbsent);
       open.replay();
     }
     advance();

@@ -33,6 +33,9 @@ final class Scrubber {
   /** The segments to replace, each with its damaged files. */
   private final Map<Segment, Set<Segment.Part>> toReplace = new LinkedHashMap<>();
 
+  /** Those of them that have a file missing. A refill may have deferred it for lack of room. */
+  private final Set<Segment> absent = new HashSet<>();
+
   private SegmentRepair repair;
   private long repairAt;
   private int attempts;
@@ -72,6 +75,15 @@ final class Scrubber {
     }
   }
 
+  void onAbsent(Segment.Part part) {
+    suspect(part);
+    Segment.find(archive.latest().segments(), part.segment()).ifPresent(absent::add);
+  }
+
+  boolean lacksFiles() {
+    return !absent.isEmpty();
+  }
+
   /**
    * A replica with a full disk may be sent no entries, and so not know what has been trimmed. So it
    * asks a peer what is retained, and compacts by that.
@@ -91,13 +103,14 @@ final class Scrubber {
     return broken == 0 ? "" : broken + " damaged files to fetch";
   }
 
-  void tick(List<ReplicaId> members, DiskSpace space) {
+  void tick(List<ReplicaId> members, DiskSpace space, boolean leading) {
     toReplace.keySet().removeIf(segment -> !archive.holds(segment));
+    absent.retainAll(toReplace.keySet());
     boolean hasPeers = !members.equals(List.of(context.self()));
     if (repair != null) {
       repair.tick();
     } else if (hasPeers && needsRepair() && context.nanos() >= repairAt) {
-      repair(peersAmong(members), space);
+      repair(peersAmong(members), space, leading);
     }
     if (hasPeers && space.isFull() && context.nanos() >= askAt) {
       askWhatIsLeft(peersAmong(members));
@@ -115,7 +128,7 @@ final class Scrubber {
     return !toReplace.isEmpty() || !archive.holes().isEmpty();
   }
 
-  private void repair(List<ReplicaId> peers, DiskSpace space) {
+  private void repair(List<ReplicaId> peers, DiskSpace space, boolean leading) {
     List<Integer> numbers = new ArrayList<>(archive.holes());
     toReplace.keySet().forEach(segment -> numbers.add(segment.number()));
     // At random, so that a file that nobody has does not hold up the rest.
@@ -131,8 +144,23 @@ final class Scrubber {
             number,
             damaged,
             machine.rewrites(),
-            space,
+            (old, fresh) -> roomFor(old, fresh, space, leading),
             ok -> onRepairEnded(segment.filter(_ -> ok && !damaged.isEmpty()), damaged));
+  }
+
+  /**
+   * How much may be fetched, to replace these segments with those. A repair may keep half of the
+   * reserve, since a group that waits at a hole lets nothing be trimmed. No group waits for a
+   * follower's deferred segments, and its node's other logs may need the reserve to catch up.
+   */
+  private long roomFor(List<Segment> old, List<Segment> fresh, DiskSpace space, boolean leading) {
+    List<Segment> here = old.stream().filter(it -> !absent.contains(it)).toList();
+    long mayKeep =
+        leading || absent.isEmpty()
+            ? Math.max(0, space.freeBytes() - space.reserveBytes() / 2)
+            : space.availableBytes();
+    long growth = Segment.bytesOf(fresh) - Segment.bytesOf(here);
+    return growth > mayKeep ? 0 : machine.rewrites().availableBytes(space);
   }
 
   /**

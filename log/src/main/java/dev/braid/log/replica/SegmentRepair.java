@@ -1,6 +1,5 @@
 package dev.braid.log.replica;
 
-import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
@@ -12,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongBiFunction;
 
 /**
  * One attempt to replace a segment, or fill a hole, with what a peer has in its place. That may be
@@ -24,7 +24,10 @@ final class SegmentRepair {
   private final LogMessage.ListSegments question;
   private final Set<Segment.Part> damaged;
   private final RewriteBudget budget;
-  private final DiskSpace space;
+
+  /** How much may be fetched, to replace some segments with others. */
+  private final ToLongBiFunction<List<Segment>, List<Segment>> room;
+
   private final Consumer<Boolean> done;
   private final long startedAt;
   private final ArrayDeque<Segment.Part> lacking = new ArrayDeque<>();
@@ -41,7 +44,7 @@ final class SegmentRepair {
       int number,
       Set<Segment.Part> damaged,
       RewriteBudget budget,
-      DiskSpace space,
+      ToLongBiFunction<List<Segment>, List<Segment>> room,
       Consumer<Boolean> done) {
     this.context = context;
     this.archive = archive;
@@ -52,7 +55,7 @@ final class SegmentRepair {
             .orElse(new LogMessage.ListSegments(number, number + 1));
     this.damaged = Set.copyOf(damaged);
     this.budget = budget;
-    this.space = space;
+    this.room = room;
     this.done = done;
     this.startedAt = context.nanos();
     context.send(source, question);
@@ -91,7 +94,7 @@ final class SegmentRepair {
           .forEach(lacking::add);
     }
     long bytes = lacking.stream().mapToLong(Segment.Part::bytes).sum();
-    if (bytes == 0 || bytes <= roomFor(Segment.bytesOf(theirs) - Segment.bytesOf(ours))) {
+    if (bytes == 0 || bytes <= room.applyAsLong(ours, theirs)) {
       loan = budget.borrow(archive, bytes);
       swap = new Swap(archive, ours, theirs);
       fetchNext();
@@ -102,15 +105,6 @@ final class SegmentRepair {
 
   private static boolean liesWithin(List<Segment> segments, int from, int end) {
     return segments.stream().allMatch(it -> from <= it.number() && it.end() <= end);
-  }
-
-  /**
-   * It may keep some of the reserve, since a group that waits at a hole lets nothing be trimmed.
-   * Half is left for the deletes and rewrites that free space.
-   */
-  private long roomFor(long growthBytes) {
-    long mayKeep = Math.max(0, space.freeBytes() - space.reserveBytes() / 2);
-    return growthBytes > mayKeep ? 0 : budget.availableBytes(space);
   }
 
   private void end(boolean replaced) {

@@ -57,9 +57,10 @@ public interface StateMachine extends Archive.Guard {
 
   /**
    * Prepares a check, to be run off the loop, that a peer's checkpoint has the files for all that
-   * it retains under the segment numbers from {@code from} up to {@code end}.
+   * it retains under the segment numbers from {@code from} up to {@code end}. The files from {@code
+   * deferred} on are not here, so what only they lead to goes unchecked.
    */
-  default Predicate<Files> isWhole(Checkpoint later, int from, int end) {
+  default Predicate<Files> isWhole(Checkpoint later, int from, int end, int deferred) {
     return _ -> true;
   }
 
