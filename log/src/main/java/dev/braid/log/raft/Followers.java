@@ -92,7 +92,7 @@ final class Followers {
       follower.unansweredFlow = flow;
       tail.load(
           first.index(),
-          previous.index() + count,
+          lastToSend(follower, first.index(), previous.index() + count),
           frames -> {
             follower.loading = false;
             if (!frames.isEmpty() && first.frame() == null && canSpare(follower)) {
@@ -106,6 +106,12 @@ final class Followers {
             }
           });
     }
+  }
+
+  /** Its node's other logs may be catching up too, and each learns only afterwards of the rest. */
+  private long lastToSend(Follower follower, long first, long last) {
+    long bytes = follower.space.freeBytes() / CATCH_UP_DIVISOR;
+    return Math.max(first, tail.lastWithin(first, last, bytes));
   }
 
   static long votersHeardSince(RaftState leader, long millis) {

@@ -92,11 +92,19 @@ public final class Tail {
 
   /** Whether the entries in this range, both ends included, are here and take at most so much. */
   public boolean fitsIn(long from, long to, long bytes) {
-    long left = bytes;
-    for (long index = from; index <= to && left >= 0; index++) {
-      left = entry(index) == null ? -1 : left - entry(index).length();
+    return lastWithin(from, to, bytes) >= to;
+  }
+
+  /** The last entry of a range up to which all are here and take at most so much; or one before. */
+  public long lastWithin(long from, long to, long bytes) {
+    long last = from - 1;
+    for (long left = bytes; last < to && entry(last + 1) != null; last++) {
+      left -= entry(last + 1).length();
+      if (left < 0) {
+        break;
+      }
     }
-    return left >= 0;
+    return last;
   }
 
   public int term() {
