@@ -132,11 +132,6 @@ public final class Nemesis {
     losses.spareUntil(world.now() + VOUCH_NANOS);
   }
 
-  /** Whether a disk has been lost, and the cluster has not been whole since. */
-  public boolean hasLostADisk() {
-    return losses.isAnyLost();
-  }
-
   /** The kinds of fault that have struck. */
   public Set<Fault> used() {
     return used;

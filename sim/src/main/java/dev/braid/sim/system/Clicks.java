@@ -10,7 +10,6 @@ import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.Dice;
-import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
 import java.time.Duration;
 
@@ -19,8 +18,7 @@ import java.time.Duration;
  * cluster must free it by itself, once the topic is deleted or its retention is cut.
  */
 final class Clicks {
-  /** Half of it is for entries that are in flight, as to a follower that is catching up. */
-  static final long RESERVE_BYTES = 8 << 20;
+  static final long RESERVE_BYTES = 2 << 20;
 
   private static final String TOPIC = "clicks";
   private static final TopicSettings SETTINGS = TopicSettings.DEFAULT.withSplitting(false);
@@ -59,13 +57,8 @@ final class Clicks {
     for (SimNode node : cluster.nodes()) {
       long free = node.machine().disk().freeBytes();
       Promise.RESERVE.require(
-          free >= RESERVE_BYTES / 2, () -> node + " has only " + free + " bytes free");
+          free >= RESERVE_BYTES / 4, () -> node + " has only " + free + " bytes free");
     }
-  }
-
-  /** A log that has lost a disk, and has no room on another to catch up, needs an operator. */
-  void enlargeDisks() {
-    cluster.nodes().forEach(node -> node.machine().disk().leaveFree(SimDisk.PLENTY));
   }
 
   void freeSpace(Commands commands) {

@@ -115,7 +115,7 @@ public final class SystemScenario implements Target {
     workers.settle();
     operator.refunds().settle();
 
-    clicks.ifPresent(it -> freeSpace(it, commands));
+    clicks.ifPresent(it -> it.freeSpace(commands));
     operator.settle();
     workers.settle();
     operator.refunds().settle();
@@ -134,13 +134,6 @@ public final class SystemScenario implements Target {
     requireRetained(List.of(orders.retention(), operator.refunds().retention()));
     new Copies(cluster).requireOnEveryVoter();
     return marks(operator);
-  }
-
-  private void freeSpace(Clicks clicks, Commands commands) {
-    clicks.freeSpace(commands);
-    if (nemesis.hasLostADisk()) {
-      clicks.enlargeDisks();
-    }
   }
 
   private void found() {
