@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One owner can take all lanes or groups, and idle groups slow other topics.
+One owner can take all lanes or groups, and idle groups slow other topics. With each of its topics it can take [most of the free disk space](one-topic-fills-the-disks.md) that is left.
 
 ## Cause
 

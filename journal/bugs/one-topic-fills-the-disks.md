@@ -1,27 +1,27 @@
 # one-topic-fills-the-disks
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
 ## How it showed
 
-With no default quota, one producer stops every topic.
+With no default quota, one producer stops every topic. A first fix refused topics by their size, and so a larger topic before the one that was filling the disks.
 
 ## Cause
 
-There is no quota by default, and none for a principal (promise 9).
+There is no quota by default (promise 9).
 
 ## Fix
 
-In part. Unless it is the cluster's only topic, a topic's writes are refused in a log where it holds eight times the free space. So one that fills the disks stops short of the end, and smaller topics go on.
+Unless it is the cluster's only topic, a topic is *large* in a log where it holds eight times the free space. The log then commits its size as a baseline (`Baselines`), and it may outgrow that by an eighth of the free space. So one that fills the disks stops short of the end, smaller topics go on, and so does a larger one that only replaces what retention trims. The baseline follows a topic down, and ends when it is no longer large. A new leader grants nothing afresh.
 
-**Still open:** the threshold goes by size, so a larger topic is refused before the one that is filling the disks; and an owner of several topics takes most of the rest with each. A threshold on growth would mend the first, but a new leader does not know who grew, and would grant the culprit more each time. That needs each topic's allowance to be committed in the log.
+An owner of several topics can still take most of the rest with each: that is [no-quota-by-principal](no-quota-by-principal.md).
 
 ## Cost
 
-Defaults: beside other topics, one topic can use 96% of the disks and not all, or 89% if it has lanes in only one of a node's three logs.
+Defaults: beside other topics, one topic can use 97% of the disks and not all, or 90% if it has lanes in only one of a node's three logs. Format: a new command, and a list at the end of a checkpoint, both written only once a topic is large.
 
 ## Test
 
-`MajorityAliveTest.oneTopicsProducerStopsNoOtherTopic` passes. `LargerTopicTest` shows what is left.
+`MajorityAliveTest.oneTopicsProducerStopsNoOtherTopic`, `LargerTopicTest`.

@@ -2,6 +2,7 @@ package dev.braid.broker.intake;
 
 import dev.braid.broker.HeapBudget;
 import dev.braid.broker.cluster.LaneCount;
+import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.LogInfo;
@@ -11,6 +12,7 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -32,13 +34,20 @@ final class TopicQuotas {
    */
   private static final int HELD_BYTES_PER_FREE_BYTE = 4;
 
-  /** Any other topic stops at this multiple, unless it is the cluster's only one. */
+  /** Any other topic is large at this multiple, unless it is the cluster's only one. */
   private static final int BYTES_PER_FREE_BYTE = 8;
+
+  /**
+   * A large topic may outgrow the size at which it became so by this part of the free space. So one
+   * that fills the disks stops, and a larger one that only replaces what it trims goes on.
+   */
+  private static final int GROWTH_DIVISOR = 8;
 
   private static final class Usage {
     final TopicInfo topic;
     final Lane anyLane;
     long storedBytes;
+    long baselineBytes;
     long lagMillis;
     long quotaBytes;
 
@@ -83,9 +92,39 @@ final class TopicQuotas {
   /** It follows the free space at once. If there is none, the intake says that instead. */
   private long quotaNow(Usage usage) {
     long free = term.replica().availableBytes();
-    return free == 0 || term.lanes().catalog().topics().size() < 2
+    return free == 0 || isAlone()
         ? usage.quotaBytes
-        : Math.min(usage.quotaBytes, (long) ((double) BYTES_PER_FREE_BYTE * free));
+        : Math.min(
+            usage.quotaBytes,
+            Math.max(largeBytes(free), usage.baselineBytes + free / GROWTH_DIVISOR));
+  }
+
+  private boolean isAlone() {
+    return term.lanes().catalog().topics().size() < 2;
+  }
+
+  private static long largeBytes(long free) {
+    return (long) ((double) BYTES_PER_FREE_BYTE * free);
+  }
+
+  /**
+   * Until a topic has a baseline, its size at the last count stands in. A baseline follows a topic
+   * down, since others may take the space that it has freed.
+   */
+  private void reviewBaseline(Usage usage, long free) {
+    int topic = usage.topic.id();
+    OptionalLong committed = term.lanes().baselines().of(topic);
+    long most = usage.storedBytes + free / GROWTH_DIVISOR;
+    usage.baselineBytes = Math.min(committed.orElse(usage.storedBytes), most);
+    boolean large = usage.storedBytes >= largeBytes(free) && !isAlone();
+    if (free == 0) {
+      return;
+    } else if (!large && committed.isPresent()) {
+      term.proposals().add(new Command.Baseline(topic, Command.Baseline.NONE));
+    } else if (large && committed.orElse(Long.MAX_VALUE) > most + free / GROWTH_DIVISOR) {
+      term.mark("intake.baseline_set");
+      term.proposals().add(new Command.Baseline(topic, usage.baselineBytes));
+    }
   }
 
   /** A topic that is new to the log has yet to be counted, and has no usage. */
@@ -138,6 +177,7 @@ final class TopicQuotas {
       term.lanes().all().forEach(lane -> count(lane, now));
       byTopic.values().forEach(usage -> usage.storedBytes += refused.of(usage.topic.id()));
       byTopic.values().forEach(usage -> usage.quotaBytes = quotaOf(usage));
+      byTopic.values().forEach(usage -> reviewBaseline(usage, term.replica().availableBytes()));
       oldestFirst =
           byTopic.values().stream().sorted(Comparator.comparingInt(it -> it.topic.id())).toList();
       for (int rank = 0; rank < oldestFirst.size(); rank++) {

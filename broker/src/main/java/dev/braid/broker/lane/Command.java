@@ -22,6 +22,12 @@ import java.util.stream.Stream;
 public sealed interface Command {
   Codec<Command> CODEC = Codec.of(Command.class);
 
+  /** Whether it only records how far a group has got. */
+  default boolean isProgress() {
+    return this instanceof Advance
+        || (this instanceof ChangeParking change && change.reslice().isEmpty());
+  }
+
   /** Which attempt at a seal a reservation is for. */
   record Claim(int log, int term, long attempt) {}
 
@@ -159,6 +165,12 @@ public sealed interface Command {
   /** Forgets the producers that have been silent for a whole window. */
   @Tag(11)
   record Forget(long windowMillis) implements Command {}
+
+  /** Sets a topic's {@linkplain Baselines baseline}, or lowers it, or ends it. */
+  @Tag(12)
+  record Baseline(int topic, long bytes) implements Command {
+    public static final long NONE = -1;
+  }
 
   /** Changes a group's parked sub-keys; if with a reslice, then only if that applies. */
   @Tag(20)

@@ -77,6 +77,7 @@ public final class Lanes {
   private final Grants grants;
   private final GroupAdoptions adoptions;
   private final EraStart eraStart;
+  private final Baselines baselines;
   private final ProducerWindow window;
   private final FreedSegments freed = new FreedSegments();
 
@@ -95,6 +96,7 @@ public final class Lanes {
     Image image = state.length == 0 ? Image.EMPTY : IMAGE.read(in);
     adoptions = new GroupAdoptions(in);
     eraStart = new EraStart(in);
+    baselines = new Baselines(in);
     in.expectEnd();
     this.log = log;
     ids = new LaneIds(log, image.lastNumber, image.lastStartingNumber, image.reservations);
@@ -141,6 +143,7 @@ public final class Lanes {
     IMAGE.write(out, image);
     adoptions.write(out);
     eraStart.write(out);
+    baselines.write(out);
     // The compactor drops segments, as soon as it can and not only when another closes.
     return new Archive.Snapshot(out.finish(), IndexFile.encode(segment, runs), _ -> true);
   }
@@ -200,7 +203,7 @@ public final class Lanes {
   }
 
   private long apply(Command command) {
-    shape += isProgress(command) ? 0 : 1;
+    shape += command.isProgress() ? 0 : 1;
     switch (command) {
       case Command.Reserve reserve -> {
         return reserve(reserve);
@@ -209,6 +212,7 @@ public final class Lanes {
         return seal(seal);
       }
       case Command.Adopt adopt -> adopt(adopt);
+      case Command.Baseline baseline -> baselines.apply(baseline);
       case Command.Open open -> open(open);
       case Command.Opened opened -> openings.remove(opened.reservation());
       case Command.Release it ->
@@ -249,11 +253,6 @@ public final class Lanes {
     changedLanes.add(lane.id());
   }
 
-  private static boolean isProgress(Command command) {
-    return command instanceof Command.Advance
-        || (command instanceof Command.ChangeParking change && change.reslice().isEmpty());
-  }
-
   private void changeParking(Command.ChangeParking command) {
     Lane lane = lanes.get(command.lane());
     change(
@@ -289,6 +288,7 @@ public final class Lanes {
     lanes.values().stream().filter(lane -> isDeleted(lane.info().topic())).forEach(this::onDeleted);
     lanes.values().removeIf(lane -> isDeleted(lane.info().topic()));
     sequences.keySet().removeIf(this::isDeleted);
+    baselines.forget(this::isDeleted);
     for (Lane lane : lanes.values()) {
       lane.cursors.keySet().retainAll(adopt.groups().stream().map(GroupInfo::id).toList());
       grants.addCursors(lane, catalog.groups(), List.of(), clock.timeMillis());
@@ -464,6 +464,10 @@ public final class Lanes {
   /** Of all topics, including those whose lanes have left. */
   public long deduplicationBytes() {
     return sequences.values().stream().mapToLong(Sequences::bytes).sum();
+  }
+
+  public Baselines baselines() {
+    return baselines;
   }
 
   public ProducerWindow window() {

@@ -5,10 +5,10 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,13 +32,31 @@ class LargerTopicTest {
     assertPaymentsAreSaved();
   }
 
-  @KnownBug("one-topic-fills-the-disks")
   @Test
   void aLargeTopicIsWritableBesideOneThatWritesAllItCan() {
     createTopics();
     assertThat(write("payments", 600)).allMatch(Sent::isSaved);
 
     assertThat(write("clicks", 1_000)).anyMatch(sent -> !sent.isSaved());
+    assertPaymentsAreSaved();
+  }
+
+  /** Restarts make each log read its state again, and elect other leaders. */
+  @Test
+  void aNewLeaderGrantsTheTopicThatFillsTheDisksNoMore() {
+    createTopics();
+    write("payments", 600);
+    write("clicks", 1_000);
+    long used = cluster.nodes().getFirst().machine().disk().usedBytes();
+
+    for (int round = 0; round < 3; round++) {
+      cluster.nodes().forEach(node -> node.machine().kill());
+      cluster.nodes().forEach(SimNode::start);
+      cluster.awaitWhole();
+      write("clicks", 100);
+    }
+    assertThat(cluster.nodes().getFirst().machine().disk().usedBytes())
+        .isLessThan(used + 3 * MESSAGE_BYTES);
     assertPaymentsAreSaved();
   }
 
