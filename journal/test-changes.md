@@ -36,7 +36,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `EvictionTest` | Passes `null` for `Archive`'s new guard | It swaps no segment |
 | `CompactionTest.aFullFollowerTakesItsPeersCompactedSegments` | Renamed `aFullFollowerCompactsByWhatItsPeersRetain`. Its mark, `log.compacted_by_peer`, now counts rewrites on a peer's word, and not fetches | A full follower no longer fetches. The steps and assertions are the same |
 | Every seed | `LATE_REPAIR` is a new fault, and a log's first leader draws one more random number, so each seed tells another story. `Copies` is a new check | [repair-during-merge](bugs/repair-during-merge.md), [frames-in-messages](bugs/frames-in-messages.md) |
-| `SheddingTest`, `ForwardingRoomTest` | One more `null` for `NodeContext`; the room's size is passed as a supplier | Signatures, for [no-memory-budget](bugs/no-memory-budget.md) |
+| `SheddingTest`, `ForwardingRoomTest`, `PrincipalQueuesTest` | One more `null` for `NodeContext`; the room's size is passed as a supplier; the queues get full limits | Signatures, for [no-memory-budget](bugs/no-memory-budget.md) |
 | `Clicks.enlargeDisks` | **Restored:** deleted, so nobody gives space back after a disk is lost | [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) is fixed. No seed is counted apart |
 | `Clicks.RESERVE_BYTES`, `send` | **Restored:** the reserve is 2 MiB again, and 1.5 may be used. The messages keep their later size, 60 KB | Seed 3794 of 6,000 then failed: [batches-into-the-reserve](bugs/batches-into-the-reserve.md) |
 

@@ -1,6 +1,6 @@
 # full-queues-are-unfair
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e, as part of [unfair-relays](unfair-relays.md)
 
@@ -14,12 +14,14 @@ A principal's socket is paused only after it has been read, and hundreds may be 
 
 ## Fix
 
-None yet. It needs the I/O threads to ask, before each read, whether the socket's principal has room. d4f5477 has such a `ReadGate`.
+The I/O threads ask before each read whether the socket's principal has room (`ReadGate`, after d4f5477). A frame counts against its principal from the time that it is read. A principal has no room with 4 MiB waiting, or half of what the queues have free, so one that holds little is always read. Its sockets are then resumed in turn (`WaitingSockets`).
+
+Eight or more principals that flood at once, while the loop is stalled, can still fill the queues for a moment.
 
 ## Cost
 
-None yet.
+With credentials, two atomic additions for each request. Not timed. If a client closes a socket that is waiting, its unread requests are dropped, as if the network had lost them.
 
 ## Test
 
-`FullQueuesTest`.
+`FullQueuesTest`; `TlsNetworkTest.aPrincipalsFlood…`, for sockets that wait in the middle of a TLS record.

@@ -43,6 +43,7 @@ final class IoThread {
 
   // Owned by this thread.
   private final SlowClients slowClients;
+  private final WaitingSockets waiting;
   private final Pace pace = new Pace();
   private final DirectWriter directWriter = new DirectWriter();
   private final List<Client> paused = new ArrayList<>();
@@ -67,6 +68,7 @@ final class IoThread {
     this.share = share;
     this.slowClients = slowClients;
     this.thread = Transport.newThread(name);
+    this.waiting = new WaitingSockets(thread);
     this.loop = loop;
     this.inbox = inbox;
   }
@@ -75,6 +77,7 @@ final class IoThread {
   void adopt(Channel socket, Connection.Listener listener) {
     Client client = new Client(socket, NettyConnection.accepted(loop, listener, socket, this));
     socket.attr(CLIENT).set(client);
+    client.gate.guard(client::hasRoom, client::awaitRoom);
     socket.pipeline().addLast(slowClients.new Watch(client.reader), client.reader);
     thread.register(socket).addListener(registered -> client.watch());
   }
@@ -191,10 +194,21 @@ final class IoThread {
     paused.clear();
   }
 
-  private record Read(NettyConnection connection, byte[] frame) implements Runnable {
+  /** It counts against its principal's queue, if it has one, from the time that it is read. */
+  private record Read(NettyConnection connection, byte[] frame, PrincipalQueues.Queue queue)
+      implements Runnable {
+    Read {
+      if (queue != null) {
+        queue.onArriving(EVENT_BYTES + frame.length);
+      }
+    }
+
     @Override
     public void run() {
       connection.onFrame(frame);
+      if (queue != null) {
+        queue.onArriving(-EVENT_BYTES - frame.length);
+      }
     }
   }
 
@@ -203,6 +217,7 @@ final class IoThread {
     final Channel socket;
     final NettyConnection connection;
     final FrameReader reader = new FrameReader(this);
+    final ReadGate gate;
     boolean isPaused;
     boolean isThrottled;
     boolean isHalted;
@@ -211,6 +226,22 @@ final class IoThread {
     Client(Channel socket, NettyConnection connection) {
       this.socket = socket;
       this.connection = connection;
+      this.gate = ReadGate.of(socket);
+    }
+
+    boolean hasRoom() {
+      return isHalted || connection.queue() == null || connection.queue().hasRoom();
+    }
+
+    void awaitRoom() {
+      waiting.add(connection.queue(), this::onRoom);
+    }
+
+    private void onRoom() {
+      if (!isHalted) {
+        gate.open();
+        readIfAllowed();
+      }
     }
 
     void watch() {
@@ -230,7 +261,7 @@ final class IoThread {
         halt();
         return;
       }
-      hand(new Read(connection, frame), frame.length);
+      hand(new Read(connection, frame, connection.queue()), frame.length);
       if (!isPaused && outstandingBytes.get() + eventBytes > OUTSTANDING_BYTES) {
         isPaused = true;
         paused.add(this);
@@ -286,12 +317,13 @@ final class IoThread {
     /** A halted socket may have moved to the loop, and is no longer this thread's to stop. */
     void readIfAllowed() {
       if (!isHalted) {
-        socket.config().setAutoRead(!isPaused && !isThrottled);
+        socket.config().setAutoRead(!isPaused && !isThrottled && !gate.isShut());
       }
     }
 
     private void halt() {
       isHalted = true;
+      gate.open();
       socket.config().setAutoRead(false);
     }
   }

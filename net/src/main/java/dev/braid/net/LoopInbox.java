@@ -26,7 +26,6 @@ final class LoopInbox {
   final PrincipalQueues principals;
 
   private final NettyLoop loop;
-  private final BufferLimits buffers;
 
   /** Bounded by what each {@link IoThread} may have outstanding. */
   private final Queue<List<Runnable>> batches = new ConcurrentLinkedQueue<>();
@@ -36,9 +35,8 @@ final class LoopInbox {
   private Iterator<Runnable> inHand = Collections.emptyIterator();
 
   LoopInbox(NettyLoop loop, BufferLimits buffers) {
-    this.buffers = buffers;
     this.loop = loop;
-    this.principals = new PrincipalQueues(loop);
+    this.principals = new PrincipalQueues(loop, buffers);
   }
 
   /** From any thread. One thread's events run in order. */
@@ -56,7 +54,7 @@ final class LoopInbox {
   private void visit() {
     long began = loop.nanos();
     int handled = principals.isEmpty() ? 0 : 1;
-    while (hasEvent() && !principals.isFull(buffers)) {
+    while (hasEvent() && !principals.isFull()) {
       loop.run(inHand.next());
       if (++handled % EVENTS_PER_CLOCK_READING == 0 && loop.nanos() - began > VISIT_NANOS) {
         break;

@@ -42,7 +42,7 @@ final class NettyConnection implements Connection, FrameReader.Sink {
   private IoThread ioThread;
 
   /** Null until its principal is known, and for a node. */
-  private PrincipalQueues.Queue queue;
+  private volatile PrincipalQueues.Queue queue;
 
   private boolean throttled;
 
@@ -107,12 +107,17 @@ final class NettyConnection implements Connection, FrameReader.Sink {
 
   @Override
   public void runInTurn(Runnable work) {
-    if (queue == null) {
+    if (queue == null || expedited) {
       work.run();
     } else {
       queue.add(this, new Deferred(work));
       ioThread.wakeInbox();
     }
+  }
+
+  /** From any thread. Null until its principal is known, and for a node. */
+  PrincipalQueues.Queue queue() {
+    return queue;
   }
 
   /** Returns whether that changes anything. */

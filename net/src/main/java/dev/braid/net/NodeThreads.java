@@ -136,7 +136,7 @@ public final class NodeThreads implements AutoCloseable {
       Channel socket = (Channel) message;
       socket.config().setOption(ChannelOption.TCP_NODELAY, true);
       KeepAlive.enable(socket);
-      socket.config().setRecvByteBufAllocator(Transport.READS);
+      socket.config().setRecvByteBufAllocator(new ReadGate(socket));
       turn = (turn + 1) % ioThreads.size();
       IoThread ioThread = ioThreads.get(turn);
       Runnable adopt = () -> ioThread.adopt(socket, listener);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Shares a node's loop among principals by deficit round robin, charging each the time that its
@@ -20,7 +21,13 @@ final class PrincipalQueues {
   /** With this much queued for a principal, a socket of its that delivers more is not read. */
   private static final long PRINCIPAL_BYTES = 1 << 20;
 
-  /** Sockets deliver a little after they are paused. With this much queued, all sockets wait. */
+  /** With this much queued or on its way, or half of what is free, none of its sockets is read. */
+  private static final long MOST_PRINCIPAL_BYTES = 4 << 20;
+
+  /**
+   * Only frames that were half read, or many principals at once, can fill this. With this much
+   * queued, all sockets wait.
+   */
   private static final long NODE_BYTES = 32 << 20;
 
   /** Something that has happened on a client's connection. */
@@ -33,7 +40,8 @@ final class PrincipalQueues {
   final class Queue {
     private final ArrayDeque<Event> events = new ArrayDeque<>();
     private final List<NettyConnection> paused = new ArrayList<>();
-    private long bytes;
+    private final AtomicLong arrivingBytes = new AtomicLong();
+    private volatile long bytes;
     private long deficitNanos;
 
     /** Whether it is waiting for a turn, or taking one: an event may add another. */
@@ -45,11 +53,27 @@ final class PrincipalQueues {
         active.add(this);
       }
       events.add(event);
-      bytes += event.bytes();
-      totalBytes += event.bytes();
+      count(event.bytes());
       if (bytes > PRINCIPAL_BYTES && from.setThrottled(true)) {
         paused.add(from);
       }
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes them.
+    private void count(int more) {
+      bytes += more;
+      totalBytes += more;
+    }
+
+    /** From any thread. Counts a frame on its way to the loop; negative once it has arrived. */
+    void onArriving(int more) {
+      arrivingBytes.addAndGet(more);
+    }
+
+    /** From any thread. Whether its sockets may be read. */
+    boolean hasRoom() {
+      long free = Math.max(0, buffers.of(NODE_BYTES) - totalBytes);
+      return bytes + arrivingBytes.get() <= Math.min(MOST_PRINCIPAL_BYTES, free / 2);
     }
 
     /** Handles events until its quantum is spent. What it overspends is owed from the next. */
@@ -57,8 +81,7 @@ final class PrincipalQueues {
       deficitNanos = Math.min(deficitNanos, 0) + QUANTUM_NANOS;
       for (long before = System.nanoTime(); deficitNanos > 0 && !events.isEmpty(); ) {
         Event event = events.remove();
-        bytes -= event.bytes();
-        totalBytes -= event.bytes();
+        count(-event.bytes());
         loop.run(event);
         long now = System.nanoTime();
         deficitNanos -= now - before;
@@ -72,6 +95,7 @@ final class PrincipalQueues {
   }
 
   private final NettyLoop loop;
+  private final BufferLimits buffers;
 
   /** Bounded by the names that the access rules have had. */
   private final Map<String, Queue> byPrincipal = new HashMap<>();
@@ -79,9 +103,10 @@ final class PrincipalQueues {
   /** The queues that hold events, in the order of their turns. */
   private final ArrayDeque<Queue> active = new ArrayDeque<>();
 
-  private long totalBytes;
+  private volatile long totalBytes;
 
-  PrincipalQueues(NettyLoop loop) {
+  PrincipalQueues(NettyLoop loop, BufferLimits buffers) {
+    this.buffers = buffers;
     this.loop = loop;
   }
 
@@ -93,7 +118,7 @@ final class PrincipalQueues {
     return active.isEmpty();
   }
 
-  boolean isFull(BufferLimits buffers) {
+  boolean isFull() {
     return totalBytes > buffers.of(NODE_BYTES);
   }
 

@@ -26,8 +26,8 @@ final class Transport {
   /** How long tasks may run before sockets and timers are looked at again. */
   private static final long TASK_QUANTUM_MILLIS = 1;
 
-  private static final int READ_BYTES = 64 << 10;
-  private static final int READS_PER_TURN = 8;
+  static final int READ_BYTES = 64 << 10;
+  static final int READS_PER_TURN = 8;
   private static final long STOP_SECONDS = 5;
 
   /** A buffer is held only during a read, so a large one costs an idle connection nothing. */

@@ -2,7 +2,6 @@ package dev.braid.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
@@ -47,7 +46,6 @@ class FullQueuesTest implements Connection.Listener {
   }
 
   /** The first is the control. */
-  @KnownBug(value = "full-queues-are-unfair", cases = "800", sometimes = true)
   @ParameterizedTest(name = "over {0} sockets")
   @ValueSource(ints = {2, 800})
   void aRequestWaitsForLittleOfAnotherPrincipalsFlood(int flooding) throws Exception {

@@ -2,6 +2,7 @@ package dev.braid.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.protocol.port.BufferLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** These assert the order of service, which a slow machine does not change. */
 class PrincipalQueuesTest {
   private final NettyLoop loop = new NettyLoop("test", Throwable::printStackTrace);
-  private final PrincipalQueues queues = new PrincipalQueues(loop);
+  private final PrincipalQueues queues = new PrincipalQueues(loop, new BufferLimits());
   private final List<String> handled = new ArrayList<>();
 
   @AfterEach

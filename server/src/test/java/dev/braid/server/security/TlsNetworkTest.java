@@ -16,11 +16,15 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -113,6 +117,45 @@ class TlsNetworkTest {
       for (int i = 0; i < count; i++) {
         assertThat(Arrays.equals(heard.poll(20, SECONDS), frame(i))).as("frame %d", i).isTrue();
       }
+    }
+  }
+
+  /** While the loop is busy, most of the sockets are paused in the middle of a record. */
+  @Test
+  void aPrincipalsFloodOverManySocketsArrivesWholeAndInOrder() throws Exception {
+    int sockets = 160;
+    int each = 100;
+    Address address = freeAddress();
+    Tls tls = Tls.read(authority.node(1, List.of(address.host())));
+    Semaphore heard = new Semaphore(0);
+    Map<Connection, Integer> counts = new HashMap<>();
+    BiConsumer<Connection, byte[]> counter =
+        (from, frame) -> {
+          int number = counts.merge(from, 1, Integer::sum) - 1;
+          if (number == 0) {
+            from.chargeTo("flood");
+            from.send(frame);
+          }
+          heard.release(Arrays.equals(frame, number == 0 ? new byte[1] : frame(number)) ? 1 : 0);
+        };
+    try (NodeThreads node = NodeThreads.start(1, Optional.of(tls), Throwable::printStackTrace)) {
+      node.listen(address, () -> listener(0, counter));
+      BlockingQueue<Connection> greeted = new LinkedBlockingQueue<>();
+      for (int i = 0; i < sockets; i++) {
+        client.loop().execute(() -> dial(address, 1, (it, _) -> greeted.add(it)).send(new byte[1]));
+      }
+      heard.acquire(sockets);
+      List<Connection> all = new ArrayList<>();
+      while (all.size() < sockets) {
+        all.add(greeted.take());
+      }
+      node.host().loop().execute(() -> LockSupport.parkNanos(SECONDS.toNanos(2)));
+      for (Connection it : all) {
+        client.loop().execute(() -> IntStream.rangeClosed(1, each).forEach(n -> it.send(frame(n))));
+      }
+
+      assertThat(heard.tryAcquire(sockets * each, 60, SECONDS)).isTrue();
+      assertThat(closed).isEmpty();
     }
   }
 
