@@ -14,6 +14,11 @@ public interface Client {
     return true;
   }
 
+  /** Does work for it that was put off, in its principal's turn and at that principal's expense. */
+  default void runInTurn(Runnable work) {
+    work.run();
+  }
+
   default boolean isOpen() {
     return true;
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -79,7 +80,7 @@ final class Redirects {
     Redirect redirect = new Redirect(client, sealed, first, append.sequence());
     if (isOfSplitKey(sealed, position)) {
       waiting.put(round, redirect);
-      tellSome();
+      tellSome(this::tell);
     } else {
       waiting.remove(round);
       tell(round, redirect);
@@ -133,11 +134,11 @@ final class Redirects {
     return false;
   }
 
-  private void tellSome() {
+  private void tellSome(BiConsumer<Round, Redirect> teller) {
     while (room > 0 && !waiting.isEmpty()) {
       var first = waiting.pollFirstEntry();
       room -= Math.min(first.getValue().last - first.getKey().floor + 1, MOST_SENDS_COUNTED);
-      tell(first.getKey(), first.getValue());
+      teller.accept(first.getKey(), first.getValue());
     }
     if (!turning && room <= 0) {
       turning = true;
@@ -148,7 +149,12 @@ final class Redirects {
   private void turn() {
     turning = false;
     room = Math.max(SENDS_PER_TURN, MOST_SENDS_COUNTED * waiting.size() / TURNS_PER_CROWD);
-    tellSome();
+    tellSome(this::tellLater);
+  }
+
+  /** A refusal is dear, and a timer's work is charged to nobody. */
+  private void tellLater(Round round, Redirect redirect) {
+    redirect.client.runInTurn(() -> tell(round, redirect));
   }
 
   private void tell(Round round, Redirect redirect) {
@@ -191,7 +197,7 @@ final class Redirects {
 
   /** The term is over. Those that wait are still told, since a seal stays true under any leader. */
   void close() {
-    waiting.forEach(this::tell);
+    waiting.forEach(this::tellLater);
     waiting.clear();
   }
 }

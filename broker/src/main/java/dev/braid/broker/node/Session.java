@@ -280,6 +280,11 @@ public final class Session implements Client {
     return open && connection.isWritable();
   }
 
+  @Override
+  public void runInTurn(Runnable work) {
+    connection.runInTurn(work);
+  }
+
   void onWorkerReceiving() {
     receivingUntil = node.nanos() + Clock.SECOND;
   }

@@ -92,5 +92,10 @@ public final class Inlet {
     public boolean isWritable() {
       return connection.isWritable();
     }
+
+    @Override
+    public void runInTurn(Runnable work) {
+      connection.runInTurn(work);
+    }
   }
 }
