@@ -16,7 +16,6 @@ Nobody has attacked the fixes of the testers' own later finds. No more than CI's
 
 ### Leads that nobody has reproduced
 
-- A delete that failed as unavailable, and is run again, probably says "unknown topic" while a log still acknowledges.
 - *Refuted:* that `Recalls.onReturn` must check the group. It acts only for the worker that holds the grant, whose ID `CheckedPass.judgeStatus` has had proved; and it commits nothing.
 - `consume --idle` ends with 0 in an outage.
 - `check/Api.java` would not notice a failure that is wrongly called final.

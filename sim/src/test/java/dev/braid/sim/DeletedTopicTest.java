@@ -9,6 +9,7 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
@@ -19,6 +20,7 @@ import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -120,6 +122,29 @@ class DeletedTopicTest {
 
     List<Sent> sends = IntStream.range(0, 100).mapToObj(i -> producer.send("m" + i, "")).toList();
     world.runFor(20 * SECOND);
+    assertThat(sends).noneMatch(Sent::isSaved);
+  }
+
+  /** The first delete has taken the name away, and its caller has given up waiting. */
+  @Test
+  void noSendIsAcknowledgedAfterASecondDeleteHasFoundNoTopic() {
+    SimCluster cluster = SimCluster.start(5);
+    World world = cluster.world();
+    cluster.admin().createTopic("orders", 20, UNSPLIT);
+    SimProducer producer = cluster.producer("orders");
+    save(cluster, producer, 100);
+    List<Machine> nodes = cluster.nodes().stream().map(SimNode::machine).toList();
+    world.network().partition(nodes.subList(0, 3), nodes.subList(3, 5));
+    world.runFor(5 * SECOND);
+    cluster.admin().start(new Operation.DeleteTopic("orders"), _ -> {});
+    world.runFor(3 * SECOND);
+    world.after(10 * SECOND, world.network()::heal);
+
+    Result again = cluster.admin().call(new Operation.DeleteTopic("orders"));
+
+    List<Sent> sends = IntStream.range(0, 100).mapToObj(i -> producer.send("m" + i, "")).toList();
+    world.runFor(20 * SECOND);
+    assertThat(Result.problemOf(again).code()).isEqualTo(Problem.Code.UNKNOWN_TOPIC);
     assertThat(sends).noneMatch(Sent::isSaved);
   }
 

@@ -235,8 +235,7 @@ final class ControllerLeader {
       asked.done.accept(interrupted());
       return;
     }
-    Supplier<Optional<Result>> obstacle =
-        result instanceof Result.Done ? obstacleTo(asked.operation) : Optional::empty;
+    Supplier<Optional<Result>> obstacle = obstacleTo(asked.operation, result);
     Held answer = new Held(obstacle, node.nanos() + HOLD_NANOS, result, asked.done);
     if (!tryToAnswer(answer)) {
       held.add(answer);
@@ -244,10 +243,13 @@ final class ControllerLeader {
   }
 
   /** What the operation's answer must wait for, be it of this attempt or of an earlier one. */
-  private Supplier<Optional<Result>> obstacleTo(Operation operation) {
+  private Supplier<Optional<Result>> obstacleTo(Operation operation, Result result) {
     if (operation instanceof Operation.DeleteTopic) {
+      // Even if it found no topic, since an earlier delete may still be waiting for a log.
       long version = directory.catalogVersion();
       return () -> notDeleted(version);
+    } else if (!(result instanceof Result.Done)) {
+      return Optional::empty;
     }
     Optional<Directory.Unconfirmed> change = unconfirmed(operation);
     return () ->
