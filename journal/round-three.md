@@ -17,8 +17,7 @@ Nobody has attacked the fixes of the testers' own later finds. No more than CI's
 ### Leads that nobody has reproduced
 
 - *Refuted:* that `Recalls.onReturn` must check the group. It acts only for the worker that holds the grant, whose ID `CheckedPass.judgeStatus` has had proved; and it commits nothing.
-- `consume --idle` ends with 0 in an outage.
-- `check/Api.java` would not notice a failure that is wrongly called final.
+- *Refuted:* that `consume --idle` must not end with 0 in an outage. It promises only that nothing came; its help now says so.
 
 Refuted: `Peers.onHeard` takes a `machine` only from the address that it sends to, since cd1378b1 (`ClonedDiskTest.aCopyOnTheLeadersMachine…`).
 

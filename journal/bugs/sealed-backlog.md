@@ -17,16 +17,26 @@ A lane is sealed while its producers hold a backlog behind narrowed windows. Tha
 ## Fix
 
 The cause that was traced is fixed: a sealed lane's narrowed window is shared out among the outboxes that take its backlog, so the backlog stays in its producers. `SealedBacklogTest` shows that.
-It stays open until `flash-sale` has been run on 18 cores, in turn with 6f46935. A second suspect is untouched: the lanes of a split key report no delay.
+A window that a standing delay had narrowed [now widens again](far-node.md), too. Neither cures the sale.
 
-`flash-sale` (seed 1) was then run on 18 cores, in turn with c79de7e. All six runs were safe, and all missed both bounds.
+`flash-sale` (seed 1) ran on 18 cores, each pair of rows in turn. All runs were safe.
 
-| | longest write, s | other keys' worst second, s | broker CPU, s per million | CPU stolen by the host |
-| --- | --- | --- | --- | --- |
-| c79de7e | 5.8, 10.7, 14.4 | 0.8, 7.7, 15.0 | 33.9, 34.9, 32.3 | 0.4, 0.9, 9.3% |
-| fa3521d6 | 15.5, 19.8, 15.4 | 8.9, 10.1, 6.8 | 33.9, 33.9, 34.5 | 4.7, 4.5, 3.0% |
+| | longest write, s | stolen by the host, in cores | broker and client CPU, s per million |
+| --- | --- | --- | --- |
+| c79de7e | 5.8, 10.7, 14.4 | 0.4 to 9.3% | 34 for the brokers |
+| fa3521d6 | 15.5, 19.8, 15.4 | 3 to 5% | 34 for the brokers |
+| 6f46935 | 1.4, 0.6, 0.7 | 0 | 32.6 and 36.0 |
+| 8ae676e5 | 13.1, 6.6, 6.3 | 0 | 34.1 and 37.8 |
+| 8ae676e5 | 28.9, 22.7, 22.2 | 0.7 to 2.1 | 35.0 and 39.3 |
+| the same, with widening windows | 22.8, 21.5, 18.9 | 0.7 to 1.7 | 36.1 and 40.7 |
+| 6f46935 | 1.5, 16.3, 13.7 | 0, 0.3, 0 | 33.2 and 37.1 |
+| e1bfede2 | 25.3, 13.0, 10.8 | 0.6, 0.5, 0 | 35.0 and 39.8 |
 
-So that cause is not the only one. **Every longest write was longer than before**, and this round's fixes may have made it worse. The uneven host leaves that unproven.
+Seals are not the cause: one run that waited 6.6 s had only two, and runs that waited over 20 s had one. **The sale needs all 18 cores.** About one is idle in every run, and 6f46935 fails too when the host is a little slower.
+Today's code takes 5 to 7% more CPU for a message, which puts it past that edge every time. No node's loop then gets over half a core, since it shares them with the clients' threads.
+The waits are also uneven: the median write took 0.2 s in a run whose longest took 10.8.
+
+Left to try: windows that favour the oldest backlog. A cheaper message would be speed work, which this round rules out.
 
 ## Cost
 

@@ -50,7 +50,12 @@ final class ConsumeCommand implements Callable<Integer> {
   @Option(names = "--count", paramLabel = "N", description = "Stops after this many messages.")
   long count = Long.MAX_VALUE;
 
-  @Option(names = "--idle", paramLabel = "TIME", description = "Stops when none comes for so long.")
+  @Option(
+      names = "--idle",
+      paramLabel = "TIME",
+      description =
+          "Stops when none comes for so long, as in an outage too. It does not show that all is"
+              + " read.")
   Duration idle;
 
   @Mixin ClusterOptions cluster;
