@@ -20,6 +20,8 @@ Assignments that arrive together get one status. A long tick is followed by as l
 
 **Still open:** the worker now goes on steadily, but lanes that must be read from disk take their turns at a few hundred messages a second, on a leader that is mostly busy with its ticks. On a crowded machine, three runs had handled 40,000 after 29 s, 35,171 after 41 s and, with only the worker's part of the fix, 31,770 after 90 s.
 
+In the second session, on three cores, six runs of seven took 77 s or more. In those that were watched, two thirds of the messages came within 8 s, and the rest at a steady 200 a second. A profile found no one cause: `Leader.tick` took 58 to 67% of the samples, spread over balancing and meters, and on the slow leader `BacklogThrottle.giveTurns` 17%. `ReadWindow` also counts a read of two messages as it does a full one. Left to try: a tick that skips idle lanes, and a window in bytes.
+
 ## Cost
 
 A leader with thousands of lanes ticks less often.
