@@ -61,7 +61,7 @@ Their seven promises are those above. These are their further claims.
 | 5 | A silent leader is replaced after 0.7 s; a send is retried for 60 s | In part: `BRIEF` allows 5 s, and `ANSWERED` 65 s |
 | 5 | Overload is pushed back on | No |
 | 6 | Lane-mates stay quiet in a split or a merge; a failure touches only what that node led | Yes: `QUIET`, on separate machines |
-| 6 | A leader with a slow disk hands over, if a follower's is quick | No: it is caused, but that leader's keys are excused for as long as it leads |
+| 6 | A leader with a slow disk hands over, if a follower's is quick | `QUIET`, from 5 s after the disk slows |
 | 6 | Splitting stops at a depth of 16, or at 2,048 more lanes | No |
 | 7 | Seals go on while the controller is down | No: nothing times a seal |
 | README | A sale of 250,000 events a second | No: 2,500, on slow workers |
@@ -170,8 +170,9 @@ longer than a lease. Only such a slow call may be overlapped, by another worker,
 So times are not strictly comparable with earlier runs'. `CheckerTest` shows that each new rule catches a doctored history, and that each excuse is no wider than this.
 
 Promise 6 is held to **each second's** p99, after 5 s of warm-up. A key is excused only if the failed node led its lane or a recent
-parent, and until 5 s after that node was last seen leading during the fault. While two or more nodes are failing, and for 10 s after,
-times are reported and not judged. On one busy machine they are never judged.
+parent, and only for the fault's first 5 s (and one more, since its start is known only to the second). While a log has no majority, and for 5 s after, its keys' times are reported and not judged.
+A send that fails misses promise 6; for promise 5 it waits until its producer has a later one saved in that lane.
+The runs below were judged more loosely: a leader's keys were excused for as long as it led, a fault on two nodes excused every key until 10 s after it, and a failure counted as an answer.
 
 ## Results
 

@@ -40,10 +40,10 @@ public final class AuditMain implements Callable<Integer> {
       description = "Read at the end. Each line is: UNIX-MILLIS SECONDS NAME [FAILED-NODE...]")
   private Path faults;
 
-  // Finds delays as well as losses, which is no gain that could be measured. It is off because a
-  // crowded machine fails it whatever Braid does. Turn it on for idle ones. See journal/audit.md.
-  @Option(names = "--timed", description = "Judges promises 5 and 6 too. Needs idle machines.")
-  private boolean timed;
+  // Off, since it leaves promises 5 and 6 unjudged. A crowded machine fails them whatever Braid
+  // does, so turn it on there. See journal/audit.md.
+  @Option(names = "--untimed", description = "Only reports the times, as on a busy machine.")
+  private boolean untimed;
 
   @Option(names = "--help", usageHelp = true, description = "Shows this help.")
   boolean help;
@@ -66,7 +66,7 @@ public final class AuditMain implements Callable<Integer> {
     if (faults != null) {
       history.addFaults(faults);
     }
-    Verdict verdict = Checker.check(history, timed);
+    Verdict verdict = Checker.check(history, !untimed);
     System.out.print(verdict);
     return verdict.broken().isEmpty() ? 0 : 1;
   }

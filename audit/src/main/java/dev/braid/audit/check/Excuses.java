@@ -13,8 +13,10 @@ import dev.braid.protocol.model.Position;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Which sends the faults excuse from promises 5 and 6. */
 final class Excuses {
@@ -24,14 +26,11 @@ final class Excuses {
   /** For sends that were in flight as a fault began, and for the age of the last look. */
   static final long LEAD = SECOND;
 
-  /** How long after a majority's return the times are judged again. No document gives one. */
-  static final long RECOVERY = 10 * SECOND;
-
   private record Spell(int log, long from, long until) {}
 
   private final Facts facts;
-  private final List<Fault> outages = new ArrayList<>();
-  private final List<Spell> spells = new ArrayList<>();
+  private final List<Spell> outages = new ArrayList<>();
+  private final List<Spell> failovers = new ArrayList<>();
   private final Map<Long, Long> sealedAt = new HashMap<>();
 
   Excuses(Facts facts) {
@@ -41,28 +40,41 @@ final class Excuses {
     }
     List<Led> looks = facts.history().all(Led.class);
     for (Fault fault : facts.history().all(Fault.class)) {
-      if (fault.nodes().size() > 1) {
-        outages.add(fault);
-        continue;
+      long from = fault.from() - LEAD;
+      Map<Integer, Led> before = new HashMap<>();
+      Set<Integer> led = new HashSet<>();
+      for (Led look : looks) {
+        if (look.seen() <= fault.from()) {
+          before.merge(look.log(), look, (a, b) -> a.seen() > b.seen() ? a : b);
+        }
+        if (fault.nodes().contains(look.leader())
+            && from <= look.seen()
+            && look.seen() <= fault.until()) {
+          led.add(look.log());
+        }
       }
-      Map<Integer, Long> lastLed = new HashMap<>();
-      looks.stream()
-          .filter(led -> fault.nodes().contains(led.leader()))
-          .filter(led -> fault.from() - LEAD <= led.seen() && led.seen() <= fault.until())
-          .forEach(led -> lastLed.merge(led.log(), led.seen(), Math::max));
-      lastLed.forEach(
-          (log, seen) -> spells.add(new Spell(log, fault.from() - LEAD, seen + FAILOVER)));
+      led.forEach(log -> failovers.add(new Spell(log, from, fault.from() + LEAD + FAILOVER)));
+      before.values().stream()
+          .filter(look -> hasLostItsMajority(look, fault))
+          .forEach(look -> outages.add(new Spell(look.log(), from, fault.until() + FAILOVER)));
     }
   }
 
-  /** Nothing is promised about time while more than one node has failed. */
-  boolean isOutage(long time) {
-    return outages.stream()
-        .anyMatch(it -> it.from() - LEAD <= time && time <= it.until() + RECOVERY);
+  private static boolean hasLostItsMajority(Led log, Fault fault) {
+    return 2 * log.voters().stream().filter(fault.nodes()::contains).count() >= log.voters().size();
   }
 
-  /** Whether a failed node led its lane, or a parent that the lane may have been waiting on. */
-  boolean isAffected(Sent sent) {
+  /** Nothing is promised about time while its log, or a parent's, has no majority. */
+  boolean isInOutage(Sent sent) {
+    return isIn(outages, sent);
+  }
+
+  /** Whether a node had just failed that led its lane, or a parent that it may have waited on. */
+  boolean isInFailover(Sent sent) {
+    return isIn(failovers, sent);
+  }
+
+  private boolean isIn(List<Spell> spells, Sent sent) {
     return spells.stream()
         .filter(spell -> spell.from() <= sent.called() && sent.called() <= spell.until())
         .anyMatch(spell -> touches(spell, laneOf(sent)));

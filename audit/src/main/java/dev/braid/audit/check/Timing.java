@@ -6,10 +6,13 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.braid.audit.history.Event.Answer;
+import dev.braid.audit.history.Event.Copy;
 import dev.braid.audit.history.Event.Fault;
 import dev.braid.audit.history.Event.Handled;
 import dev.braid.audit.history.Event.Hiccup;
 import dev.braid.audit.history.Event.Sent;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,8 @@ final class Timing {
   /** Connecting, and compiling on both sides. It is reported, and not held to promise 6. */
   private static final long WARM_UP = 5 * SECOND;
 
+  private static final long ENDLESS = Integer.MAX_VALUE;
+
   private static final String ROW = "%6s %-22s %10s %10s %12s %8s %7s";
 
   private final Facts facts;
@@ -32,6 +37,10 @@ final class Timing {
   private final Excuses excuses;
   private final List<Hiccup> hiccups;
   private final long start;
+  private final long end;
+
+  /** By the time of the call. */
+  private final NavigableMap<Long, Sent> saved = new TreeMap<>();
 
   Timing(Facts facts, Verdict verdict, boolean judged) {
     this.facts = facts;
@@ -40,6 +49,10 @@ final class Timing {
     this.excuses = new Excuses(facts);
     this.hiccups = facts.history().all(Hiccup.class);
     this.start = facts.sent().values().stream().mapToLong(Sent::called).min().orElse(0);
+    this.end = facts.sent().values().stream().mapToLong(Sent::called).max().orElse(0);
+    facts.sent().values().stream()
+        .filter(it -> it.answer() == Answer.SAVED)
+        .forEach(it -> saved.put(it.called(), it));
   }
 
   void check() {
@@ -61,13 +74,13 @@ final class Timing {
   private void checkPhase(long from, String name, List<Sent> sends) {
     Map<Long, List<Sent>> quiet = new TreeMap<>();
     for (Sent sent : sends) {
-      if (excuses.isOutage(sent.called())) {
+      if (excuses.isInOutage(sent)) {
         continue;
       }
       if (judged) {
         verdict.require(Rule.BRIEF, waitOf(sent) <= Excuses.FAILOVER, () -> sent);
       }
-      if (!sent.hot() && !excuses.isAffected(sent)) {
+      if (!sent.hot() && !excuses.isInFailover(sent)) {
         quiet.computeIfAbsent((sent.called() - start) / SECOND, _ -> new ArrayList<>()).add(sent);
       }
     }
@@ -75,7 +88,7 @@ final class Timing {
     long worstDelivery = 0;
     int badSeconds = 0;
     for (Map.Entry<Long, List<Sent>> second : quiet.entrySet()) {
-      long ack = p99(second.getValue().stream().mapToLong(Timing::waitOf));
+      long ack = p99(second.getValue().stream().mapToLong(Timing::quietWaitOf));
       long delivery = deliveryP99(second.getValue());
       boolean held = ack < QUIET && delivery < QUIET;
       worstAck = Math.max(worstAck, ack);
@@ -92,7 +105,7 @@ final class Timing {
         ROW.formatted(
             (from - start) / SECOND,
             name,
-            sends.stream().mapToLong(Timing::waitOf).max().orElse(0) / MILLISECOND,
+            sends.stream().mapToLong(this::waitOf).max().orElse(0) / MILLISECOND,
             worstAck / MILLISECOND,
             worstDelivery / MILLISECOND,
             badSeconds + "/" + quiet.size(),
@@ -121,11 +134,38 @@ final class Timing {
   }
 
   private static long delayOf(Sent sent, Handled handled) {
-    return handled == null ? Integer.MAX_VALUE : handled.began() - sent.called();
+    return handled == null ? ENDLESS : handled.began() - sent.called();
   }
 
-  private static long waitOf(Sent sent) {
-    return sent.answered() - sent.called();
+  /** A key that nothing excuses may not be refused at all. */
+  private static long quietWaitOf(Sent sent) {
+    return sent.answer() == Answer.SAVED ? sent.answered() - sent.called() : ENDLESS;
+  }
+
+  /**
+   * A send that failed waits until a later one to its lane is saved, or its run has ended. The
+   * driver resends nothing, and a quiet merchant may send no more.
+   */
+  private long waitOf(Sent sent) {
+    if (sent.answer() == Answer.SAVED) {
+      return sent.answered() - sent.called();
+    }
+    long position = Position.of(sent.key(), sent.subKey());
+    long savedAt = end;
+    for (Sent later : saved.tailMap(sent.called()).values()) {
+      if (later.called() >= savedAt) {
+        break;
+      } else if (later.id().producer() == sent.id().producer() && isInLaneOf(position, later)) {
+        savedAt = Math.min(savedAt, later.answered());
+      }
+    }
+    return Math.max(savedAt, sent.answered()) - sent.called();
+  }
+
+  private boolean isInLaneOf(long position, Sent sent) {
+    Copy copy = facts.stored().get(sent.serial());
+    LaneInfo lane = copy == null ? null : facts.lanes().get(copy.lane());
+    return lane != null && lane.range().contains(position);
   }
 
   private static long p99(LongStream values) {

@@ -10,6 +10,7 @@ import dev.braid.client.BraidException;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Seal;
 import java.util.HashSet;
 import java.util.List;
@@ -44,9 +45,9 @@ final class Watcher {
 
   private void note(ClusterView view, int topicId, long now) {
     for (LogInfo log : view.logs()) {
-      List<String> machines =
-          log.voters().stream().map(voter -> machineOf(view, voter.node())).toList();
-      history.add(new Led(now, log.id(), log.leader(), machines));
+      List<Integer> voters = log.voters().stream().map(ReplicaId::node).toList();
+      List<String> machines = voters.stream().map(node -> machineOf(view, node)).toList();
+      history.add(new Led(now, log.id(), log.leader(), voters, machines));
     }
     if (view.version() == version) {
       return;

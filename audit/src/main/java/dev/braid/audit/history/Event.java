@@ -79,8 +79,9 @@ public sealed interface Event {
   /** The open lanes' ranges: by the directory at some time, or by their leaders at the end. */
   record Owners(long seen, String source, List<Range> ranges) implements Event {}
 
-  /** A log's leader and its voters' machines, by the directory. */
-  record Led(long seen, int log, int leader, List<String> machines) implements Event {}
+  /** A log's leader and its voters' nodes and machines, by the directory. */
+  record Led(long seen, int log, int leader, List<Integer> voters, List<String> machines)
+      implements Event {}
 
   /** What was done to these nodes, from when and until when. */
   record Fault(long from, long until, String name, List<Integer> nodes) implements Event {}

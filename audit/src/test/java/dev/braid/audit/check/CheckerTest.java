@@ -60,8 +60,8 @@ class CheckerTest {
     events.add(seal(Seal.Kind.SPLIT, LEFT, RIGHT));
     events.add(seal(Seal.Kind.MERGE, MERGED));
     events.add(new Owners(T, "test", List.of(LEFT.range(), RIGHT.range())));
-    events.add(new Led(T, 1, 1, List.of("a", "b", "c")));
-    events.add(new Led(T, 3, 3, List.of("a", "b", "c")));
+    events.add(new Led(T, 1, 1, List.of(1, 2, 3), List.of("a", "b", "c")));
+    events.add(new Led(T, 3, 3, List.of(3, 4, 5), List.of("c", "d", "e")));
   }
 
   @Test
@@ -85,6 +85,42 @@ class CheckerTest {
     events.add(new Fault(T, T + SECOND, "kill", List.of(2)));
     assertThat(broken()).containsExactly(Rule.QUIET);
     events.set(events.size() - 1, new Fault(T, T + SECOND, "kill", List.of(1)));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void aFaultOnTwoNodesExcusesOnlyTheLogsThatLoseTheirMajorityAndOnlyFor5SecondsMore() {
+    handleAt(live(5, 2, "c", MERGED, T + 20 * SECOND), T + 21 * SECOND);
+    events.add(new Fault(T + 10 * SECOND, T + 16 * SECOND, "kill", List.of(2, 4)));
+    assertThat(broken()).containsExactly(Rule.QUIET);
+    events.set(
+        events.size() - 1, new Fault(T + 10 * SECOND, T + 14 * SECOND, "kill", List.of(4, 5)));
+    assertThat(broken()).containsExactly(Rule.QUIET);
+    events.set(
+        events.size() - 1, new Fault(T + 10 * SECOND, T + 16 * SECOND, "kill", List.of(4, 5)));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void aSlowLeaderThatGoesOnLeadingExcusesItsKeysOnlyForAFailover() {
+    handleAt(live(5, 2, "c", MERGED, T + 8 * SECOND), T + 9 * SECOND);
+    events.add(new Led(T + 8 * SECOND, 3, 3, List.of(3, 4, 5), List.of("c", "d", "e")));
+    events.add(new Fault(T, T + 10 * SECOND, "loss", List.of(3)));
+    assertThat(broken()).containsExactly(Rule.QUIET);
+  }
+
+  @Test
+  void aQuickRefusalIsNoAnswer() {
+    Life refused = live(5, 2, "c", MERGED, T + SECOND);
+    events.removeAll(List.of(refused.stored(), refused.handled()));
+    answer(refused, Answer.NOT_WRITTEN, refused.sent().called() + 2);
+    assertThat(broken()).containsExactly(Rule.QUIET);
+
+    events.add(new Fault(T, T + SECOND, "kill", List.of(3)));
+    live(7, 2, "d", MERGED, T + 7 * SECOND);
+    assertThat(broken()).containsExactly(Rule.BRIEF);
+
+    live(6, 2, "e", MERGED, T + 5 * SECOND);
     assertThat(broken()).isEmpty();
   }
 
@@ -146,6 +182,7 @@ class CheckerTest {
   @Test
   void onlyItsOwnProducerResumesASubKey() {
     doctor(Rule.PAUSED_AFTER_FAILURE);
+    events.add(new Fault(T, T + SECOND, "kill", List.of(1)));
     events.add(new Resumed(2, "k", "a", pipelined.sent().called()));
     assertThat(broken()).containsExactly(Rule.PAUSED_AFTER_FAILURE);
     events.add(new Resumed(1, "k", "a", pipelined.sent().called()));
@@ -162,7 +199,7 @@ class CheckerTest {
       case ACKNOWLEDGED_IS_STORED, DELIVERED_IS_STORED -> events.remove(warmUp.stored());
       case STORED_IS_DELIVERED -> events.remove(handedOn.handled());
       case INTACT -> events.add(new Stored(new Copy(-1, first.sent().id(), ROOT.id(), 9)));
-      case REPLICAS_APART -> events.add(new Led(T, 1, 1, List.of("a", "b", "a")));
+      case REPLICAS_APART -> events.add(new Led(T, 1, 1, List.of(1, 2, 3), List.of("a", "b", "a")));
       case SEND_ORDER -> handleAt(first, pipelined.handled().ended() + 1);
       case ACKNOWLEDGEMENT_ORDER -> handleAt(pipelined, handedOn.handled().ended() + 1);
       case NO_GAPS -> {
