@@ -6,6 +6,7 @@ import dev.braid.bench.history.Lineage.Seal;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.history.Timeline;
+import dev.braid.bench.history.Timeline.Outage;
 import dev.braid.bench.history.Timeline.Strike;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,18 +32,50 @@ public final class Excuses {
               ? new Excuse(strike.at(), strike.undoneAt() + GRACE, List.of(Span.EVERY_POSITION))
               : new Excuse(strike.at(), strike.at() + GRACE, ranges(strike, timeline.lineage())));
     }
+    for (Outage outage : timeline.outages()) {
+      Span time = outage.time();
+      excuses.add(
+          new Excuse(
+              time.start(),
+              Math.min(time.end(), timeline.drainedAt()) + GRACE,
+              rangesIn(outage.felled(), time, timeline.lineage())));
+    }
   }
 
-  /** Whether a wait that began or was under way while a fault held up this position is excused. */
+  /**
+   * Whether a wait is excused: it began or was under way while a fault held up this position, and
+   * it ended no more than another {@link #GRACE} later.
+   */
   boolean cover(long position, long from, long until) {
     for (Excuse excuse : excuses) {
       if (from < excuse.until()
           && until >= excuse.from()
+          && until - GRACE <= excuse.until()
           && excuse.ranges().stream().anyMatch(range -> range.contains(position))) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Those of the lanes that these logs had in that time. A lane that was sealed just before counts,
+   * since its producers may have sends in doubt.
+   */
+  static List<Span> rangesIn(Set<Integer> logs, Span time, Lineage lineage) {
+    Set<Long> absent = new HashSet<>();
+    for (Seal seal : lineage.seals()) {
+      if (seal.at() < time.start() - GRACE) {
+        absent.addAll(seal.parents());
+      } else if (seal.at() - GRACE > time.end()) {
+        absent.addAll(seal.children());
+      }
+    }
+    return lineage.lanes().stream()
+        .filter(lane -> logs.contains(lane.log()) && !absent.contains(lane.id()))
+        .map(Lane::range)
+        .distinct()
+        .toList();
   }
 
   /** Those of the victim's lanes, and of the lanes that had to wait for them as parents. */

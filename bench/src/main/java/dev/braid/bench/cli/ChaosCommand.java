@@ -16,8 +16,8 @@ import picocli.CommandLine.Option;
     name = "chaos",
     description =
         "Draw faults at random while keys split and merge. Exits 0 if nothing was unsafe, no node"
-            + " crashed, the cluster always healed, and no write waited 5 s while its log had a"
-            + " majority.")
+            + " crashed, the cluster always healed, no write waited 5 s while its log had a"
+            + " majority, and other keys kept their p99.")
 public final class ChaosCommand implements Callable<Integer> {
   @Option(
       names = "--minutes",
@@ -49,6 +49,6 @@ public final class ChaosCommand implements Callable<Integer> {
             .execute()
             .orElseThrow();
     outputs.publish(report);
-    return report.isSound() && report.isBrief() ? 0 : 1;
+    return report.hasPassed() ? 0 : 1;
   }
 }

@@ -225,8 +225,8 @@ public final class Report {
   }
 
   private void addVerdict() {
-    json.put("brief", longestWaitMillis(Pardon.OUTAGES) <= BRIEF_MILLIS);
     boolean timely = require("longest_ack_wait_ms", value -> value <= BRIEF_MILLIS, "at most 5000");
+    json.put("brief", timely);
     timely &= require("quiet_worst_second_p99_ms", value -> value < QUIET_MILLIS, "under 50");
     timely &=
         require(
@@ -263,7 +263,8 @@ public final class Report {
                             Time.show(it.time().start()),
                             Time.show(it.time().overlap(0, timeline.drainedAt())),
                             it.what())));
-    Pardon pardon = isBrief() ? Pardon.MAJORITY_DOWN : Pardon.OUTAGES;
+    Pardon pardon =
+        longestWaitMillis(Pardon.OUTAGES) > BRIEF_MILLIS ? Pardon.OUTAGES : Pardon.MAJORITY_DOWN;
     if (longestWaitMillis(pardon) > BRIEF_MILLIS) {
       notes.add("the longest wait was of " + tally.longestWait(pardon).explanation());
     }
@@ -315,7 +316,7 @@ public final class Report {
     return figure("safe").booleanValue() && problems.isEmpty();
   }
 
-  /** Whether promise 5 held outside the outages. Being timely asks more. */
+  /** Whether promise 5 held. A replica that has restarted is not down, even while it waits. */
   public boolean isBrief() {
     return figure("brief").booleanValue();
   }

@@ -44,7 +44,10 @@ final class Nemesis {
   private final List<String> problems;
   private final Random random;
   private final List<Strike> strikes = new CopyOnWriteArrayList<>();
+
+  /** The nodes at which no further fault is aimed. */
   private final List<Integer> down = new CopyOnWriteArrayList<>();
+
   private final Majorities majorities = new Majorities();
   private final List<Armed> armed = new CopyOnWriteArrayList<>();
   private final AtomicInteger clientFaults = new AtomicInteger();
@@ -152,7 +155,9 @@ final class Nemesis {
     Snapshot before = observer.latest();
     long at = clock.now();
     List<Integer> felled = fault.action().takesDown() ? victims : List.of();
+    List<Integer> bridged = fault.action() == Action.BRIDGE ? victims : List.of();
     down.addAll(felled);
+    down.addAll(bridged);
     brokers.begin(fault.action(), victims);
     int index = record(brokerStrike(fault, victims, before, at));
     majorities.onDown(felled, before.logs(), at);
@@ -164,6 +169,7 @@ final class Nemesis {
     if (until != Time.NEVER) {
       clock.sleepUntil(until);
       brokers.end(fault.action(), victims);
+      bridged.forEach(down::remove);
       recover(index, felled, fault.action().endsTheProcess());
     }
   }

@@ -37,11 +37,14 @@ public record Fault(Double atSeconds, Trigger trigger, Action action, Aim aim, D
       return this == KILL || destroysData();
     }
 
-    /** Whether the victim is of no use to a majority while it lasts. */
+    /**
+     * Whether the victim is of no use to a majority while it lasts. A full disk can save nothing. A
+     * bridged node still reaches half of the others.
+     */
     public boolean takesDown() {
       return switch (this) {
-        case KILL, PAUSE, ISOLATE, WIPE, ONE_WAY, FULL_DISK, CORRUPT, BRIDGE, ROLLBACK -> true;
-        case SLOW_DISK, CUT_CLIENTS, SLOW_CPU, WRONG_CLOCK, SLOW_CALL, ADD_BROKER -> false;
+        case KILL, PAUSE, ISOLATE, WIPE, ONE_WAY, FULL_DISK, CORRUPT, ROLLBACK -> true;
+        case SLOW_DISK, BRIDGE, CUT_CLIENTS, SLOW_CPU, WRONG_CLOCK, SLOW_CALL, ADD_BROKER -> false;
       };
     }
 

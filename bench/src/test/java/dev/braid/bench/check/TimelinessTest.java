@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Promises 5 and 6: which waits count, in which class, and which are excused. */
 class TimelinessTest {
@@ -125,13 +127,50 @@ class TimelinessTest {
   }
 
   @Test
-  void theWaitForARestartedReplicaToBeTrustedIsBriefButNotTimely() throws IOException {
+  void theWaitForARestartedReplicaToBeTrustedBreaksPromiseFive() throws IOException {
     story.settle(6, OTHER, Outcome.ACKED, 9_400);
     story.outages.add(new Outage(OUTAGE, Set.of(2), Set.of(), Set.of(1), Set.of(2)));
     assertThat(figure("longest_ack_wait_ms")).isEqualTo(9_000);
     assertThat(report.figure("longest_wait_outside_outages_ms").doubleValue()).isEqualTo(3_000);
-    assertThat(report.isBrief()).isTrue();
+    assertThat(report.isBrief()).isFalse();
     assertThat(report.figure("misses").toString()).contains("longest_ack_wait_ms");
+  }
+
+  @Test
+  void anOutageOfALogThatHeldTheKeyLongAgoExcusesNothing() throws IOException {
+    story.message(7, MATE, 5, 20_000);
+    story.settle(7, MATE, Outcome.ACKED, 26_000);
+    story.outages.add(
+        new Outage(
+            new Span(millis(20_000), millis(26_000)),
+            Set.of(1),
+            Set.of(1),
+            Set.of(1, 2),
+            Set.of()));
+
+    assertThat(figure("longest_ack_wait_ms")).isEqualTo(6_000);
+    assertThat(figure("classes.excused.ack.count")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6900, true", "7100, false"})
+  void aSendMayFailOnlyWhileItsLogHasNoMajority(long failedMillis, boolean brief)
+      throws IOException {
+    story.settle(6, OTHER, Outcome.NOT_WRITTEN, failedMillis);
+    story.neverStored(6);
+    outage(2);
+
+    assertThat(story.check(folder).isBrief()).isEqualTo(brief);
+  }
+
+  @Test
+  void aDeliveryThatComesLongAfterItsFaultIsNotExcused() throws IOException {
+    strike(10_000, 2);
+    slow(7, OTHER, 2, 11_000, 8_900);
+    slow(8, OTHER, 2, 12_000, 8_100);
+
+    assertThat(figure("classes.excused.delivery.count")).isEqualTo(1);
+    assertThat(figure(QUIET)).isCloseTo(8_100, within(100.0));
   }
 
   private void outage(int log) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.bench.driver.Snapshot.Log;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Timeline.Outage;
+import dev.braid.bench.workload.Fault.Action;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +43,11 @@ class MajoritiesTest {
     int before = majorities.outages().size();
     majorities.onDown(List.of(4), LOGS, 4);
     assertThat(majorities.outages()).hasSize(before).allMatch(it -> it.time().end() <= 3);
+  }
+
+  @Test
+  void aNodeThatIsCutOffFromOnlySomeOthersIsNotDown() {
+    assertThat(Action.BRIDGE.takesDown()).isFalse();
   }
 
   private void overlap(boolean restarts) {
