@@ -71,7 +71,7 @@ A seal was stored and reported once for each of its parents. It is now stored on
 
 ## The soak
 
-It compares the mean of the last quarter of its retention periods with that of the quarter before, and fails at 25% more. The heap is estimated by following a node's fields.
+It compares the mean of the last quarter of its retention periods with that of the quarter before, and fails at any growth above 10% (2% for a node's heap) that is five standard errors, or at 25%. (At first it failed only at 25%.) The heap is estimated by following a node's fields.
 
 The first 8,673 sales and 413 retention periods of `--days 1500 --sales 7`, at ecf7bf4:
 

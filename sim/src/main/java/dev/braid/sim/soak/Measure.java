@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,8 +23,16 @@ enum Measure {
   RESTART_KB,
   RESTART_MS;
 
-  /** Steady figures differ by chance. One that grows evenly from nothing gains two fifths. */
-  private static final double TOLERANCE = 1.25;
+  /** Steady figures differ by chance, but their means hardly ever by this many standard errors. */
+  private static final double STANDARD_ERRORS = 5;
+
+  /** The smaller figures wander by several percent, and too slowly to pass for chance. */
+  private static final double LEAST_GROWTH = 0.1;
+
+  private static final double LEAST_HEAP_GROWTH = 0.02;
+
+  /** However much it varies. A figure that grows evenly from nothing gains two fifths. */
+  private static final double MOST_GROWTH = 0.25;
 
   /** A restart takes one retry longer, or not, by chance. */
   private static final long RETRY_MILLIS = 100;
@@ -40,18 +49,36 @@ enum Measure {
         .collect(Collectors.joining());
   }
 
-  /** Compares the last quarter of the periods with the one before. The first half fills caches. */
+  /**
+   * Compares the last quarter of the periods with the one before. The first half fills caches. Any
+   * growth counts that chance cannot explain, so a longer soak finds a slower leak.
+   */
   Optional<String> growthIn(List<Map<Measure, Long>> periods) {
     int end = periods.size();
     int quarter = end / 4;
-    double earlier = mean(periods.subList(end - 2 * quarter, end - quarter));
-    double later = mean(periods.subList(end - quarter, end));
-    return later > TOLERANCE * earlier + (this == RESTART_MS ? RETRY_MILLIS : 0)
+    double[] first = figures(periods.subList(end - 2 * quarter, end - quarter));
+    double[] second = figures(periods.subList(end - quarter, end));
+    double earlier = mean(first);
+    double later = mean(second);
+    double chance = STANDARD_ERRORS * Math.sqrt((variance(first) + variance(second)) / quarter);
+    double least = this == HEAP_KB ? LEAST_HEAP_GROWTH : LEAST_GROWTH;
+    double allowed = Math.clamp(chance, least * earlier, MOST_GROWTH * earlier);
+    return later > earlier + allowed + (this == RESTART_MS ? RETRY_MILLIS : 0)
         ? Optional.of("%s grew from %.0f to %.0f".formatted(this, earlier, later))
         : Optional.empty();
   }
 
-  private double mean(List<Map<Measure, Long>> periods) {
-    return periods.stream().mapToLong(figures -> figures.get(this)).average().orElseThrow();
+  private double[] figures(List<Map<Measure, Long>> periods) {
+    return periods.stream().mapToDouble(figures -> figures.get(this)).toArray();
+  }
+
+  private static double mean(double[] figures) {
+    return DoubleStream.of(figures).average().orElseThrow();
+  }
+
+  private static double variance(double[] figures) {
+    double mean = mean(figures);
+    return DoubleStream.of(figures).map(it -> (it - mean) * (it - mean)).sum()
+        / (figures.length - 1);
   }
 }
