@@ -3,6 +3,9 @@ package dev.braid.sim;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.ThreadedScenario;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,25 @@ class ThreadedProducerSeedsTest {
             .create(AllSeeds.class);
 
     assertThatThrownBy(allSeeds::call).hasMessageContaining("ORDERED");
+  }
+
+  /** Each copy has an ID of its own, and is in order, so only its contents give it away. */
+  @Test
+  void theSeedsCatchASecondCopyUnderANewId() throws ReflectiveOperationException {
+    Callable<Void> allSeeds =
+        new Mutant()
+            .change("client.Application", "run", ThreadedProducerSeedsTest::sendEachEventTwice)
+            .create(AllSeeds.class);
+
+    assertThatThrownBy(allSeeds::call).hasMessageMatching("(?s).*ORDERED.*\\[0,\\s+0,.*");
+  }
+
+  /** Halves the number of each event, as it is turned into text. */
+  private static void sendEachEventTwice(CodeBuilder code, CodeElement element) {
+    if (element instanceof InvokeInstruction call && call.name().equalsString("toString")) {
+      code.iconst_2().idiv();
+    }
+    code.with(element);
   }
 
   /** Runs within a mutant. */
