@@ -13,8 +13,8 @@ import java.util.concurrent.Executor;
  * @param handlerTimeout how long a call may take before its messages go to other workers. The call
  *     is not interrupted, and counts towards {@code concurrency} until it ends
  * @param bufferBytes the most that it holds of messages that are waiting or in calls, with an
- *     estimate for the objects of those that it has decoded. It may overrun this by one page, which
- *     is little more than the largest message
+ *     estimate for the objects of those that it has decoded. A larger page is taken only when it
+ *     holds nothing else. (A known issue, {@code buffer-overrun}, lets it overrun by one page.)
  * @param maxBatch the most messages in one call of a batch handler
  * @param concurrency the most calls under way at once. With more than one, other sub-keys overtake
  *     a slow call: beside one of 6 s, they waited 23 ms. It is one by default because the handler

@@ -6,6 +6,7 @@ import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.HandlerLimits;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;
@@ -15,6 +16,7 @@ import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimWorker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Handlers that batch, run concurrently, hang and fail. The checker watches for overlaps. */
 @Execution(ExecutionMode.CONCURRENT)
 class HandlerCallsTest {
+  private static final int BUFFER_BYTES = 100_000;
   private static final String KEY = "slow";
 
   private final Shop shop = Shop.byHand(3, 8);
@@ -161,20 +164,35 @@ class HandlerCallsTest {
   }
 
   @ParameterizedTest(name = "messages of {0} bytes")
-  @CsvSource({"500, 8000", "30000, 150"})
+  @CsvSource({"500, 8000", "30000, 150", "60000, 75"})
+  @KnownBug(
+      value = "buffer-overrun",
+      cases = {"30000", "60000"},
+      sometimes = true)
   void aBacklogStaysWithinTheBuffer(int bytes, int count) {
-    int bufferBytes = 100_000;
+    assertThat(mostHeldOfABacklog(bytes, count)).isLessThanOrEqualTo(BUFFER_BYTES);
+  }
+
+  @ParameterizedTest(name = "messages of {0} bytes")
+  @CsvSource({"30000, 150", "60000, 75"})
+  void aBacklogOverrunsTheBufferByLessThanTwoMessages(int bytes, int count) {
+    assertThat(mostHeldOfABacklog(bytes, count)).isLessThan(BUFFER_BYTES + 2L * bytes);
+  }
+
+  private long mostHeldOfABacklog(int bytes, int count) {
+    LongAccumulator most = new LongAccumulator(Math::max, 0);
     shop.everyone().ofBytes(bytes).burst(count);
     shop.run(1);
-    ledger.hire(1, new HandlerLimits(20, 4, 30 * SECOND, bufferBytes), 5 * MILLISECOND, 0);
+    ledger.hire(1, new HandlerLimits(20, 4, 30 * SECOND, BUFFER_BYTES), 5 * MILLISECOND, 0);
     shop.cluster.await(
         "the backlog is read",
         () -> {
-          assertThat(ledger.workers.getFirst().heldBytes()).isLessThan(bufferBytes + 2L * bytes);
+          most.accumulate(ledger.workers.getFirst().heldBytes());
           return ledger.group.hasCaughtUp();
         });
     shop.close();
     assertThat(ledger.workers.getFirst().heldBytes()).isZero();
+    return most.get();
   }
 
   /** Only the first call for the order's first message is slow, as on a row lock. */
