@@ -5,15 +5,24 @@ import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.wire.Request;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.Trap;
 import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.SimDisk;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a flooding key is made to wait for, so that the others need not. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -42,12 +51,20 @@ class CrowdingTest {
     assertThat(quiet.acknowledgements().longest()).isLessThan(QUIET_MILLIS);
   }
 
-  @Test
-  void aHeavyLaneGetsItsShareOfALogThatLightOnesKeepFull() {
+  /**
+   * One rare slow fsync alone can take 420 ms. So waits are judged in entries on any disk, and in
+   * time too on a steady one, where an entry takes 40 ms.
+   */
+  @ParameterizedTest(name = "steady disks: {0}")
+  @ValueSource(booleans = {true, false})
+  void aHeavyLaneGetsItsShareOfALogThatLightOnesKeepFull(boolean steady) {
     Shop shop = Shop.byHand(3, 150);
     shop.ledger(3, 2_000);
     LaneInfo heavy = shop.lanesOf(HOT).getFirst();
-    shop.cluster.nodes().forEach(node -> node.machine().disk().steadySyncTime(40 * MILLISECOND));
+    BiConsumer<SimDisk, Long> pace = steady ? SimDisk::steadySyncTime : SimDisk::syncTime;
+    shop.cluster.nodes().forEach(node -> pace.accept(node.machine().disk(), 40 * MILLISECOND));
+    NavigableSet<Long> commits = new TreeSet<>();
+    noteCommits(shop, shop.cluster.leaderOf(heavy.log()), heavy.log(), 0, commits);
     List<Traffic> light =
         shop.startingLanes.stream()
             .filter(lane -> lane.log() == heavy.log() && lane.id() != heavy.id())
@@ -58,8 +75,25 @@ class CrowdingTest {
     shop.run(6);
     shop.close();
 
-    assertThat(flood.acknowledgements().longest()).isLessThan(500);
-    light.forEach(each -> assertThat(each.acknowledgements().longest()).isLessThan(300));
+    assertThat(flood.acknowledgements().mostOf(commits)).isBetween(1, 500 / 40);
+    light.forEach(
+        each -> assertThat(each.acknowledgements().mostOf(commits)).isBetween(1, 300 / 40));
+    if (steady) {
+      assertThat(flood.acknowledgements().longest()).isLessThan(500);
+      light.forEach(each -> assertThat(each.acknowledgements().longest()).isLessThan(300));
+    }
+  }
+
+  private static void noteCommits(Shop shop, SimNode leader, int log, long known, Set<Long> times) {
+    long applied =
+        leader.broker().report().replicas().stream()
+            .filter(it -> it.log() == log)
+            .mapToLong(NodeReport.OfReplica::appliedIndex)
+            .sum();
+    if (applied > known) {
+      times.add(shop.world.now());
+    }
+    shop.world.after(5 * MILLISECOND, () -> noteCommits(shop, leader, log, applied, times));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.stream.Collectors;
 
 /** How long each of some messages took. Answers are in milliseconds. */
@@ -33,6 +34,14 @@ record Delays(List<Delay> all) {
 
   double longest() {
     return percentile(1);
+  }
+
+  /** The most of these moments that fell within one wait. */
+  int mostOf(NavigableSet<Long> moments) {
+    return all.stream()
+        .mapToInt(it -> moments.subSet(it.sentAt, it.sentAt + it.nanos).size())
+        .max()
+        .orElseThrow();
   }
 
   double p99() {
