@@ -115,21 +115,6 @@ class SweepTest {
     assertThat(scans()).isLessThan(1.2);
   }
 
-  @ParameterizedTest(name = "{0} die")
-  @ValueSource(ints = {1, 5})
-  void deadWorkersDoNotStopTheRest(int dead) {
-    startDraining();
-    for (SimWorker victim : ledger.workers.subList(0, dead)) {
-      victim.crash();
-      shop.run(0.15);
-    }
-    List<Integer> shares = ledger.sharesDuring(() -> shop.run(1));
-
-    // They wait only until the dead look stuck, and not for a lease to run out.
-    assertThat(shares.subList(dead, WORKERS)).allMatch(share -> share > 0.75 * SECOND / COST_NANOS);
-    shop.close();
-  }
-
   /** Slices are unequal, so even with no death some workers idle. A twin run shows how much. */
   @ParameterizedTest(name = "{0} die")
   @ValueSource(ints = {1, 5})
@@ -145,9 +130,11 @@ class SweepTest {
     List<Integer> shares = ledger.sharesDuring(() -> shop.run(0.7));
     List<Integer> unharmed = twin.ledger.sharesDuring(() -> twin.shop.run(0.7));
 
+    // They wait only until the dead look stuck, and not for a lease to run out.
     for (int i = dead; i < WORKERS; i++) {
       assertThat((unharmed.get(i) - shares.get(i)) * COST_NANOS).isLessThan(100 * MILLISECOND);
     }
+    shop.close();
   }
 
   @Test
