@@ -8,11 +8,16 @@ import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.sim.fault.Fault;
+import dev.braid.sim.fault.FaultPlan;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,6 +132,32 @@ class PlantedBugsTest {
     ClassDesc parking = ClassDesc.of("dev.braid.broker.lane.Parking");
     Consumer<CodeBuilder> none = code -> code.getstatic(parking, "NONE", parking).areturn();
     assertCaught(new Mutant().replace("broker.lane.Parking", "inheriting", none), "NO_GAPS");
+  }
+
+  /** Only seeds with no other kind of fault are run, so the rule for this one must catch it. */
+  @ParameterizedTest(name = "{0} {1}")
+  @CsvSource({"SINGLE, OUTAGE", "SINGLE, PARTITION", "LONG, POWER_LOSS"})
+  void aFailoverThatTakesSevenSeconds(FaultPlan.Style style, Fault fault)
+      throws ReflectiveOperationException {
+    CodeTransform tenTimesAsLong =
+        (code, element) -> {
+          if (element instanceof InvokeInstruction call
+              && call.name().equalsString("setLeaderHeartbeatTimeoutSecs")) {
+            code.loadConstant(10L).lmul();
+          }
+          code.with(element);
+        };
+    Mutant patient = new Mutant().change("log.raft.Timekeeper", "config", tenTimesAsLong);
+    LongPredicate hasOnlyThatFault =
+        seed -> {
+          FaultPlan plan = FaultPlan.of(seed);
+          return plan.style() == style && plan.mix().stream().allMatch(fault::equals);
+        };
+
+    Optional<String> found = new Hunt(patient, false, "BRIEF:").search(400_000, hasOnlyThatFault);
+
+    System.out.println(found);
+    assertThat(found).isPresent();
   }
 
   private static void assertCaught(Mutant mutant, String invariant)

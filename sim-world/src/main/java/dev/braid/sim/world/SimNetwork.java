@@ -86,6 +86,14 @@ public final class SimNetwork {
     impairments.remove(machine);
   }
 
+  /** Whether one machine can dial another, and neither direction is cut or impaired. */
+  public boolean isClear(Machine from, Machine to) {
+    return reaches(from, to)
+        && mayDial(from, to)
+        && !impairments.containsKey(from)
+        && !impairments.containsKey(to);
+  }
+
   public void tap(Tap tap) {
     List<Tap> more = new ArrayList<>(taps);
     more.add(tap);

@@ -51,6 +51,30 @@ public final class World {
     network = new SimNetwork(this, dice.fork());
   }
 
+  /**
+   * For a scripted test. Set the property {@code braid.seed} to try another seed than 1, and {@code
+   * braid.narrate} to see the logs.
+   */
+  public static World scripted() {
+    return narratedIfAsked(new World(scriptSeed()));
+  }
+
+  /** For a scripted test that has several seeds. Each {@code braid.seed} gives it a new set. */
+  public static World scripted(long seed) {
+    return narratedIfAsked(new World(seed + 1_000 * (scriptSeed() - 1)));
+  }
+
+  private static long scriptSeed() {
+    return Long.getLong("braid.seed", 1);
+  }
+
+  private static World narratedIfAsked(World world) {
+    if (Boolean.getBoolean("braid.narrate")) {
+      world.narrateTo(System.out::println);
+    }
+    return world;
+  }
+
   /** The world that this thread is running, for loggers, which cannot be handed one. */
   public static Optional<World> running() {
     return Optional.ofNullable(RUNNING.get());

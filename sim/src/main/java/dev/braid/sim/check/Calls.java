@@ -1,6 +1,7 @@
 package dev.braid.sim.check;
 
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Position;
 import dev.braid.sim.world.World;
 import java.util.HashMap;
@@ -9,16 +10,25 @@ import java.util.Map;
 
 /**
  * The handler calls that one group has under way. No sub-key is in two of them at once, unless the
- * earlier has timed out or its worker has failed.
+ * earlier has timed out or its worker has failed: it has stopped, or the leader of the slice has
+ * not heard from it.
  */
 public final class Calls {
-  private record Call(long number, Caller caller, long beganAt) {}
+  /** A replayed dead letter names no lane, so any leader may be that of its slice. */
+  private static final int REPLAYED = Ids.logOf(0);
+
+  private record Call(long number, Caller caller, long beganAt, int log) {}
 
   /** One worker. */
   public final class Caller {
     private final String name;
     private final long timeoutNanos;
-    private long failedAt = Long.MIN_VALUE;
+
+    /** By log: when its leader last could have taken this worker for failed. */
+    private final Map<Integer, Long> missedAt = new HashMap<>();
+
+    private int underWay;
+    private boolean stopped;
 
     private Caller(String name, long timeoutNanos) {
       this.name = name;
@@ -27,11 +37,12 @@ public final class Calls {
 
     /** Returns what to run when the call ends. */
     public Runnable begin(List<Delivery> batch) {
-      Call call = new Call(count++, this, world.now());
+      long number = count++;
       for (Delivery delivery : batch) {
+        Call call = new Call(number, this, world.now(), Ids.logOf(delivery.lane()));
         Call other = byPosition.put(positionOf(delivery), call);
         Promise.ONE_CALL.require(
-            other == null || other.equals(call) || other.caller.isExcused(other),
+            other == null || other.number == number || other.caller.isExcused(other, call),
             () ->
                 name
                     + " began "
@@ -40,21 +51,39 @@ public final class Calls {
                     + other.caller.name
                     + " had its sub-key");
       }
-      return () -> batch.forEach(delivery -> byPosition.remove(positionOf(delivery), call));
+      underWay++;
+      return () -> {
+        underWay--;
+        for (Delivery delivery : batch) {
+          byPosition.computeIfPresent(
+              positionOf(delivery), (_, call) -> call.number == number ? null : call);
+        }
+      };
     }
 
-    /** A node that is up has not heard from it for most of a lease. */
-    public void onOutOfTouch() {
-      failedAt = Math.max(failedAt, world.now());
+    public boolean isInACall() {
+      return underWay > 0;
+    }
+
+    /** The leader of this log has not heard from it for most of a lease. */
+    public void onMissedBy(int log) {
+      missedAt.put(log, world.now());
+      missedAt.put(REPLAYED, world.now());
     }
 
     public void onStopped() {
-      failedAt = Long.MAX_VALUE;
+      stopped = true;
     }
 
-    /** The worker's clock may run a tenth fast. */
-    private boolean isExcused(Call call) {
-      return failedAt >= call.beganAt || world.now() - call.beganAt >= timeoutNanos / 10 * 9;
+    /**
+     * The later call's log matters if the group has been made anew. The worker's clock may run a
+     * tenth fast.
+     */
+    private boolean isExcused(Call call, Call later) {
+      return stopped
+          || missedAt.getOrDefault(call.log, Long.MIN_VALUE) >= call.beganAt
+          || missedAt.getOrDefault(later.log, Long.MIN_VALUE) >= call.beganAt
+          || world.now() - call.beganAt >= timeoutNanos / 10 * 9;
     }
   }
 

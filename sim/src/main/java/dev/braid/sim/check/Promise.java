@@ -25,7 +25,7 @@ public enum Promise {
   ONCE,
   /** Promise 5: a send that failed as "not written" is never stored. */
   NOT_WRITTEN,
-  /** Promise 5: under one fault at a time, a write is acknowledged within 5 s. */
+  /** Promise 5: while its log has a majority, a write is acknowledged within 5 s. */
   BRIEF,
   /** Promise 7. */
   OWNED,

@@ -84,17 +84,13 @@ public final class SimCluster {
     this.admin = new SimAdmin(world, client("admin"), contact);
   }
 
-  /** With the default settings. Set the property {@code braid.narrate} to see the logs. */
+  /** With the default settings, in {@link World#scripted()}. */
   public static SimCluster start(int nodes) {
     return start(nodes, LogSettings.DEFAULT, Tuning.DEFAULT);
   }
 
   public static SimCluster start(int nodes, LogSettings log, Tuning tuning) {
-    World world = new World(1);
-    if (Boolean.getBoolean("braid.narrate")) {
-      world.narrateTo(System.out::println);
-    }
-    return start(world, nodes, log, tuning);
+    return start(World.scripted(), nodes, log, tuning);
   }
 
   /** Returns once every log has formed. */
@@ -223,7 +219,8 @@ public final class SimCluster {
 
   /** One that may batch, and have several calls under way. */
   public SimWorker worker(SimGroup group, HandlerLimits limits) {
-    SimWorker worker = new SimWorker(client("w" + clients.size()), contact, group, limits);
+    SimWorker worker =
+        new SimWorker(client("w" + clients.size()), contact, group, limits, world.now());
     worker.watchContactWith(nodes, world);
     return worker;
   }

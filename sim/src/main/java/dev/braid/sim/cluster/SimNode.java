@@ -109,9 +109,16 @@ public final class SimNode {
 
   /** Whether it is up and believes that it leads the log. */
   public boolean leads(int log) {
+    return ledLogs().contains(log);
+  }
+
+  List<Integer> ledLogs() {
     return machine.isUp()
-        && broker.report().replicas().stream()
-            .anyMatch(it -> it.log() == log && it.role() == NodeReport.Role.LEADER);
+        ? broker.report().replicas().stream()
+            .filter(it -> it.role() == NodeReport.Role.LEADER)
+            .map(NodeReport.OfReplica::log)
+            .toList()
+        : List.of();
   }
 
   /** How often it has learnt that another disk was admitted in place of its own. */

@@ -40,6 +40,7 @@ public final class SimWorker {
   private final WorkerCore core;
   private final Leases.Holder holder;
   private final Calls.Caller caller;
+  private final long joinDeadline;
   private final Handler handler = new Handler();
   private final List<Sent> handled = new ArrayList<>();
   private Predicate<Delivery> accepts = delivery -> true;
@@ -52,11 +53,12 @@ public final class SimWorker {
   private boolean ready;
   private boolean stopped;
 
-  SimWorker(Machine machine, Contact contact, SimGroup group, HandlerLimits limits) {
+  SimWorker(Machine machine, Contact contact, SimGroup group, HandlerLimits limits, long now) {
     Host host = machine.boot();
     this.machine = machine;
     this.loop = host.loop();
     this.group = group;
+    this.joinDeadline = now + JOIN_NANOS;
     this.holder = group.leases().join(machine.toString(), loop);
     this.caller = group.calls().join(machine.toString(), limits.timeoutNanos());
     var spec =
@@ -72,12 +74,12 @@ public final class SimWorker {
     loop.execute(() -> core.start(JOIN_NANOS, () -> ready = true));
   }
 
-  /** Tells the checker whenever a node could take this worker for failed. */
+  /** Tells the checker whenever a leader could take this worker for failed. */
   void watchContactWith(List<SimNode> nodes, World world) {
     for (SimNode node : nodes) {
-      if (node.machine().isUp()
-          && world.now() - node.machine().heardAt(machine) > Limits.LEASE_NANOS - 2 * WATCH_NANOS) {
-        caller.onOutOfTouch();
+      if (caller.isInACall()
+          && world.now() - node.machine().heardAt(machine) > Limits.LEASE_NANOS - WATCH_NANOS) {
+        node.ledLogs().forEach(caller::onMissedBy);
       }
     }
     if (!stopped) {
@@ -159,6 +161,11 @@ public final class SimWorker {
 
   public boolean isReady() {
     return ready;
+  }
+
+  /** When it gives up if it has not joined, in true time. */
+  public long joinDeadline() {
+    return joinDeadline;
   }
 
   public boolean isStopped() {

@@ -15,6 +15,7 @@ final class ActiveFaults {
   private final long longestNanos;
   private final List<Long> leastNanos;
   private final Set<Runnable> heals = new LinkedHashSet<>();
+  private long healedAt;
 
   ActiveFaults(World world, Dice dice, FaultPlan plan) {
     this.world = world;
@@ -45,12 +46,17 @@ final class ActiveFaults {
     List.copyOf(heals).forEach(this::heal);
   }
 
+  long healedAt() {
+    return healedAt;
+  }
+
   boolean isEmpty() {
     return heals.isEmpty();
   }
 
   private void heal(Runnable heal) {
     if (heals.remove(heal)) {
+      healedAt = world.now();
       heal.run();
     }
   }

@@ -7,6 +7,8 @@ import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Slows and fills disks, and fails their syncs. None of this loses what was synced. */
 final class DiskFaults {
@@ -16,6 +18,9 @@ final class DiskFaults {
   private final ActiveFaults active;
   private final ProcessFaults processes;
   private final long syncNanos;
+
+  /** Each node once for every fault that slows or fills its disk. */
+  private final List<Machine> hampered = new ArrayList<>();
 
   DiskFaults(World world, Target target, Dice dice, ActiveFaults active, ProcessFaults processes) {
     this.world = world;
@@ -31,7 +36,7 @@ final class DiskFaults {
     long nanos = dice.scale(10 * MILLISECOND, SECOND);
     world.say(node + " takes " + nanos / MILLISECOND + " ms to sync");
     node.disk().syncTime(nanos);
-    active.healLater(() -> node.disk().syncTime(syncNanos));
+    hamperUntil(node, () -> node.disk().syncTime(syncNanos));
   }
 
   /** Another program takes nearly all the free space, and later gives back what it took. */
@@ -39,7 +44,20 @@ final class DiskFaults {
     SimDisk disk = node.disk();
     long taken = Math.max(0, disk.freeBytes() - dice.scale(1, 1 << 20));
     disk.leaveFree(disk.freeBytes() - taken);
-    active.healLater(() -> disk.leaveFree(disk.freeBytes() + taken));
+    hamperUntil(node, () -> disk.leaveFree(disk.freeBytes() + taken));
+  }
+
+  private void hamperUntil(Machine node, Runnable heal) {
+    hampered.add(node);
+    active.healLater(
+        () -> {
+          hampered.remove(node);
+          heal.run();
+        });
+  }
+
+  boolean isSlowOrFull(Machine node) {
+    return hampered.contains(node);
   }
 
   void failSync(Machine node) {

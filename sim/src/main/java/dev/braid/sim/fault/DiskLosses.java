@@ -276,6 +276,11 @@ final class DiskLosses {
     return lost != null;
   }
 
+  /** While two disks may act as one node, no node's counts as intact. */
+  boolean isIntact(Machine node) {
+    return node != lost && !twoDisks && !twoNodes;
+  }
+
   void spareUntil(long nanos) {
     sparedUntil = nanos;
   }

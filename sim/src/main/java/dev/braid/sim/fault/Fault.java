@@ -63,4 +63,9 @@ public enum Fault {
       default -> true;
     };
   }
+
+  /** Whether promise 5 holds under it for those logs that keep a majority. */
+  boolean isWide() {
+    return this == OUTAGE || this == PARTITION || this == SLOW_NETWORK;
+  }
 }

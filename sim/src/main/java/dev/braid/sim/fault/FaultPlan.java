@@ -63,7 +63,7 @@ public record FaultPlan(
   private static FaultPlan draw(Dice dice, Style style, long span, long gap, long longest) {
     List<Fault> kinds =
         Arrays.stream(Fault.values())
-            .filter(fault -> style != Style.SINGLE || fault.isSingle())
+            .filter(fault -> style != Style.SINGLE || fault.isSingle() || fault.isWide())
             .toList();
     List<Fault> mix = dice.swarm(kinds, dice.pick(List.of(0.1, 0.15, 0.3, 0.6)));
     return new FaultPlan(style, mix, span, gap, longest, dice.pick(List.of(0.0, 0.1, 0.4)));

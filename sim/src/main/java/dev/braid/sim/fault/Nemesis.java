@@ -39,6 +39,9 @@ public final class Nemesis {
   private Runnable onStrike = () -> {};
   private long endAt;
   private long faultyAt = -APART_NANOS;
+  private long struckAt;
+  private boolean lastWasWide;
+  private long wideAt = -1;
 
   public Nemesis(World world, Target target, FaultPlan plan) {
     this.world = world;
@@ -132,6 +135,21 @@ public final class Nemesis {
     losses.spareUntil(world.now() + VOUCH_NANOS);
   }
 
+  /** Whether the node's disk is intact, and neither slow nor full. */
+  public boolean hasSoundDisk(Machine node) {
+    return losses.isIntact(node) && !disks.isSlowOrFull(node);
+  }
+
+  /** Whether at most one node or link has been at fault since then. */
+  public boolean isOneAtFaultSince(long nanos) {
+    return isSingle() && wideAt < nanos;
+  }
+
+  /** Whether faults may overlap, and one has struck or healed since then. */
+  public boolean hasAddedAFaultSince(long nanos) {
+    return !isSingle() && Math.max(struckAt, active.healedAt()) > nanos;
+  }
+
   /** The kinds of fault that have struck. */
   public Set<Fault> used() {
     return used;
@@ -140,6 +158,9 @@ public final class Nemesis {
   private void watch() {
     losses.review();
     processes.restartStopped();
+    if (lastWasWide && !active.isEmpty()) {
+      wideAt = world.now() + WATCH_NANOS;
+    }
     if (world.now() < endAt) {
       if (plan.mix().contains(Fault.ROLLBACK) && dice.chance(0.3 / plan.stretch())) {
         losses.backUp(dice.pick(target.nodes()));
@@ -170,6 +191,9 @@ public final class Nemesis {
     }
     used.add(fault);
     faultyAt = world.now();
+    struckAt = world.now();
+    lastWasWide = fault.isWide();
+    wideAt = lastWasWide ? world.now() + WATCH_NANOS : wideAt;
     switch (fault) {
       case KILL -> processes.takeDown(node, node::kill);
       case POWER_LOSS -> processes.takeDown(node, node::losePower);

@@ -26,7 +26,6 @@ final class Refunds {
   static final String TOPIC = "refunds";
 
   private static final int MOST_PRODUCERS = 3;
-  private static final long FASTEST_NANOS = MILLISECOND / 10;
 
   private final SimCluster cluster;
   private final World world;
@@ -52,7 +51,7 @@ final class Refunds {
     this.world = cluster.world();
     this.commands = commands;
     this.dice = dice;
-    this.costNanos = dice.scale(FASTEST_NANOS, 50 * MILLISECOND);
+    this.costNanos = dice.scale(MILLISECOND / 10, 50 * MILLISECOND);
     this.failingOneIn = dice.pick(List.of(5L, 20L, Long.MAX_VALUE));
     this.retention = new RetentionHistory(world, cluster.history(), TOPIC, TopicSettings.DEFAULT);
   }
@@ -127,14 +126,22 @@ final class Refunds {
     }
   }
 
-  /** Leaves the group with a worker that has joined, and is fast enough to catch up. */
+  /** Leaves the group with a worker that has joined. */
   void settle() {
     settled = true;
     if (worker != null && !worker.isReady()) {
       hire();
     }
-    if (worker != null) {
-      worker.costing(FASTEST_NANOS);
+  }
+
+  /** The minute that recovery may take is Braid's. Its slow handler may need as long again. */
+  void allowHandlerTime() {
+    if (group != null) {
+      long end =
+          world.now() + costNanos * sends.stream().filter(it -> !group.hasHandled(it)).count();
+      while (world.now() < end && !group.hasCaughtUp()) {
+        world.runFor(100 * MILLISECOND);
+      }
     }
   }
 }

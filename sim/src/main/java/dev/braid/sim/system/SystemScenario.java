@@ -68,7 +68,7 @@ public final class SystemScenario implements Target {
     return new SystemScenario(world).play();
   }
 
-  /** Whether writes are held to promise 5. */
+  /** Whether faults come one at a time, so that no write may fail. */
   private boolean isTimed() {
     return plan.style() == FaultPlan.Style.SINGLE;
   }
@@ -102,6 +102,10 @@ public final class SystemScenario implements Target {
     Optional<Clicks> clicks =
         smallDisks ? Optional.of(new Clicks(cluster, dice.fork())) : Optional.empty();
 
+    WriteProbes probes = new WriteProbes(cluster, nemesis, dice.fork());
+    if (!smallDisks) { // A full cluster refuses writes.
+      probes.sendFor(plan.spanNanos(), plan.stretch());
+    }
     long end = startLoad(orders);
     clicks.ifPresent(it -> it.sendUntil(end, plan.stretch()));
     workers.churnUntil(end, plan.stretch());
@@ -120,9 +124,12 @@ public final class SystemScenario implements Target {
     workers.settle();
     operator.refunds().settle();
     cluster.awaitWhole();
+    workers.requireJoined();
     audit.settle();
     requireWritable();
     billing.ifPresent(Billing::releaseAll);
+    operator.refunds().allowHandlerTime();
+    cluster.await("every probe is judged", probes::isIdle);
     cluster.finish();
     audit.awaitHistory();
     if (orders.retention().keepsAll() && dice.chance(0.2)) {
@@ -133,7 +140,7 @@ public final class SystemScenario implements Target {
     cluster.awaitWhole();
     requireRetained(List.of(orders.retention(), operator.refunds().retention()));
     new Copies(cluster).requireOnEveryVoter();
-    return marks(operator);
+    return marks(operator, probes);
   }
 
   private void found() {
@@ -148,9 +155,6 @@ public final class SystemScenario implements Target {
 
   /** Returns the time at which the load ends. */
   private long startLoad(Orders orders) {
-    if (isTimed() && nodes().size() > 1) {
-      new WriteProbes(cluster, dice.fork()).sendFor(plan.spanNanos());
-    }
     long end = world.now() + plan.spanNanos();
     Shoppers shoppers =
         new Shoppers(cluster, dice.fork(), tuning.laneMessagesPerSecond(), smallDisks);
@@ -175,8 +179,9 @@ public final class SystemScenario implements Target {
         () -> missing.get().orElseThrow() + " is no longer stored");
   }
 
-  private Map<String, Long> marks(Operator operator) {
+  private Map<String, Long> marks(Operator operator, WriteProbes probes) {
     Map<String, Long> marks = cluster.marks();
+    probes.marks().forEach(mark -> marks.put(mark, 1L));
     marks.put("style " + plan.style(), 1L);
     nemesis.used().forEach(fault -> marks.put("fault " + fault, 1L));
     operator.used().forEach(action -> marks.put("command " + action, 1L));

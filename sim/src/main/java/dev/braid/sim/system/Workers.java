@@ -26,6 +26,7 @@ final class Workers {
   private final World world;
   private final Dice dice;
   private final List<Team> teams = new ArrayList<>();
+  private final List<SimWorker> joining = new ArrayList<>();
   private double throwChance;
 
   Workers(SimCluster cluster, Dice dice) {
@@ -88,12 +89,22 @@ final class Workers {
   void settle() {
     throwChance = 0;
     for (Team team : teams) {
-      // One that has yet to join may be about to time out.
+      // One that has yet to join may be about to time out, so it gets a colleague.
+      team.workers.stream().filter(worker -> !worker.isReady()).forEach(joining::add);
       team.workers.removeIf(worker -> worker.isStopped() || !worker.isReady());
       if (team.workers.isEmpty()) {
         hire(team);
       }
       team.workers.getFirst().setPaused(false);
+    }
+  }
+
+  /** Once the cluster is whole, a worker that has a failover's time left to join must do so. */
+  void requireJoined() {
+    for (SimWorker worker : joining) {
+      if (worker.joinDeadline() - world.now() > 5 * SECOND) {
+        cluster.await(worker.machine() + " has joined", worker::isReady);
+      }
     }
   }
 

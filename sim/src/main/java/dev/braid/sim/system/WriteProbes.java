@@ -4,46 +4,159 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 
-/** Promise 5: two producers, one direct and one through relays, whose writes are timed. */
+/**
+ * Promise 5: producers, direct and through relays, whose writes are timed. The fault of one node or
+ * link excuses nothing. Under any other, a write must be saved within 5 s, at the first attempt or
+ * a later one, if its logs have a majority all that time. Where faults overlap, each that strikes
+ * or heals may cause a failover of its own, so the writes that count are those after the last.
+ */
 final class WriteProbes {
+  /** Its lanes are never sealed, so that each write depends on one log. */
+  private static final String TOPIC = "probes";
+
   private static final long MOST_WAIT_NANOS = 5 * SECOND;
   private static final long GAP_NANOS = 100 * MILLISECOND;
   private static final int ORDERS = 100;
 
+  private final SimCluster cluster;
   private final World world;
+  private final Nemesis nemesis;
+  private final Majorities majorities;
   private final Dice dice;
-  private final SimProducer direct;
-  private final SimProducer relayed;
+  private final Set<String> marks = new TreeSet<>();
+  private int unjudged;
 
-  /** Runs the world until both have their maps. */
-  WriteProbes(SimCluster cluster, Dice dice) {
+  /** A producer, and which logs its write of a key needs. */
+  private record Prober(SimProducer producer, BiPredicate<String, LogInfo> needs) {}
+
+  WriteProbes(SimCluster cluster, Nemesis nemesis, Dice dice) {
+    this.cluster = cluster;
     this.world = cluster.world();
+    this.nemesis = nemesis;
+    this.majorities = new Majorities(cluster, nemesis);
     this.dice = dice;
-    this.direct = cluster.producer(Orders.TOPIC);
-    this.relayed =
+  }
+
+  /** Runs the world until the producers have their maps. The last writes follow the last fault. */
+  void sendFor(long nanos, long stretch) {
+    List<Prober> probers = new ArrayList<>();
+    // A seal can put a key of this topic in any log but the controller's.
+    BiPredicate<String, LogInfo> anyLog = (_, log) -> log.id() != 0;
+    probers.add(new Prober(cluster.producer(Orders.TOPIC), anyLog));
+    SimProducer relayed =
         cluster.startProducer(Orders.TOPIC, ProducerOptions.DEFAULT.withDirectConnections(2));
     cluster.await("the producer has its map", relayed::isReady);
-  }
-
-  void sendFor(long nanos) {
+    probers.add(new Prober(relayed, anyLog));
+    if (cluster.nodes().size() > 3) {
+      probers.add(ofSingleLogs());
+    }
     long end = world.now() + nanos;
-    world.repeatUntil(end, GAP_NANOS, dice, () -> send(direct));
-    world.repeatUntil(end, GAP_NANOS, dice, () -> send(relayed));
+    long gapNanos = stretch > 3 ? Math.min(SECOND, stretch * GAP_NANOS) : GAP_NANOS;
+    for (Prober prober : probers) {
+      Runnable probe = () -> new Probe(prober, Shoppers.anyMerchant(dice)).begin();
+      world.repeatUntil(end, gapNanos, dice, probe);
+      world.after(
+          nanos + GAP_NANOS,
+          () -> world.repeatUntil(end + 2 * GAP_NANOS, GAP_NANOS / 10, dice, probe));
+    }
+    unjudged++;
+    world.after(nanos + 2 * GAP_NANOS, () -> unjudged--);
   }
 
-  private void send(SimProducer producer) {
-    Sent sent = producer.send(Shoppers.anyMerchant(dice), "probe" + dice.nextInt(ORDERS));
-    world.after(
-        MOST_WAIT_NANOS,
-        () ->
-            Promise.BRIEF.require(
-                sent.isSaved(), () -> producer.machine() + " has waited 5 s for " + sent));
+  private Prober ofSingleLogs() {
+    TopicSettings settings = TopicSettings.DEFAULT.withSplitting(false);
+    cluster.admin().createTopic(TOPIC, cluster.nodes().size(), settings);
+    List<LaneInfo> lanes = cluster.admin().openLanes(TOPIC);
+    return new Prober(
+        cluster.producer(TOPIC),
+        (key, log) ->
+            lanes.stream()
+                .anyMatch(it -> it.log() == log.id() && it.range().overlaps(Range.ofKey(key))));
+  }
+
+  boolean isIdle() {
+    return unjudged == 0;
+  }
+
+  /** The known bugs that made a write late. Each has a marked test of its own. */
+  Set<String> marks() {
+    return marks;
+  }
+
+  /** One write, which is looked at until it is saved or excused. */
+  private final class Probe {
+    private final Prober prober;
+    private final String key;
+    private final long beganAt = world.now();
+    private Sent sent;
+    private boolean excused;
+    private boolean besideAnOutage;
+
+    Probe(Prober prober, String key) {
+      this.prober = prober;
+      this.key = key;
+    }
+
+    void begin() {
+      unjudged++;
+      send();
+      excused = !haveMajorities(logs());
+      world.after(GAP_NANOS, this::look);
+    }
+
+    private void send() {
+      sent = prober.producer.send(key, "probe" + dice.nextInt(ORDERS));
+    }
+
+    private void look() {
+      if (sent.isSaved()) {
+        unjudged--;
+        return;
+      }
+      boolean strict = nemesis.isOneAtFaultSince(beganAt) && cluster.nodes().size() > 1;
+      List<LogInfo> logs = logs();
+      excused |= !haveMajorities(logs) || nemesis.hasAddedAFaultSince(beganAt);
+      if (excused && !strict) {
+        unjudged--;
+        return;
+      }
+      besideAnOutage |= !strict && logs.stream().anyMatch(majorities::hasARestartBesideAnOutage);
+      if (world.now() - beganAt < MOST_WAIT_NANOS) {
+        if (!strict && sent.answer() != Sent.Answer.PENDING) {
+          send();
+        }
+        world.after(GAP_NANOS, this::look);
+        return;
+      }
+      Promise.BRIEF.require(
+          besideAnOutage, () -> prober.producer.machine() + " has waited 5 s for " + sent);
+      marks.add("known bug restart-beside-an-outage");
+      unjudged--;
+    }
+
+    private List<LogInfo> logs() {
+      return majorities.view().logs().stream().filter(it -> prober.needs.test(key, it)).toList();
+    }
+
+    private boolean haveMajorities(List<LogInfo> logs) {
+      return logs.stream().allMatch(log -> majorities.hasOneFor(prober.producer.machine(), log));
+    }
   }
 }

@@ -1,0 +1,103 @@
+package dev.braid.sim.system;
+
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.fault.Nemesis;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.SimNetwork;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Which logs the faults have left with a majority: replicas that run, on sound disks, and that
+ * reach each other. The brokers are asked only who the replicas are, or a bug could excuse itself.
+ */
+final class Majorities {
+  private final SimCluster cluster;
+  private final Nemesis nemesis;
+  private final SimNetwork network;
+
+  Majorities(SimCluster cluster, Nemesis nemesis) {
+    this.cluster = cluster;
+    this.nemesis = nemesis;
+    this.network = cluster.world().network();
+  }
+
+  /** The newest directory that any node has had. */
+  ClusterView view() {
+    return cluster.nodes().stream()
+        .map(node -> node.broker().view())
+        .max(Comparator.comparingLong(ClusterView::version))
+        .orElseThrow();
+  }
+
+  /** While its members change, both the old and the new must have one, and all of them together. */
+  boolean hasOneFor(Machine client, LogInfo log) {
+    return !client.isPaused()
+        && hasOneFor(client, log.voters())
+        && hasOneFor(client, log.wanted())
+        && hasOneFor(client, log.replicas());
+  }
+
+  private boolean hasOneFor(Machine client, List<ReplicaId> replicas) {
+    List<Machine> sound =
+        nodesOf(replicas).stream()
+            .filter(this::isSound)
+            .map(SimNode::machine)
+            .filter(node -> network.isClear(client, node))
+            .toList();
+    return hasConnected(sound, replicas.size() / 2 + 1);
+  }
+
+  private boolean hasConnected(List<Machine> nodes, int needed) {
+    if (needed == 0 || nodes.size() < needed) {
+      return needed == 0;
+    }
+    Machine first = nodes.getFirst();
+    List<Machine> rest = nodes.subList(1, nodes.size());
+    return hasConnected(rest.stream().filter(it -> areLinked(first, it)).toList(), needed - 1)
+        || hasConnected(rest, needed);
+  }
+
+  private boolean areLinked(Machine one, Machine other) {
+    return network.isClear(one, other) && network.isClear(other, one);
+  }
+
+  private boolean isSound(SimNode node) {
+    return isAwake(node) && nemesis.hasSoundDisk(node.machine());
+  }
+
+  private static boolean isAwake(SimNode node) {
+    return node.isRunning() && !node.machine().isPaused();
+  }
+
+  /** Whether a replica that runs has yet to rejoin, and another of its log is out of its reach. */
+  boolean hasARestartBesideAnOutage(LogInfo log) {
+    List<SimNode> nodes = nodesOf(log.replicas());
+    return nodes.stream()
+        .filter(node -> isAwake(node) && isWaiting(node, log))
+        .anyMatch(
+            waiting ->
+                nodes.size() < log.replicas().size()
+                    || nodes.stream().anyMatch(other -> isOutOfReach(waiting, other)));
+  }
+
+  private boolean isOutOfReach(SimNode node, SimNode other) {
+    return other != node && !(isAwake(other) && areLinked(node.machine(), other.machine()));
+  }
+
+  private static boolean isWaiting(SimNode node, LogInfo log) {
+    return node.broker().report().replicas().stream()
+        .anyMatch(it -> it.log() == log.id() && it.role() == NodeReport.Role.WAITING);
+  }
+
+  private List<SimNode> nodesOf(List<ReplicaId> replicas) {
+    return cluster.nodes().stream()
+        .filter(node -> replicas.stream().anyMatch(it -> it.node() == node.id()))
+        .toList();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimGroup;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimWorker;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The checker excuses two calls for one sub-key only if the slice's leader missed the worker. */
+class OverlappingCallsTest {
+  private static final String TOPIC = "orders";
+
+  @Test
+  void aWorkerThatEveryNodeMissesMayBeOverlapped() {
+    assertThat(new SlowCall().isOverlapped(true)).isTrue();
+  }
+
+  @Test
+  void aWorkerThatOnlyOtherNodesMissKeepsItsSlice() {
+    assertThat(new SlowCall().isOverlapped(false)).isFalse();
+  }
+
+  @Test
+  void anOverlapIsCaughtThoughOtherNodesMissTheWorker() throws ReflectiveOperationException {
+    Runnable hasty =
+        new Mutant().replace("client.core.HeldSlice", "isInUse", Mutant.NO).create(SlowCall.class);
+
+    assertThatThrownBy(hasty::run).hasMessageContaining("ONE_CALL");
+  }
+
+  /** A worker is cut off during a call of 20 s, and later pauses. Also runs within a mutant. */
+  public static final class SlowCall implements Runnable {
+    @Override
+    public void run() {
+      var _ = isOverlapped(false);
+    }
+
+    boolean isOverlapped(boolean cutFromTheLeader) {
+      SimCluster cluster = SimCluster.start(3);
+      cluster.world().runFor(10 * SECOND);
+      cluster.admin().createTopic(TOPIC, 1, TopicSettings.DEFAULT);
+      SimGroup ledger = cluster.group(TOPIC, "ledger");
+      SimWorker slow = cluster.worker(ledger);
+      slow.slowNextCall(20 * SECOND);
+      cluster.producer(TOPIC).send("merchant", "order");
+      cluster.await("the call has begun", () -> !slow.handled().isEmpty());
+      SimWorker next = cluster.worker(ledger);
+
+      SimNode leader = cluster.leaderOf(cluster.admin().openLanes(TOPIC).getFirst().log());
+      for (SimNode node : cluster.nodes()) {
+        if (node != leader || cutFromTheLeader) {
+          cluster.world().network().partition(List.of(slow.machine()), List.of(node.machine()));
+        }
+      }
+      cluster.world().runFor(5 * SECOND);
+      slow.setPaused(true);
+      cluster.world().runFor(5 * SECOND);
+      return !next.handled().isEmpty();
+    }
+  }
+}
