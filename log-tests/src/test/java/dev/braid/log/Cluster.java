@@ -68,7 +68,7 @@ final class Cluster {
 
   /** Founds a log, and waits for its first node to lead it. */
   Cluster(long seed, int size, LogSettings settings) {
-    this.world = new World(seed);
+    this.world = World.scripted(seed);
     this.settings = settings;
     IntStream.range(0, size).forEach(_ -> add());
     List<ReplicaId> founders = nodes.stream().map(node -> node.id).toList();

@@ -48,7 +48,7 @@ public final class ThreadedScenario implements Callable<Void> {
   private List<Application> applications = List.of();
 
   public ThreadedScenario(long seed) {
-    world = new World(seed);
+    world = World.scripted(seed);
     dice = world.dice().fork();
     cluster = SimCluster.start(world, 3, LogSettings.DEFAULT, Tuning.DEFAULT);
     cluster.admin().createTopic(TOPIC, 2, TopicSettings.DEFAULT.withSplitting(false));

@@ -33,7 +33,7 @@ class BadSectorTest {
   @ParameterizedTest(name = "unreadable: {0}; trust-disk instead of vouch: {1}")
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void aBadSectorIsDamage(boolean unreadable, boolean trustDisk) {
-    World world = new World(1);
+    World world = World.scripted();
     SimCluster cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);
     cluster.awaitWhole();
     cluster.admin().createTopic("orders", 1, TopicSettings.DEFAULT.withSplitting(false));

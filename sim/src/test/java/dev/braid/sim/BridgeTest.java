@@ -34,7 +34,7 @@ class BridgeTest {
   @ParameterizedTest(name = "{0} nodes, seed {1}")
   @CsvSource({"7, 1", "7, 2", "7, 3", "9, 4", "9, 5", "9, 6", "12, 7", "12, 8"})
   void writesAndDeliveriesGoOnWithinFiveSeconds(int nodes, int seed) {
-    World world = new World(seed);
+    World world = World.scripted(seed);
     SimCluster cluster = SimCluster.start(world, nodes, LogSettings.DEFAULT, Tuning.DEFAULT);
     cluster.admin().createTopic(TOPIC, nodes, TopicSettings.DEFAULT.withSplitting(false));
     SimWorker worker = cluster.worker(cluster.group(TOPIC, "ledger"));

@@ -76,7 +76,7 @@ class BriefTest {
 
   private static void assertBrief(BiConsumer<SimCluster, Machine> fault) {
     for (int seed = 0; seed < SEEDS; seed++) {
-      World world = new World(seed);
+      World world = World.scripted(seed);
       SimCluster cluster = SimCluster.start(world, 4, LogSettings.DEFAULT, Tuning.DEFAULT);
       cluster.admin().createTopic("orders", 4, TopicSettings.DEFAULT);
       LaneInfo lane = cluster.admin().laneOf("orders", "merchant", "");

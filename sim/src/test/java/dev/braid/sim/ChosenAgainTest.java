@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ChosenAgainTest {
   private static final Pattern PROMOTION = Pattern.compile("log ([1-9]): repair step PROMOTE");
 
-  private final World world = new World(1);
+  private final World world = World.scripted();
   private final SimCluster cluster = SimCluster.launch(world, 6, 3, Tuning.DEFAULT);
 
   @ParameterizedTest(name = "the zone is down for {0} s; the leader returns: {1}")

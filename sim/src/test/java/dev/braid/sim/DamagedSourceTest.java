@@ -28,7 +28,7 @@ class DamagedSourceTest {
   private static final LogSettings LOG =
       new LogSettings(1 << 20, 32, 4 << 20, 100 << 20, 4 << 10, false);
 
-  private final World world = new World(1);
+  private final World world = World.scripted();
   private final SimCluster cluster = SimCluster.start(world, 3, LOG, Tuning.DEFAULT);
 
   @ParameterizedTest(name = "a bad sector on the leader: {0}")

@@ -34,7 +34,7 @@ class DrainAfterAddTest {
   private static final LogSettings LOG =
       new LogSettings(1 << 20, 32_768, 4 << 20, 100 << 20, 4 << 20, false);
 
-  private final World world = new World(1);
+  private final World world = World.scripted();
   private final SimCluster cluster = SimCluster.start(world, 3, LOG, TUNING);
 
   @ParameterizedTest(name = "node {0} is full: {1}")

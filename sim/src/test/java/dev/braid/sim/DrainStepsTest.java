@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DrainStepsTest {
   private static final int ZONES = 3;
 
-  private final World world = new World(1);
+  private final World world = World.scripted();
   private final SimCluster cluster = SimCluster.launch(world, 6, ZONES, Tuning.DEFAULT);
 
   static Stream<Arguments> cases() {

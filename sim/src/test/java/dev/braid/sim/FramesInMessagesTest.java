@@ -50,7 +50,7 @@ class FramesInMessagesTest {
   }
 
   private static boolean recovers(int seed, int nodes, boolean stamped) {
-    World world = new World(seed);
+    World world = World.scripted(seed);
     SimCluster cluster = SimCluster.start(world, nodes, LogSettings.DEFAULT, Tuning.DEFAULT);
     TopicSettings fixed = TopicSettings.DEFAULT.withSplitting(false);
     cluster.admin().createTopic("orders", 1, fixed);

@@ -26,7 +26,7 @@ class FullVoterTest {
   private static final LogSettings LOG =
       new LogSettings(1 << 20, 32_768, 4 << 20, 100 << 20, 4 << 20, false);
 
-  private final World world = new World(1);
+  private final World world = World.scripted();
   private SimCluster cluster;
 
   @Test

@@ -31,7 +31,7 @@ class LostRelaysTest {
   private static final int PRODUCERS = 40;
   private static final int SECONDS = 6;
 
-  private final World world = new World(Long.getLong("braid.seed", 1));
+  private final World world = World.scripted();
   private final List<Sent> excused = new ArrayList<>();
   private final List<Sent> others = new ArrayList<>();
   private SimCluster cluster;

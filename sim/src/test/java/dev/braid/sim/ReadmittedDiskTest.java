@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadmittedDiskTest {
   private static final String TOPIC = "orders";
 
-  private final World world = new World(1);
+  private final World world = World.scripted();
 
   /**
    * Unwatched, so that the run goes on past the lane's shrinking, and shows that it is for good.

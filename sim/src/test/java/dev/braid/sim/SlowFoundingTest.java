@@ -20,7 +20,7 @@ class SlowFoundingTest {
   @ParameterizedTest(name = "node 4 is down for {0} s")
   @ValueSource(ints = {20, 40})
   void aClusterIsFoundedThoughANodeIsStoppedMeanwhile(int seconds) {
-    World world = new World(1);
+    World world = World.scripted();
     SimCluster cluster = SimCluster.launch(world, 5, 1, Tuning.DEFAULT);
     SimNode fourth = cluster.nodes().get(3);
     SimNode fifth = cluster.nodes().get(4);
@@ -40,7 +40,7 @@ class SlowFoundingTest {
   @ValueSource(booleans = {true, false})
   @KnownBug(value = "disk-lost-at-founding", cases = "false")
   void aClusterIsFoundedThoughAFounderIsDestroyedMeanwhile(boolean sameId) {
-    World world = new World(1);
+    World world = World.scripted();
     SimCluster cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);
     List<SimNode> survivors = List.copyOf(cluster.nodes().subList(0, 2));
     SimNode third = cluster.nodes().getLast();

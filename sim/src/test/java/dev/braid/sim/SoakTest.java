@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class SoakTest {
   @Test
   void nothingKeepsGrowing() {
-    Map<String, Long> marks = new Soak(new World(1), 5, false, System.out::println).run(72);
+    Map<String, Long> marks = new Soak(World.scripted(), 5, false, System.out::println).run(72);
 
     assertThat(marks).containsKeys("seal.split", "seal.merge", "lane.trimmed", "lane.retired");
   }

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StaleWitnessTest {
   private static final String TOPIC = "orders";
 
-  private final World world = new World(1);
+  private final World world = World.scripted();
   private final SimCluster cluster =
       SimCluster.start(world, 9, LogSettings.DEFAULT, Tuning.DEFAULT);
   private long lane;

@@ -31,10 +31,7 @@ class TwinsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void nothingIsLostAndTheClusterRecovers(long seed) {
-    World world = new World(seed);
-    if (Boolean.getBoolean("braid.narrate")) {
-      world.narrateTo(System.out::println);
-    }
+    World world = World.scripted(seed);
     SimCluster cluster = SimCluster.start(world, 3, LogSettings.DEFAULT, Tuning.DEFAULT);
     cluster.admin().createTopic("orders", 3, TopicSettings.DEFAULT);
     List<SimProducer> producers = List.of(cluster.producer("orders"), cluster.producer("orders"));

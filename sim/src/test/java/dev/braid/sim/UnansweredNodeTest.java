@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * the connection that carries its logs, so they must not hold the whole directory.
  */
 class UnansweredNodeTest {
-  private final World world = new World(1);
+  private final World world = World.scripted();
   private final SimCluster cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);
 
   @ParameterizedTest(name = "a second node has its ID: {0}")

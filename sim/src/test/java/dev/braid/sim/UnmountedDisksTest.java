@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * reopen the log from the third, which may be behind; one must not block the other two.
  */
 class UnmountedDisksTest {
-  private final World world = new World(1);
+  private final World world = World.scripted();
 
   /** Unwatched, since the check of promise 7 would end the run as soon as the lane shrank. */
   private final SimCluster cluster = SimCluster.launch(world, 3, 3, Tuning.DEFAULT);

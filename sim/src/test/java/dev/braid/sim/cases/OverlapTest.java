@@ -44,8 +44,7 @@ class OverlapTest {
   }
 
   static LongStream seeds() {
-    long first = Long.getLong("braid.seed", 1);
-    return LongStream.range(first, first + Long.getLong("braid.seeds", 12));
+    return LongStream.rangeClosed(1, Long.getLong("braid.seeds", 12));
   }
 
   @ParameterizedTest

@@ -30,7 +30,7 @@ class OversizedUpdateTest {
   }
 
   private static void assertCatchesUpAfter(int topics) {
-    SimCluster cluster = SimCluster.launch(new World(1), 4, 1, Tuning.DEFAULT);
+    SimCluster cluster = SimCluster.launch(World.scripted(), 4, 1, Tuning.DEFAULT);
     cluster.awaitWhole();
     cluster.world().runFor(5 * SECOND);
     SimNode away = cluster.nodes().getLast();

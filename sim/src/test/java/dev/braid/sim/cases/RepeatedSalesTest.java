@@ -54,7 +54,7 @@ class RepeatedSalesTest {
   /** Its first thousands of sends are all refused by the last sale's lanes, and sent again. */
   @Test
   void aSecondSaleIsNoticedThoughEveryProducersMapIsFromTheFirst() {
-    Shop shop = new Shop(1, 3, 3, TopicSettings.DEFAULT, LogSettings.DEFAULT, Shop.mergingAfter(3));
+    Shop shop = new Shop(3, 3, TopicSettings.DEFAULT, LogSettings.DEFAULT, Shop.mergingAfter(3));
     Crew ledger = shop.ledger(16, MILLISECOND);
     List<SimProducer> crowd =
         Stream.generate(() -> shop.cluster.producer(Shop.TOPIC)).limit(200).toList();

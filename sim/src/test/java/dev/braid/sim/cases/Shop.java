@@ -49,14 +49,16 @@ final class Shop {
   }
 
   Shop(int nodes, int lanes, TopicSettings settings, LogSettings log, Tuning tuning) {
-    this(Long.getLong("braid.seed", 1), nodes, lanes, settings, log, tuning);
+    this(World.scripted(), nodes, lanes, settings, log, tuning);
   }
 
   Shop(long seed, int nodes, int lanes, TopicSettings settings, LogSettings log, Tuning tuning) {
-    world = new World(seed);
-    if (Boolean.getBoolean("braid.narrate")) {
-      world.narrateTo(System.out::println);
-    }
+    this(World.scripted(seed), nodes, lanes, settings, log, tuning);
+  }
+
+  private Shop(
+      World world, int nodes, int lanes, TopicSettings settings, LogSettings log, Tuning tuning) {
+    this.world = world;
     cluster = SimCluster.start(world, nodes, log, tuning);
     admin = cluster.admin();
     run(5); // Each log's lead settles where it is wanted.

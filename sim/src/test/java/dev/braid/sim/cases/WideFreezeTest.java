@@ -29,7 +29,7 @@ class WideFreezeTest {
   private static final int NODES = 30;
   private static final int LOGS = 300;
 
-  private final World world = new World(1);
+  private final World world = World.scripted();
   private final SimCluster cluster =
       SimCluster.startForLong(world, NODES, LogSettings.DEFAULT, tuning());
   private final SimAdmin admin = cluster.admin();

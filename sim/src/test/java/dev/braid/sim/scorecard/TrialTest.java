@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 /** The scorecard sees what it is meant to measure. */
 class TrialTest {
   private static Score play(String load) {
-    World world = new World(1);
+    World world = World.scripted();
     return new Trial(world, Loads.all().get(load).apply(world.dice().fork())).run();
   }
 
