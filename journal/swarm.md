@@ -24,8 +24,8 @@ Safety is checked throughout, and progress once the faults have healed.
 
 | Style | Seeds | Faults | Judged |
 | --- | --- | --- | --- |
-| `BURST` | 70% | overlap, last up to 6 s, for 2 to 10 s. This was the old generator's only style | safety, recovery |
-| `LONG` | 15% | overlap, last up to 15 minutes. The load is thinned, so the seed stays cheap | safety, recovery |
+| `BURST` | 70% | overlap, last up to 6 s, for 2 to 10 s. This was the old generator's only style | safety, recovery, and the 5 s after the last change of faults, where a log has a majority |
+| `LONG` | 15% | overlap, last up to 15 minutes. The load is thinned, so the seed stays cheap | the same |
 | `SINGLE` | 15% | one at a time, up to 12 s, while an operator works | also that every write takes under 5 s |
 
 - **Aim.** `Triggers` strikes within 100 ms of a log line, a frame, a restart or a command. It knows only their kinds, and favours rare ones, so a new protocol step is covered as soon as it logs or sends anything.

@@ -12,6 +12,54 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | --- | --- | --- |
 | `DeadLetterTest`, `SealedPoisonTest`, `ManyPoisonsTest`, `MassReleaseTest`, `SlowCallRejoinTest`, `ClientLimitsTest`, `PoisonTest`, `PoisonIT`, `Billing`, `check/Driver.java` | Where a limit on attempts meets a poison message, or a worker with old code, the handler throws `PoisonMessageException` (`Crew.rejectOn`). One expected header names that class. Outages throw what they did | [The API changed](bugs/partial-outage-dead-letters.md). Loads, times, seeds and the other assertions are the same |
 | `PlantedBugsTest`, "an outage counts against a message" | It is planted in `Inbox.blamesMessage` | That now decides what counts |
+## What became of each eased test, excuse and promise
+
+A review of c79de7e listed where tests, checkers and documents had given way. Nobody else has checked this section yet.
+
+### Tests
+
+| Test | What had been eased | Now |
+| --- | --- | --- |
+| `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | See [restart-beside-an-outage](bugs/restart-beside-an-outage.md) and [disk-lost-at-founding](bugs/disk-lost-at-founding.md) |
+| `Clicks` | Disks grew after a loss, and more of the reserve could be used | See [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) |
+| `DiskLosses.review` | It waited a second after "whole" | Restored in the first session |
+| `Workers.settle` | It replaced a worker that had not joined | That worker must join, if it has 5 s of its minute left once the cluster is whole |
+| `Refunds.settle` | It sped up the slow worker | The worker keeps its cost. The minute for recovery starts after the handler's own time for what it has yet to handle, which alone can be 50 s |
+| `CrowdingTest.aHeavyLane…` | Its disks lost their slow fsyncs | **Replaced.** They are back, and waits are counted in entries: 7 and 12, which are the steady case's 300 and 500 ms. The old 600 ms could not be met: one fsync takes up to 420 ms, and the other three entries 190. A wait of 669 ms was 4 entries, as on steady disks |
+| `SplittingTest.aKeyThatKeepsGrowing…`, `aCrowdOfWarmKeysIsCut…` | Lower limits for a lane | **Still so** |
+| `HandlerCallsTest.aBacklogStays…` | It allowed two messages over | The old bound, which fails on seed 5: [buffer-overrun](bugs/buffer-overrun.md). Marked, with a larger case. The looser bound is a test of its own |
+| `SweepTest.deadWorkers…` | 0.6 s of work in 0.7 became 0.75 in 1 | **Deleted, as wrong.** The old bound fails with no death at all (290 messages against 300; with a death, 289), since slices are unequal. `deathsCost…` has the same faults and the old 100 ms, against an unharmed twin, and now ends with every check |
+| `LateFixesTest` | It was outside the build | In `sim` since the first session |
+
+### Excuses
+
+Each row's last cell is the test that plants a violation.
+
+| Checker | What it excused | Now | Test |
+| --- | --- | --- | --- |
+| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait beside a replica that has restarted and cannot reach a peer is counted as [that bug](bugs/restart-beside-an-outage.md): 1 seed in 80 | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
+| The seeds | They judge neither promise 6 nor 9 | **Still so.** Their disks and networks alone can take 50 ms, and they have no hostile client | |
+| `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |
+| `SimWorker.watchContactWith` | Overlapping calls, if any node missed the worker for 1.6 s | Only if the leader of either call's lane did, for 1.8 s. A worker that is heard only through a tunnel still counts as missed | `OverlappingCallsTest` |
+| `Measure.growthIn` | Growth under 25% | Only what chance explains, or under 10% (2% for a node's heap). The old leak shows after 600 days; CI's 72 are too few | `MeasureTest` |
+| Runner: `Excuses.cover` | A wait of any length | One that ends within 5 s of its excuse. A log with no majority now excuses its own lanes | `TimelinessTest` |
+| Runner: `Majorities.isAbsent`, `ChaosCommand` | A restarted replica's wait; all of promise 6 in chaos | `brief` counts that wait, so one test's `isTrue` became `isFalse`. Chaos must be `timely` | `TimelinessTest` |
+| Runner: `takesDown` | A bridge or a full disk, as a node down | Not a bridge. **A full disk still counts**: no write to it succeeds, so it can be in no majority | `MajoritiesTest` |
+| Runner: `Brevity` | Every range that the log had ever held; a failure that touched an outage | Its lanes within 5 s of the outage; a failure during it | `TimelinessTest` |
+| Audit: `Excuses` | Every key, until 10 s after a fault on two nodes; a slow leader's, while it led | The logs that lost their majority, until 5 s after; a leader's, for a failover | `CheckerTest` |
+| Audit: `Timing.waitOf` | A quick refusal | It misses promise 6, and waits until that producer's next save in the lane. `onlyItsOwnProducerResumes…` got a fault to explain its failed send | `CheckerTest` |
+| `audit/run` | All times, unless `--timed` | None, unless `--untimed` | |
+
+The runner's and the audit's new rules have met only doctored histories, and no run with faults.
+
+### Promises
+
+| Sentence | Now |
+| --- | --- |
+| "then counts as rolled back", "If a sub-key's messages can be equal", "can fill `bufferBytes`" | Went with their bugs, in the first session |
+| "needs an operator to add space", "a zone that is lost just after an election", "starved of CPU", "not always met", "with spare CPU and disk", "hundreds of slow workers", "only partly built", the wait for both replicas, the README's "Short of CPU", `bufferBytes` | Taken back. Each promise names the known issue that breaks it |
+| "Being fenced revokes a vouch" | **Kept.** A vouch is about a disk's past, and another disk has acted since. Honouring it could lose messages |
+| "everything recovered" | Says that an operator vouched |
 
 ## Round three: writes
 
