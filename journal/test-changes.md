@@ -20,7 +20,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 
 | Test | What had been eased | Now |
 | --- | --- | --- |
-| `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | See [restart-beside-an-outage](bugs/restart-beside-an-outage.md) and [disk-lost-at-founding](bugs/disk-lost-at-founding.md) |
+| `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | The operator vouches only for a stop that `KnownStops` matches to an open bug. For the founding, see [disk-lost-at-founding](bugs/disk-lost-at-founding.md) |
 | `Clicks` | Disks grew after a loss, and more of the reserve could be used | See [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) |
 | `DiskLosses.review` | It waited a second after "whole" | Restored in the first session |
 | `Workers.settle` | It replaced a worker that had not joined | That worker must join, if it has 5 s of its minute left once the cluster is whole |
@@ -37,7 +37,7 @@ Each row's last cell is the test that plants a violation.
 
 | Checker | What it excused | Now | Test |
 | --- | --- | --- | --- |
-| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait beside a replica that has restarted and cannot reach a peer is counted as [that bug](bugs/restart-beside-an-outage.md): 1 seed in 80 | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
+| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart if a replica that cannot reach a peer has restarted, or needs a controller that is stopped: [the three stops that are left](bugs/restart-beside-an-outage.md) | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
 | The seeds | They judge neither promise 6 nor 9 | **Still so.** Their disks and networks alone can take 50 ms, and they have no hostile client | |
 | `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |
 | `SimWorker.watchContactWith` | Overlapping calls, if any node missed the worker for 1.6 s | Only if the leader of either call's lane did, for 1.8 s. A worker that is heard only through a tunnel still counts as missed | `OverlappingCallsTest` |

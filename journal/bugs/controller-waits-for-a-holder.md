@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One of the controller's replicas, C, is out for a second or more. Another, B, crashes or is cut off before C is back. When C returns, the controller's log waits for B, or for a vouch for A; health says that A "cannot work with" C. Meanwhile so does any other log in the same state, which in a cluster of three is every log.
+One of the controller's replicas, C, is out for a second or more. Another, B, crashes or is cut off before C is back. When C returns, the controller's log waits for B, or for a vouch for A; health says that A "cannot work with" C. Meanwhile so does any other log in the same state, which in a cluster of three is every log. Such a log also waits while the controller has no majority.
 
 If C had restarted, the log waited before too. **If C was only cut off or paused, this stop is new.**
 

@@ -150,7 +150,7 @@ public final class KnownStops {
     return replica.role() == Role.WAITING || replica.role() == Role.CATCHING_UP;
   }
 
-  private static boolean awaitsAHolder(OfReplica replica) {
+  static boolean awaitsAHolder(OfReplica replica) {
     return replica.detail().startsWith("cannot work with");
   }
 

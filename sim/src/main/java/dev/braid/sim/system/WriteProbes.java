@@ -107,7 +107,7 @@ final class WriteProbes {
     private final long beganAt = world.now();
     private Sent sent;
     private boolean excused;
-    private boolean besideAnOutage;
+    private final Set<String> bugs = new TreeSet<>();
 
     Probe(Prober prober, String key) {
       this.prober = prober;
@@ -137,7 +137,10 @@ final class WriteProbes {
         unjudged--;
         return;
       }
-      besideAnOutage |= !strict && logs.stream().anyMatch(majorities::hasARestartBesideAnOutage);
+      if (!strict) {
+        logs.forEach(
+            log -> majorities.knownStopOf(log, prober.producer.machine()).ifPresent(bugs::add));
+      }
       if (world.now() - beganAt < MOST_WAIT_NANOS) {
         if (!strict && sent.answer() != Sent.Answer.PENDING) {
           send();
@@ -145,9 +148,13 @@ final class WriteProbes {
         world.after(GAP_NANOS, this::look);
         return;
       }
+      if (bugs.isEmpty()) {
+        world.say("the late write needs " + logs);
+        cluster.nodes().forEach(it -> world.say(it + " has " + it.broker().report().replicas()));
+      }
       Promise.BRIEF.require(
-          besideAnOutage, () -> prober.producer.machine() + " has waited 5 s for " + sent);
-      marks.add("known bug restart-beside-an-outage");
+          !bugs.isEmpty(), () -> prober.producer.machine() + " has waited 5 s for " + sent);
+      bugs.forEach(bug -> marks.add(KnownStops.MARK + bug + ", for over 5 s"));
       unjudged--;
     }
 
