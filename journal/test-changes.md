@@ -31,6 +31,15 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `SweepTest.deadWorkers…` | 0.6 s of work in 0.7 became 0.75 in 1 | **Deleted, as wrong.** The old bound fails with no death at all (290 messages against 300; with a death, 289), since slices are unequal. `deathsCost…` has the same faults and the old 100 ms, against an unharmed twin, and now ends with every check |
 | `LateFixesTest` | It was outside the build | In `sim` since the first session |
 
+### Tests that depended on their seed
+
+`-Dbraid.seed=N` now reaches every scripted test in `sim` and `log-tests`. With none given, each has the seeds that it had.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `LostRelaysTest` (two) | The late sends were its producers' first, a second before the fault. A map takes up to 100 ms just after a change to the directory, since the controller's followers hear of a commit with the next heartbeat | **Changed:** it waits for the maps. The fault, the load and the bounds are the same |
+| `SlowNetworkTest` (two) | In 2 seeds of 40, the lossy leader moved all its lanes away within 2 s, and then led an idle log | **Changed:** it must lead no lane, where it had to give up one log. Only after such moves may it hand over later. About 1 seed in 25 still fails: losses come by chance, and noticing took 2.5 to 5.1 s in 38 seeds |
+
 ### Excuses
 
 Each row's last cell is the test that plants a violation.
