@@ -3,7 +3,9 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Refusal;
@@ -58,6 +60,11 @@ class RetiredLanesTest {
             .toList();
     shop.cluster.await("their maps", () -> producers.stream().allMatch(SimProducer::isReady));
     shop.admin.merge(children);
+    // The merge moves the lanes home first. A node that knew only of that would refuse as often
+    // again.
+    shop.cluster.await(
+        "every node knows of the merge",
+        () -> shop.cluster.nodes().stream().allMatch(it -> knowsOfAMerge(it.broker().view())));
     if (retired) {
       TopicSettings brief = BY_HAND.withRetention(Duration.ofSeconds(1));
       shop.admin.call(new Operation.AlterTopic(Shop.TOPIC, brief), Result.Done.class);
@@ -75,6 +82,10 @@ class RetiredLanesTest {
         .ofOrdersAtOnce(1_000_000)
         .burst(100 * PRODUCERS);
     shop.cluster.await("every answer", () -> shop.cluster.history().pending() == 0);
+  }
+
+  private static boolean knowsOfAMerge(ClusterView view) {
+    return view.seals().stream().anyMatch(seal -> seal.kind() == Seal.Kind.MERGE);
   }
 
   private void count(byte[] frame) {
