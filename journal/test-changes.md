@@ -37,7 +37,8 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 
 | Test | Cause | Now |
 | --- | --- | --- |
-| `LostRelaysTest` (two) | The late sends were its producers' first, a second before the fault. A map takes up to 100 ms just after a change to the directory, since the controller's followers hear of a commit with the next heartbeat | **Changed:** it waits for the maps. The fault, the load and the bounds are the same |
+| `LostRelaysTest` (two), `GateTest.optingOut…` | [first-map-waits](bugs/first-map-waits.md) | Fixed. The tests are unchanged |
+| `RetiredLanesTest`'s control | Its sale began within milliseconds of the merge. A node that had heard only that the lanes had moved home sent producers there, to be refused again | **Changed:** it waits until every node knows of the merge. The bound is the same |
 | `SlowNetworkTest` (two) | In 2 seeds of 40, the lossy leader moved all its lanes away within 2 s, and then led an idle log | **Changed:** it must lead no lane, where it had to give up one log. Only after such moves may it hand over later. About 1 seed in 25 still fails: losses come by chance, and noticing took 2.5 to 5.1 s in 38 seeds |
 
 ### Excuses

@@ -7,6 +7,7 @@ import dev.braid.log.ReplicaContext;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Tail;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import io.microraft.impl.state.RaftState;
@@ -24,7 +25,7 @@ import java.util.function.Predicate;
 final class Followers {
   /**
    * A commit is not worth a message of its own: followers learn of it with the next entry or
-   * heartbeat.
+   * heartbeat. The controller's are told at once, since a starting client's read waits for them.
    */
   static final long QUIET_NANOS = 40 * Clock.MILLISECOND;
 
@@ -63,7 +64,9 @@ final class Followers {
     Point previous = new Point(request.getPreviousLogTerm(), request.getPreviousLogIndex());
     long flow = request.getFlowControlSequenceNumber();
     int count = request.getLogEntries().size();
-    if (count == 0 && flow == 0 && context.nanos() - follower.sentAt < QUIET_NANOS) {
+    boolean onlyACommit =
+        count == 0 && flow == 0 && context.nanos() - follower.sentAt < QUIET_NANOS;
+    if (onlyACommit && context.log() != Ids.CONTROLLER_LOG) {
       return;
     }
     follower.sentAt = context.nanos();
