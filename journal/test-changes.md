@@ -21,7 +21,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | Test | What had been eased | Now |
 | --- | --- | --- |
 | `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | The operator vouches only for a stop that `KnownStops` matches to an open bug. For the founding, see [disk-lost-at-founding](bugs/disk-lost-at-founding.md) |
-| `Clicks` | Disks grew after a loss, and more of the reserve could be used | See [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) |
+| `Clicks` | Disks grew after a loss, and more of the reserve could be used | Restored, with the reserve of 2 MiB: see [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) |
 | `DiskLosses.review` | It waited a second after "whole" | Restored in the first session |
 | `Workers.settle` | It replaced a worker that had not joined | That worker must join, if it has 5 s of its minute left once the cluster is whole |
 | `Refunds.settle` | It sped up the slow worker | The worker keeps its cost. The minute for recovery starts after the handler's own time for what it has yet to handle, which alone can be 50 s |
@@ -66,8 +66,8 @@ The runner's and the audit's new rules have met only doctored histories, and no 
 
 | Sentence | Now |
 | --- | --- |
-| "then counts as rolled back", "If a sub-key's messages can be equal", "can fill `bufferBytes`" | Went with their bugs, in the first session |
-| "needs an operator to add space", "a zone that is lost just after an election", "starved of CPU", "not always met", "with spare CPU and disk", "hundreds of slow workers", "only partly built", the wait for both replicas, the README's "Short of CPU", `bufferBytes` | Taken back. Each promise names the known issue that breaks it |
+| "needs an operator to add space", "then counts as rolled back", "If a sub-key's messages can be equal", "can fill `bufferBytes`" | Went with their bugs |
+| "a zone that is lost just after an election", "starved of CPU", "not always met", "with spare CPU and disk", "hundreds of slow workers", "only partly built", the wait for both replicas, the README's "Short of CPU", `bufferBytes` | Taken back. Each promise names the known issue that breaks it |
 | "Being fenced revokes a vouch" | **Kept.** A vouch is about a disk's past, and another disk has acted since. Honouring it could lose messages |
 | "everything recovered" | Says that an operator vouched |
 
