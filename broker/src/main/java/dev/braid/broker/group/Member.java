@@ -108,7 +108,12 @@ public final class Member {
 
   /** How full it may be, going by the higher of its two figures. It has room only below this. */
   double busy() {
-    return Math.max(status().busy(), status().load()) + promisedGain;
+    return reportedBusy() + promisedGain;
+  }
+
+  /** The same, without what it is about to gain. A split plans for several times its load. */
+  double reportedBusy() {
+    return Math.max(status().busy(), status().load());
   }
 
   /**

@@ -164,7 +164,7 @@ public final class Team {
       refreshAt = now + REFRESH_NANOS;
       members.values().removeIf(member -> now - member.heardAt() > 2 * Limits.LEASE_NANOS);
       live = withoutBroken(members.values().stream().filter(member -> member.isLive(now)).toList());
-      spareWorkers = (int) live.stream().filter(member -> member.busy() < SPARE_BELOW).count();
+      spareWorkers = (int) live.stream().filter(it -> it.reportedBusy() < SPARE_BELOW).count();
       long[] costs =
           live.stream()
               .mapToLong(member -> member.costNanos())

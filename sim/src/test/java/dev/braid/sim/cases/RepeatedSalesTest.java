@@ -88,6 +88,24 @@ class RepeatedSalesTest {
     assertThat(mates.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
   }
 
+  /** The first split plans for more load than all the workers have room for. */
+  @Test
+  void aSaleIsNoticedWhileAnotherSplitsLoadIsStillPromised() {
+    Shop shop = new Shop(4, 1);
+    Crew ledger = shop.ledger(8, MILLISECOND);
+    Traffic mates = shop.everyone().at(200);
+    shop.run(3);
+    Traffic first = shop.merchant("first").at(6_000);
+    shop.run(0.03);
+    first.stop();
+    shop.run(0.17);
+    shop.merchant("second").at(2_500);
+    shop.run(2);
+    shop.close();
+
+    assertThat(mates.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
+  }
+
   /** The key of one of a few open orders. One that is finished gives its place to a new one. */
   private static Supplier<String> openOrders(Shop shop, Supplier<String> newKeys) {
     String[] keys = new String[OPEN_ORDERS];
