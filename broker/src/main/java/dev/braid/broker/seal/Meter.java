@@ -19,7 +19,6 @@ public final class Meter {
   static final int NEWBORN_STEPS = 15;
 
   private static final int RECENT_STEPS = 25;
-  private static final int RECENT_MESSAGES = 400;
   private static final int LEAST_SAMPLE = 16;
 
   /** So the sample's usual keys are those of the last two or three seconds. */
@@ -157,14 +156,14 @@ public final class Meter {
 
   /**
    * Over the last second, or its life if that is shorter. A rise shows within a quarter of a
-   * second, if that has enough messages to measure it.
+   * second, less the two standard deviations that chance could explain.
    */
   double messagesPerSecond() {
     int steps = Math.clamp(age(), 1, 100);
     long recent = steps > RECENT_STEPS ? messages(0, RECENT_STEPS) : 0;
     return Math.max(
         Math.max(messages(0, steps), saved(0, steps)) * 100.0 / steps,
-        recent < RECENT_MESSAGES ? 0 : recent * 100.0 / RECENT_STEPS);
+        (recent - 2 * Math.sqrt((double) recent)) * 100.0 / RECENT_STEPS);
   }
 
   /** The same, of saves alone, and with their bursts. */
