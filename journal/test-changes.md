@@ -38,6 +38,9 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | Test | Cause | Now |
 | --- | --- | --- |
 | `LostRelaysTest` (two), `GateTest.optingOut…` | [first-map-waits](bugs/first-map-waits.md) | Fixed. The tests are unchanged |
+| `SplittingTest.severalSalesAtOnce…` | [slow-ramp-unseen](bugs/slow-ramp-unseen.md) | Fixed. The test is unchanged |
+| `SplittingTest.shortBursts…` | [burst-across-a-step](bugs/burst-across-a-step.md) | Fixed, but for 1 run in 40. The test is unchanged |
+| `RepeatedSalesTest.smallSales…` | [sale-after-a-split](bugs/sale-after-a-split.md) | Fixed. The test is unchanged |
 | `RetiredLanesTest`'s control | Its sale began within milliseconds of the merge. A node that had heard only that the lanes had moved home sent producers there, to be refused again | **Changed:** it waits until every node knows of the merge. The bound is the same |
 | `SlowNetworkTest` (two) | In 2 seeds of 40, the lossy leader moved all its lanes away within 2 s, and then led an idle log | **Changed:** it must lead no lane, where it had to give up one log. Only after such moves may it hand over later. About 1 seed in 25 still fails: losses come by chance, and noticing took 2.5 to 5.1 s in 38 seeds |
 

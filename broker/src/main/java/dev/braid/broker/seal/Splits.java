@@ -104,10 +104,18 @@ final class Splits {
         .flatMap(
             alarm -> {
               OptionalLong key = heat.meter().majorityKey(alarm.steps());
-              return key.isEmpty()
+              return key.isEmpty() || mayBeOneBurst(heat, alarm, key.getAsLong())
                   ? Optional.empty()
                   : planForKey(lane, heat, alarm, key.getAsLong());
             });
+  }
+
+  /**
+   * One burst fills two steps if it falls across the end of the first. The {@link FloodDetector} is
+   * as quick, and can tell it from a flood.
+   */
+  private boolean mayBeOneBurst(Heat heat, Heat.Alarm alarm, long key) {
+    return alarm.steps() == 2 && heat.meter().flood().suspects(key, term.nanos());
   }
 
   private Optional<Plan> ifFlooded(Lane lane, Heat heat) {

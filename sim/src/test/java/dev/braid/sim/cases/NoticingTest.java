@@ -1,0 +1,47 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.Seal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** What a lane's meter must not miss, and must not believe, at the rates of slow workers. */
+@Execution(ExecutionMode.CONCURRENT)
+class NoticingTest {
+  /** No key stands out, so the lane does not split, and slices must carry it. */
+  @Test
+  void aRampOfSeveralKeysIsSlicedBeforeItQueues() {
+    Shop shop = new Shop(3, 1);
+    Crew ledger = shop.ledger(24, MILLISECOND);
+    Traffic mates = shop.everyone().at(100);
+    shop.run(3);
+    shop.merchants(List.of("a", "b", "c", "d")).rampTo(2_000, 1);
+    shop.run(2);
+    shop.close();
+
+    assertThat(mates.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
+  }
+
+  /** Each comes half a millisecond later in the meter's step than the last. */
+  @Test
+  void aBurstCausesNoSealWhereverItFallsInAStep() {
+    Shop shop = new Shop(3, 3);
+    shop.ledger(6, MILLISECOND);
+    shop.matesOf("hot").at(20);
+    Traffic bursts = shop.merchant("hot");
+    for (int i = 0; i < 20; i++) {
+      shop.run(3.0085);
+      bursts.at(24_000);
+      shop.run(0.002);
+      bursts.stop();
+    }
+    shop.close();
+
+    assertThat(shop.seals().stream().map(Seal::reason)).isEmpty();
+  }
+}
