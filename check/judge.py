@@ -54,6 +54,7 @@ PROMISES = {
     "J11": "a failure is final only with cause",
 }
 NEVER = math.inf
+REPORT_SECONDS = 0.25  # the most that a producer takes to report its failures, but for stalls
 
 
 class Message:
@@ -205,9 +206,14 @@ class Judge:
             later = None
             for it in reversed(messages):
                 if it.send.fits and any(answer.outcome != "saved" for answer in it.answers):
-                    given_up = later and it.send.kind == "RESUMING" and it.answers[0].at < later.acked
+                    given_up = later and it.send.kind == "RESUMING" and self.follows(later, it.answers[0].at)
                     self.case("G2.1", it.copies or not later or given_up, it.send.at, later, "was stored without", it)
                 later = it if it.copies else later
+
+    def follows(self, message, failed_at):
+        """Whether it was sent once a failure was being reported. A send made during that report is held."""
+        sent = message.send.at
+        return sent + REPORT_SECONDS + self.stalled(sent, failed_at) > failed_at and message.acked > failed_at
 
     def handled(self, topic, group):
         """The call that counts for each message: its first success, or in a group that was sought, its last."""
