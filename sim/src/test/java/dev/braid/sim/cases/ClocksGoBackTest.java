@@ -3,6 +3,7 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimNode;
@@ -100,6 +101,16 @@ class ClocksGoBackTest {
 
     assertThat(readFrom(start)).containsAll(sent);
     assertThat(sent.getFirst().stored().orElseThrow().timeMillis()).isGreaterThan(start);
+  }
+
+  @Test
+  @KnownBug("future-start")
+  void aStartInTheFutureStillMeansTheEnd() {
+    setClocks(YEARS);
+    setClocks(0);
+    send();
+
+    assertThat(readFrom(shop.world.wallMillis() + Duration.ofDays(2).toMillis())).isEmpty();
   }
 
   private void setClocks(long skewMillis) {
