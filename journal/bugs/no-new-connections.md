@@ -1,6 +1,6 @@
 # no-new-connections
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -14,12 +14,15 @@ The detour needs a new connection too: `Outlet.dial` opens its own on demand, an
 
 ## Fix
 
-Tried, and undone. Each node kept an `Outlet` open to the leader of every log that it follows, and a principal used it while its own went unanswered. That passed `NoNewConnectionsTest`.
-But with it two cases of `SplittingTest` failed (`aCliffOfFiveTimes…` at 54 ms, and `shortBursts…` with a needless seal). They relay nothing, so the extra connections probably only changed their random draws; those faults must be mended first.
+Once its dial has failed, or gone unanswered for 300 ms, an `Outlet` sends its window by the connection that the two nodes have already, as a follower and its leader always do. The answers come back the same way. It goes on dialling, and returns to a connection of its own when one is welcomed.
+
+A first fix kept a spare connection open to each leader. It was undone because two cases of `SplittingTest` then failed. This one sends nothing until a dial has failed.
+
+It is for writes. A worker that has no connection to that node still gets nothing from it until the fault ends.
 
 ## Cost
 
-None yet.
+While it lasts, relayed requests share a connection with Raft, at most 128 KB and one message for each principal, and are not served in their principal's turn. One more message between nodes.
 
 ## Test
 

@@ -31,7 +31,6 @@ class PromisesIT {
   }
 
   @Test
-  @KnownBug("no-new-connections")
   void noWriteWaitsOverFiveSecondsWhileALeaderTakesNoNewConnections() throws IOException {
     assertHeld("syn", "B14");
   }

@@ -253,6 +253,10 @@ public sealed interface PeerMessage {
   @Tag(64)
   record DeadLettersAnswer(int log, long call, Result result) implements OfDeadLetters {}
 
+  /** One of a relay's messages, on the nodes' usual connections, while it cannot get its own. */
+  @Tag(48)
+  record Detoured(String principal, OfRelay message) implements PeerMessage {}
+
   /** On a connection of its own, which a relay dials, and on which the answers come back. */
   sealed interface OfRelay extends PeerMessage {}
 

@@ -90,6 +90,12 @@ public final class Peers {
     }
   }
 
+  /** Whether a connection to the node has been welcomed, and has room. */
+  public boolean isOpenTo(int node) {
+    Line line = byNode.get(node);
+    return line != null && line.connection != null && line.welcomed && line.connection.isWritable();
+  }
+
   private boolean isCutOffFrom(int node) {
     Line line = byNode.get(node);
     return line != null && line.seemsCut();

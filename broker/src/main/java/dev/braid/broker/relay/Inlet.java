@@ -1,6 +1,7 @@
 package dev.braid.broker.relay;
 
 import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Clock;
@@ -9,7 +10,10 @@ import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * The receiving end of a relay's {@link Outlet}. It reports how much it has read, which makes room
@@ -25,16 +29,45 @@ public final class Inlet {
   private static final int REQUEST_WEIGHT = 256;
 
   private final Loop loop;
-  private final Connection connection;
+  private final Consumer<PeerMessage.OfRelay> answers;
+  private final BooleanSupplier isWritable;
+  private final Executor inTurn;
   private final BiConsumer<Client, Request> handler;
   private int takenWeight;
   private long spokeAt;
   private boolean reportDue;
 
   public Inlet(Loop loop, Connection connection, BiConsumer<Client, Request> handler) {
+    this(
+        loop,
+        it -> connection.send(PeerMessage.CODEC.encode(it)),
+        connection::isWritable,
+        connection::runInTurn,
+        handler);
+  }
+
+  private Inlet(
+      Loop loop,
+      Consumer<PeerMessage.OfRelay> answers,
+      BooleanSupplier isWritable,
+      Executor inTurn,
+      BiConsumer<Client, Request> handler) {
     this.loop = loop;
-    this.connection = connection;
+    this.answers = answers;
+    this.isWritable = isWritable;
+    this.inTurn = inTurn;
     this.handler = handler;
+  }
+
+  /** For one request that came on a peer's usual connection, and is answered the same way. */
+  static Inlet ofDetour(
+      NodeContext node, int relay, String principal, BiConsumer<Client, Request> handler) {
+    return new Inlet(
+        node.loop(),
+        it -> node.peers().send(relay, new PeerMessage.Detoured(principal, it)),
+        () -> node.peers().isOpenTo(relay),
+        Runnable::run,
+        handler);
   }
 
   static int weigh(PeerMessage.Relayed relayed) {
@@ -70,10 +103,10 @@ public final class Inlet {
     }
   }
 
-  private void send(PeerMessage message) {
+  private void send(PeerMessage.OfRelay message) {
     spokeAt = loop.nanos();
     takenWeight = 0;
-    connection.send(PeerMessage.CODEC.encode(message));
+    answers.accept(message);
   }
 
   private final class RelayedClient implements Client {
@@ -90,12 +123,12 @@ public final class Inlet {
 
     @Override
     public boolean isWritable() {
-      return connection.isWritable();
+      return isWritable.getAsBoolean();
     }
 
     @Override
     public void runInTurn(Runnable work) {
-      connection.runInTurn(work);
+      inTurn.execute(work);
     }
   }
 }

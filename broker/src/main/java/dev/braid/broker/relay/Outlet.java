@@ -13,6 +13,9 @@ import java.util.function.Consumer;
  * A relay's connection to one node, for one principal. Only a window of requests is on its way at a
  * time, so a crowd waits here, spread over the relays, and not in front of the node that it is
  * crowding.
+ *
+ * <p>While the node takes no new connection, the window goes by the one that this node has to it
+ * already. A follower always has one to its leader.
  */
 final class Outlet implements Connection.Listener {
   private static final int WAITING_WEIGHT = 2 << 20;
@@ -23,6 +26,9 @@ final class Outlet implements Connection.Listener {
    * fairer than retries, of which some lose again and again.
    */
   private static final long WAITING_NANOS = Clock.SECOND;
+
+  /** A dial that has not been welcomed by then has lost a packet, or worse. */
+  private static final long DIAL_NANOS = 300 * Clock.MILLISECOND;
 
   private static final long EXCUSED_NANOS = 500 * Clock.MILLISECOND;
 
@@ -41,6 +47,12 @@ final class Outlet implements Connection.Listener {
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private Connection connection;
   private boolean welcomed;
+  private boolean detoured;
+  private long dialledAt;
+
+  /** Whether a dial has failed or timed out since the last welcome. */
+  private boolean dialFailed;
+
   private long waitingWeight;
   private RelayWindow inFlight = new RelayWindow();
   private long silentSince;
@@ -77,15 +89,35 @@ final class Outlet implements Connection.Listener {
     if (silentNanos() > LOST_NANOS) {
       hangUp();
     }
-    if (connection == null && node.nanos() >= redialAt) {
-      dial();
-    }
-    if (connection == null || isFull()) {
+    dialOrDetour();
+    if ((connection == null && !detoured) || isFull()) {
       lostAt = node.nanos();
     } else {
       waiting.add(new Waiting(request, node.nanos()));
       waitingWeight += Inlet.weigh(request);
       pump();
+    }
+  }
+
+  private void dialOrDetour() {
+    long dialling = connection == null || welcomed ? 0 : node.nanos() - dialledAt;
+    dialFailed |= dialling > DIAL_NANOS;
+    if (detoured && dialling > LOST_NANOS) {
+      disconnect();
+    }
+    if (connection == null && node.nanos() >= redialAt) {
+      dial();
+    }
+    setDetoured(dialFailed && node.peers().isOpenTo(to));
+  }
+
+  /** What was on its way may be lost, and what waits goes the new way. */
+  private void setDetoured(boolean value) {
+    if (detoured != value) {
+      detoured = value;
+      inFlight = new RelayWindow();
+      lostAt = node.nanos();
+      node.marks().hit(value ? "relay.detoured" : "relay.detour_ended");
     }
   }
 
@@ -100,7 +132,7 @@ final class Outlet implements Connection.Listener {
   boolean closeIfIdle() {
     boolean idle = node.nanos() - Math.max(silentSince, lostAt) > IDLE_NANOS;
     boolean isInTheWay = !charge.hasRoom() && silentNanos() > LOST_NANOS;
-    if ((idle || isInTheWay) && connection != null) {
+    if (idle || isInTheWay) {
       hangUp();
     }
     return idle;
@@ -111,17 +143,22 @@ final class Outlet implements Connection.Listener {
   }
 
   private void pump() {
-    while (inFlight.hasRoom() && !waiting.isEmpty()) {
+    while ((detoured || connection != null) && inFlight.hasRoom() && !waiting.isEmpty()) {
       PeerMessage.Relayed request = waiting.poll().request;
       silentSince = inFlight.isEmpty() ? node.nanos() : silentSince;
       waitingWeight -= Inlet.weigh(request);
       inFlight.onSent(node.nanos(), Inlet.weigh(request));
-      connection.send(PeerMessage.CODEC.encode(request));
+      if (detoured) {
+        node.peers().send(to, new PeerMessage.Detoured(principal, request));
+      } else {
+        connection.send(PeerMessage.CODEC.encode(request));
+      }
     }
     charge.set(waitingWeight + inFlight.weight());
   }
 
   private void dial() {
+    dialledAt = node.nanos();
     node.directory()
         .node(to)
         .ifPresent(status -> connection = node.peers().connect(status.info().address(), this));
@@ -130,10 +167,16 @@ final class Outlet implements Connection.Listener {
     }
   }
 
-  private void hangUp() {
-    connection.close();
+  private void disconnect() {
+    if (connection != null) {
+      connection.close();
+    }
     connection = null;
     welcomed = false;
+  }
+
+  private void hangUp() {
+    disconnect();
     crowded = false;
     waiting.clear();
     waitingWeight = 0;
@@ -146,19 +189,31 @@ final class Outlet implements Connection.Listener {
   public void onFrame(Connection from, byte[] frame) {
     try {
       if (from == connection) {
-        silentSince = node.nanos();
-        crowded = inFlight.isCrowded();
-        read(frame);
-        pump();
+        read(welcomed ? PeerMessage.CODEC.decode(frame) : Reply.CODEC.decode(frame));
       }
     } catch (MalformedException e) {
       onClosed(from);
     }
   }
 
-  private void read(byte[] frame) {
-    switch (welcomed ? PeerMessage.CODEC.decode(frame) : Reply.CODEC.decode(frame)) {
-      case Reply.Welcome welcome when welcome.node() == to -> welcomed = true;
+  /** An answer is passed on even if the detour has ended since. */
+  void onDetoured(PeerMessage.OfRelay message) {
+    if (detoured) {
+      read(message);
+    } else if (message instanceof PeerMessage.RelayedBack back) {
+      replies.accept(back);
+    }
+  }
+
+  private void read(Object message) {
+    silentSince = node.nanos();
+    crowded = inFlight.isCrowded();
+    switch (message) {
+      case Reply.Welcome welcome when welcome.node() == to -> {
+        welcomed = true;
+        dialFailed = false;
+        setDetoured(false);
+      }
       case PeerMessage.RelayedBack back -> {
         inFlight.onTaken(node.nanos(), back.weight());
         replies.accept(back);
@@ -166,12 +221,18 @@ final class Outlet implements Connection.Listener {
       case PeerMessage.Taken taken -> inFlight.onTaken(node.nanos(), taken.weight());
       default -> throw new MalformedException("it does not answer as node " + to);
     }
+    pump();
   }
 
   @Override
   public void onClosed(Connection closed) {
     if (closed == connection) {
-      hangUp();
+      dialFailed |= !welcomed;
+      if (detoured) {
+        disconnect();
+      } else {
+        hangUp();
+      }
       redialAt = node.nanos() + REDIAL_NANOS;
     }
   }

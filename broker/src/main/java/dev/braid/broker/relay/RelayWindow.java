@@ -58,7 +58,8 @@ final class RelayWindow {
 
   /** It doubles in each prompt round trip that used it, and halves in each that queued. */
   void onTaken(long now, int weight) {
-    takenWeight += weight;
+    takenWeight =
+        Math.min(sentWeight, takenWeight + weight); // A detour may answer an older window.
     if (timedWeight == 0 || takenWeight < timedWeight) {
       return;
     }

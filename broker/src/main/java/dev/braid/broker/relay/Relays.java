@@ -1,5 +1,6 @@
 package dev.braid.broker.relay;
 
+import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.Limits;
@@ -11,6 +12,7 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -56,6 +58,16 @@ public final class Relays {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
       replies.accept(Reply.CODEC.encode(Reply.Refused.of(append, busy)));
+    }
+  }
+
+  /** A request for this node, or an answer to one that it passed on. */
+  public void onDetoured(
+      int from, PeerMessage.Detoured detoured, BiConsumer<Client, Request> handler) {
+    if (detoured.message() instanceof PeerMessage.Relayed relayed) {
+      Inlet.ofDetour(node, from, detoured.principal(), handler).onRelayed(relayed);
+    } else if (outletsOf(detoured.principal()).containsKey(from)) {
+      outletsOf(detoured.principal()).get(from).onDetoured(detoured.message());
     }
   }
 

@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.sim.check.Sent;
@@ -21,7 +20,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class NoNewConnectionsTest {
   @ParameterizedTest(name = "{0} nodes, {1} connections")
   @CsvSource({"3, 32", "9, 32", "9, 2"})
-  @KnownBug("no-new-connections")
   void aNewProducerGoesThroughAFollower(int nodes, int connections) {
     Shop shop = Shop.byHand(nodes, 1);
     shop.run(70);
@@ -38,7 +36,6 @@ class NoNewConnectionsTest {
   }
 
   @Test
-  @KnownBug("no-new-connections")
   void soDoesAPrincipalThatHasNeverBeenRelayed() {
     Shop shop = Shop.byHand(3, 1);
     RawClient.enforce(shop.cluster, "allow tenant produce " + Shop.TOPIC);
