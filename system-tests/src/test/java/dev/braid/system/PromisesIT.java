@@ -25,7 +25,6 @@ class PromisesIT {
   @TempDir private Path out;
 
   @Test
-  @KnownBug("large-packets-dropped")
   void noWriteWaitsOverFiveSecondsWhileLargePacketsAreDropped() throws IOException {
     assertHeld("mtu", "B14");
   }

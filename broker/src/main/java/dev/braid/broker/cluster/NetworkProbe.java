@@ -22,6 +22,9 @@ public final class NetworkProbe {
 
   private static final int MAX_PEERS = 3;
 
+  /** More than an ordinary packet holds. A larger echo is asked for only after a complaint. */
+  private static final int LARGE_BYTES = 1_600;
+
   /** Fewer late echoes than this may be chance. */
   private static final int LATE_ECHOES = 6;
 
@@ -32,6 +35,7 @@ public final class NetworkProbe {
   private final InboundLoad inboundLoad;
   private final Map<Integer, PeerProbe> probes = new TreeMap<>();
   private long activeUntil = Long.MIN_VALUE;
+  private long suspectedUntil = Long.MIN_VALUE;
   private long entries;
   private long clearAt;
 
@@ -52,12 +56,26 @@ public final class NetworkProbe {
         probes.remove(peer).hangUp();
       }
     }
-    if (now < activeUntil) {
-      chosen.forEach(peer -> probes.computeIfAbsent(peer, _ -> new PeerProbe(node, peer)).ping());
+    if (now < activeUntil || probes.values().stream().anyMatch(PeerProbe::doubtsLargePackets)) {
+      int largeBytes = now < suspectedUntil ? PeerMessage.Ping.MOST_BYTES : LARGE_BYTES;
+      chosen.forEach(
+          peer -> probes.computeIfAbsent(peer, _ -> new PeerProbe(node, peer)).ping(largeBytes));
     }
     Reach reach = judge(now);
     inboundLoad.tick(reach == Reach.CLEAR);
     return reach;
+  }
+
+  /** It may be idle only because the writes that are sent to it do not arrive. */
+  public void wake() {
+    activeUntil = node.nanos() + IDLE_NANOS;
+    suspectedUntil = activeUntil;
+  }
+
+  /** Whether only small packets reach this node. If that is so of one peer, it may be its fault. */
+  public boolean missesLargePackets() {
+    return probes.values().stream().filter(PeerProbe::dropsLargePackets).count() > 1
+        && !inboundLoad.isSwamping();
   }
 
   private boolean isUp(int peer) {

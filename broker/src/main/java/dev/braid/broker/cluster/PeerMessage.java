@@ -59,13 +59,24 @@ public sealed interface PeerMessage {
   record OfLog(int log, long fromGeneration, long toGeneration, long epoch, LogMessage message)
       implements PeerMessage {}
 
-  /** Asks for an echo, on the same connection. */
+  /** Asks for an echo with so much padding, on the same connection. */
   @Tag(3)
-  record Ping() implements PeerMessage {}
+  record Ping(int paddingBytes) implements PeerMessage {
+    /** It fills a jumbo frame. */
+    static final int MOST_BYTES = 9_000;
+
+    public Echo echo(boolean stalled) {
+      return new Echo(stalled, new byte[Math.clamp(paddingBytes, 0, MOST_BYTES)]);
+    }
+  }
 
   /** Says whether the sender's loop has been late lately. */
   @Tag(4)
-  record Echo(boolean stalled) implements PeerMessage {}
+  record Echo(boolean stalled, byte[] padding) implements PeerMessage {}
+
+  /** The sender relays to this node and gets no answer, so this node should probe its network. */
+  @Tag(5)
+  record Unanswered() implements PeerMessage {}
 
   /** What the sender's own wall clock shows, and the latest era that it has heard of. */
   @Tag(9)

@@ -10,6 +10,9 @@ import java.util.ArrayDeque;
  * Pings to one peer, one at a time, on a connection of their own. There they queue behind no data,
  * and no later packet prompts TCP to resend a lost one. So a loss delays them just as it does a
  * quiet client.
+ *
+ * <p>Now and then, just after a small echo, it asks for a large one. If that never comes, the peer
+ * is alive and the way drops large packets.
  */
 final class PeerProbe implements Connection.Listener {
   private static final long PROMPT_NANOS = 50 * Clock.MILLISECOND;
@@ -20,6 +23,14 @@ final class PeerProbe implements Connection.Listener {
 
   /** Silence for this long means a broken link, not a slow one. That is left to elections. */
   private static final long REDIAL_NANOS = Clock.SECOND;
+
+  private static final long LARGE_EVERY_NANOS = 500 * Clock.MILLISECOND;
+
+  /** The most that may pass from the asking of a small echo to that of the large one. */
+  private static final long JUST_BEFORE_NANOS = 300 * Clock.MILLISECOND;
+
+  /** With fewer in its wait for an echo, this node itself was stopped. */
+  private static final int LEAST_TICKS = 5;
 
   private final NodeContext node;
   private final int peer;
@@ -33,23 +44,44 @@ final class PeerProbe implements Connection.Listener {
   private long askedAt;
   private long promptUntil = Long.MIN_VALUE;
 
+  /** When the last echo that came was asked for. */
+  private long echoedAskedAt = Long.MIN_VALUE;
+
+  private long largeDueAt;
+  private boolean askedForLarge;
+  private int paddingBytes;
+  private int ticksWaited;
+
+  /** It stays so until a large echo comes, since a TLS handshake may not get through either. */
+  private boolean dropsLarge;
+
   PeerProbe(NodeContext node, int peer) {
     this.node = node;
     this.peer = peer;
   }
 
-  void ping() {
+  /** A large echo has {@code largeBytes} of padding, or as much as one that was lost. */
+  void ping(int largeBytes) {
     if (waiting && node.nanos() - askedAt < REDIAL_NANOS) {
+      ticksWaited++;
       return;
     } else if (waiting) {
+      dropsLarge |= askedForLarge && connection != null && ticksWaited >= LEAST_TICKS;
       hangUp();
     }
     waiting = true;
+    ticksWaited = 0;
+    paddingBytes = dropsLarge ? paddingBytes : largeBytes;
     askedAt = node.nanos();
+    askedForLarge =
+        connection != null
+            && (dropsLarge
+                || (askedAt >= largeDueAt && echoedAskedAt >= askedAt - JUST_BEFORE_NANOS));
     if (connection == null) {
       dial();
     } else {
-      connection.send(PeerMessage.CODEC.encode(new PeerMessage.Ping()));
+      connection.send(
+          PeerMessage.CODEC.encode(new PeerMessage.Ping(askedForLarge ? paddingBytes : 0)));
     }
   }
 
@@ -88,12 +120,26 @@ final class PeerProbe implements Connection.Listener {
     } else if (now - askedAt >= LATE_NANOS && !echo.stalled() && !node.stalls().hasStalled()) {
       lateAt.add(now);
     }
+    if (askedForLarge) {
+      dropsLarge = false;
+      largeDueAt = now + LARGE_EVERY_NANOS;
+    }
+    echoedAskedAt = askedAt;
     waiting = false;
   }
 
   @Override
   public void onClosed(Connection closed) {
     connection = closed == connection ? null : connection;
+  }
+
+  boolean dropsLargePackets() {
+    return dropsLarge;
+  }
+
+  /** Then it must go on pinging, though the node is idle. */
+  boolean doubtsLargePackets() {
+    return dropsLarge || (waiting && askedForLarge);
   }
 
   int lateEchoes() {

@@ -99,7 +99,7 @@ public final class Broker implements Connection.Listener {
     roster = new Roster(node);
     directoryCopy = new DirectoryCopy(node);
     replicas = new Replicas(node, roster, directoryCopy);
-    dispatcher = new Dispatcher(node, replicas, roster, directoryCopy, inboundLoad);
+    dispatcher = new Dispatcher(node, replicas, roster, directoryCopy, inboundLoad, networkProbe);
   }
 
   /**
@@ -191,9 +191,9 @@ public final class Broker implements Connection.Listener {
             replicas.all().mapToLong(Replica::appliedIndex).sum(),
             replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
     boolean cold = (warmingUp || node.nanos() < warmAt) && reach == Standing.Reach.CLEAR;
+    boolean willing = !stopping && !listedAsDown && !networkProbe.missesLargePackets();
     Standing standing =
-        new Standing(
-            !stopping && !listedAsDown, !node.isDiskFull(), cold ? Standing.Reach.DOUBTFUL : reach);
+        new Standing(willing, !node.isDiskFull(), cold ? Standing.Reach.DOUBTFUL : reach);
     replicas.all().forEach(replica -> replica.setStanding(standing));
     replicas.leaders().forEach(leader -> leader.setStanding(standing));
     directoryCopy.tick();

@@ -3,6 +3,7 @@ package dev.braid.broker.node;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.InboundLoad;
+import dev.braid.broker.cluster.NetworkProbe;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.group.Feeds;
@@ -32,6 +33,7 @@ public final class Dispatcher {
   private final LinearizableReads reads;
   private final Operations operations;
   private final InboundLoad inboundLoad;
+  private final NetworkProbe networkProbe;
   private final AppendRouter appendRouter;
   private final LeaderLocator leaderLocator;
   private final Relays relays;
@@ -41,7 +43,9 @@ public final class Dispatcher {
       Replicas replicas,
       Roster roster,
       DirectoryCopy directoryCopy,
-      InboundLoad inboundLoad) {
+      InboundLoad inboundLoad,
+      NetworkProbe networkProbe) {
+    this.networkProbe = networkProbe;
     this.inboundLoad = inboundLoad;
     this.node = node;
     this.replicas = replicas;
@@ -78,8 +82,8 @@ public final class Dispatcher {
   }
 
   /** The answer to a ping. It says whether this node is so busy that it may be answering late. */
-  PeerMessage.Echo echo() {
-    return new PeerMessage.Echo(node.stalls().hasStalled() || inboundLoad.isSwamping());
+  PeerMessage.Echo echo(PeerMessage.Ping ping) {
+    return ping.echo(node.stalls().hasStalled() || inboundLoad.isSwamping());
   }
 
   void closeIdle() {
@@ -168,6 +172,7 @@ public final class Dispatcher {
       case PeerMessage.Introduce introduce -> node.peers().learn(introduce);
       case PeerMessage.Moved moved -> node.peers().learn(moved.node());
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
+      case PeerMessage.Unanswered _ -> networkProbe.wake();
       case PeerMessage.WallClock reading -> node.clock().onReading(from, reading);
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);

@@ -128,8 +128,8 @@ public final class Session implements Client {
       return;
     }
     connection.expedite();
-    if (message instanceof PeerMessage.Ping) {
-      sendFrame(PeerMessage.CODEC.encode(dispatcher.echo()));
+    if (message instanceof PeerMessage.Ping ping) {
+      sendFrame(PeerMessage.CODEC.encode(dispatcher.echo(ping)));
     } else {
       onFencedMessage(message);
     }

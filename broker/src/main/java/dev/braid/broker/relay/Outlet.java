@@ -30,6 +30,7 @@ final class Outlet implements Connection.Listener {
   /** A dial that has not been welcomed by then has lost a packet, or worse. */
   private static final long DIAL_NANOS = 300 * Clock.MILLISECOND;
 
+  private static final long COMPLAINT_NANOS = Clock.SECOND;
   private static final long EXCUSED_NANOS = 500 * Clock.MILLISECOND;
 
   /** A node that is silent for this long has lost the connection. */
@@ -59,6 +60,7 @@ final class Outlet implements Connection.Listener {
   private boolean crowded;
   private long lostAt;
   private long redialAt;
+  private long complainAt;
 
   Outlet(
       NodeContext node,
@@ -86,6 +88,7 @@ final class Outlet implements Connection.Listener {
 
   /** It may be lost, as it may on any connection. */
   void send(PeerMessage.Relayed request) {
+    complainIfUnanswered();
     if (silentNanos() > LOST_NANOS) {
       hangUp();
     }
@@ -96,6 +99,14 @@ final class Outlet implements Connection.Listener {
       waiting.add(new Waiting(request, node.nanos()));
       waitingWeight += Inlet.weigh(request);
       pump();
+    }
+  }
+
+  /** It goes ahead of any detour, whose requests may be too large to get through. */
+  private void complainIfUnanswered() {
+    if (silentNanos() > DIAL_NANOS && node.nanos() >= complainAt) {
+      complainAt = node.nanos() + COMPLAINT_NANOS;
+      node.peers().send(to, new PeerMessage.Unanswered());
     }
   }
 
@@ -123,6 +134,7 @@ final class Outlet implements Connection.Listener {
 
   /** A node that was behind when it last spoke is expected to be slow in speaking again. */
   Reply.Reached reach() {
+    complainIfUnanswered();
     long silent = crowded && silentNanos() < EXCUSED_NANOS ? 0 : silentNanos();
     return new Reply.Reached(
         to, (node.nanos() - lostAt) / Clock.MILLISECOND, silent / Clock.MILLISECOND);

@@ -1,0 +1,68 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.cluster.Trap;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The way to one node drops large packets. Such a frame holds up all behind it, as in TCP. */
+class LargePacketsTest {
+  private static final int FAULT_SECONDS = 15;
+
+  @ParameterizedTest(name = "{0} nodes, packets of up to {1} bytes")
+  @CsvSource({"3, 1000", "9, 1000", "9, 1500", "9, 8000"})
+  void itsWritesWaitUnderFiveSeconds(int nodes, int mostBytes) {
+    Shop shop = Shop.byHand(nodes, 1);
+    shop.run(10);
+    SimProducer producer = shop.cluster.producer(Shop.TOPIC);
+    int log = shop.startingLanes.getFirst().log();
+    SimNode deaf = shop.cluster.leaderOf(log);
+    Trap fault = dropOver(mostBytes, shop, deaf);
+
+    List<Sent> sends = new ArrayList<>();
+    for (int i = 0; i < 10 * FAULT_SECONDS; i++) {
+      sends.add(producer.send("merchant", "order", 2 * mostBytes));
+      shop.run(0.1);
+    }
+    fault.disarm();
+    shop.run(FAULT_SECONDS + 15);
+
+    assertThat(sends).allMatch(it -> it.isSaved() && it.waitNanos() < 5 * SECOND);
+    assertThat(shop.cluster.leaderOf(log)).as("once it is mended").isSameAs(deaf);
+  }
+
+  /** Its lanes have only small messages. */
+  @Test
+  void aControllerGivesWay() {
+    Shop shop = Shop.byHand(9, 9);
+    shop.everyone().at(100);
+    shop.run(10);
+    SimNode deaf = shop.cluster.leaderOf(Ids.CONTROLLER_LOG);
+    dropOver(1_000, shop, deaf);
+    shop.run(5);
+
+    SimNode next = shop.cluster.leaderOf(Ids.CONTROLLER_LOG);
+    assertThat(next).isNotSameAs(deaf);
+    assertThat(next.broker().view().nodes())
+        .filteredOn(it -> it.id() != deaf.id())
+        .allMatch(NodeStatus::up);
+  }
+
+  private static Trap dropOver(int bytes, Shop shop, SimNode node) {
+    return shop.cluster
+        .aim()
+        .atFrame(it -> it.to() == node.machine() && it.bytes().length > bytes)
+        .always()
+        .hold(FAULT_SECONDS * SECOND);
+  }
+}
