@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
@@ -59,7 +58,6 @@ class LostRelaysTest {
 
   /** It loses nothing, so no timeout replaces it. */
   @Test
-  @KnownBug("slow-relay")
   void aRelayThatIsMerelySlowIsReplaced() {
     start(30, ProducerOptions.DEFAULT.withDirectConnections(3));
     List<SimNode> slow =

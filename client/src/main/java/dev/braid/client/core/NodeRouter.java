@@ -35,6 +35,8 @@ final class NodeRouter {
     /** Likewise, for each node that it could not reach. */
     final Map<Integer, Long> bypassedUntil = new TreeMap<>();
 
+    final RelayTrips trips = new RelayTrips();
+
     long bypassedUntil(int other) {
       return bypassedUntil.getOrDefault(other, 0L);
     }
@@ -48,6 +50,12 @@ final class NodeRouter {
   private Link asked;
   private long askedAt;
   private long hedgeAt = Long.MIN_VALUE;
+
+  /** The last relayed round trip, and the last before it that went through another home. */
+  private Home lastHome;
+
+  private long lastTripNanos;
+  private long otherTripNanos = -1;
 
   NodeRouter(Host host, Links links, int connections) {
     this.host = host;
@@ -112,7 +120,7 @@ final class NodeRouter {
     return links.isUnusable(node);
   }
 
-  /** The relay has refused this client, so another node of its district is tried. */
+  /** The relay has refused this client, or is slow, so another node of its district is tried. */
   void replace(Link relay) {
     if (relays) {
       moveHomeTo(neighbourOf(relay.node(), false));
@@ -127,6 +135,7 @@ final class NodeRouter {
       home.successor = Ids.NO_NODE;
       home.suspectUntil = 0;
       home.bypassedUntil.clear();
+      home.trips.restart();
       if (replaced != null && replaced != link) {
         replaced.abandon();
       }
@@ -219,6 +228,21 @@ final class NodeRouter {
   /** It has relayed a send, and its answer, before any other did. */
   void trust(Link link) {
     homeFor(link.node()).suspectUntil = 0;
+  }
+
+  /** Replaces a home that loses nothing, but is much slower than the others. */
+  void onRelayed(Link link, int node, long tripNanos) {
+    Home home = homeFor(link.node());
+    if (!relays || home.node != link.node()) {
+      return;
+    }
+    otherTripNanos = home == lastHome || lastHome == null ? otherTripNanos : lastTripNanos;
+    lastHome = home;
+    lastTripNanos = tripNanos;
+    if (otherTripNanos >= 0
+        && home.trips.onTrip(node / districts, tripNanos, otherTripNanos, host.loop().nanos())) {
+      replace(link);
+    }
   }
 
   /** Finds a new home in place of one that was lost. */

@@ -230,10 +230,12 @@ public final class ProducerCore implements Link.Listener {
         || stopIfCloned(outbox, next, saved.digest())) {
       return;
     }
+    long now = loop.nanos();
     if (link == outbox.link && link.node() != outbox.node) {
       router.trust(link);
+      router.onRelayed(
+          link, outbox.node, Math.max(0, now - outbox.first().sentAt - outbox.tookNanos));
     }
-    long now = loop.nanos();
     outbox.measure(now, trips);
     if (!map.isSplit(outbox.first().position)) { // Or it may have lingered on purpose.
       leaders.onDelay(outbox.log(), trips.queuedNanos(now - outbox.first().sentAt), now);
