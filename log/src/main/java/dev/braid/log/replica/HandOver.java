@@ -43,7 +43,10 @@ final class HandOver {
   /** Only a quick disk keeps up for this long. One that is as slow is not worth an election. */
   private static final long QUICK_FOR_NANOS = Clock.SECOND;
 
-  /** A poor network delays nobody in a log that has had no entry for this long. */
+  /**
+   * A log keeps its leader on a poor network if it was idle for this long before that began, and
+   * has been since. One that has just shed its lanes for that reason does not.
+   */
   private static final long IDLE_NANOS = Clock.SECOND;
 
   private final ReplicaContext context;
@@ -53,6 +56,7 @@ final class HandOver {
   private int openBytesAtTick;
   private long busyAt;
   private long usedUntil = Long.MIN_VALUE;
+  private long clearAt;
 
   /** Null unless a hand-over is under way. */
   private ReplicaId successor;
@@ -66,6 +70,7 @@ final class HandOver {
     this.tail = tail;
     this.followers = followers;
     this.openBytesAtTick = tail.openBytes();
+    this.clearAt = context.nanos();
   }
 
   boolean isUnderWay() {
@@ -83,10 +88,11 @@ final class HandOver {
   /** Says whether it did. */
   boolean beginIfWorthwhile(
       Members members, List<ReplicaId> wanted, Standing own, boolean slowDisk) {
+    boolean slow = own.reach() != Standing.Reach.CLEAR;
+    clearAt = slow ? clearAt : context.nanos();
     if (context.nanos() - beganAt <= patienceNanos + RETRY_NANOS) {
       return false;
     }
-    boolean slow = own.reach() != Standing.Reach.CLEAR;
     Stream<ReplicaId> fit =
         candidates(members, wanted, own, slowDisk)
             .filter(peer -> raft.follower(peer).hasBeenFitSince(context.nanos() - FIT_FOR_NANOS));
@@ -137,7 +143,7 @@ final class HandOver {
       return byReach(anyone);
     } else if (!own.hasRoom() || isOutgoing(wanted)) {
       return byReach(wanted.stream());
-    } else if (own.reach() == Standing.Reach.POOR && context.nanos() < usedUntil) {
+    } else if (own.reach() == Standing.Reach.POOR && clearAt < usedUntil) {
       return anyone.filter(this::isInGoodStanding);
     } else if (slowDisk) {
       return byReach(anyone).filter(peer -> followers.hasKeptUp(peer, QUICK_FOR_NANOS));
