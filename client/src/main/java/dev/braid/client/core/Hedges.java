@@ -92,7 +92,8 @@ final class Hedges {
     } else if (now - outbox.progressAt
         >= Math.max(
             patience << Math.min(2 * outbox.hedges, MAX_DOUBLINGS),
-            3 * (outbox.vouchedAt - outbox.progressAt))) {
+            2 * (outbox.vouchedAt - outbox.progressAt))) {
+      // By twice its last answer, the relay can have been ignored for half of the wait.
       outbox.doubtedAt = now;
       outbox.link.send(new Request.Reach(outbox.node));
     }
