@@ -504,9 +504,10 @@ Slow tests, which include most reproductions on real processes and `EndlessElect
 
 | Test | Change | Why |
 | --- | --- | --- |
-| `Operator.settle` | No longer vouches whenever a node was destroyed. It does only if `KnownStops` matches every stopped log to an open bug; the seed is then counted apart under that name, and goes on | Stricter: a stop that a pledge should have prevented now fails `RECOVERS`. The match goes by who ran and was in sync, not by whether they pledged |
+| `Operator.settle` | No longer vouches whenever a node was destroyed. It does only if `KnownStops` matches every stopped log to an open bug; the seed is then counted apart under that name, and goes on | Stricter: a stop that a pledge should have prevented now fails `RECOVERS`. The match goes by who ran and was in sync for 3 s with no other fault in force, not by whether they pledged |
 | `GuardsTest.aNewLeaderFindsALagging…` | Two cases, with the same steps and limit. In one, `Cluster` annuls pledges as the controller does. The other, which is the old test, is marked | It now shows [controller-waits-for-a-holder](bugs/controller-waits-for-a-holder.md) |
 | `FaultsIT.twoNodesThatRestart…`, `MonitoringTest` | Node 1 restarts along with node 2. `FaultsIT` vouches for both | They need a replica that waits, which one restart no longer gives |
+| `RestartBesideAnOutageTest.aVouchEndsTheWait…`, which is new with the pledge | Waits 30 s after the vouch | It asked for what lost messages: see [replaced-holder](bugs/replaced-holder.md) |
 | `ReplacementTest` | Passes a second argument to `Directory.restore` | Its signature changed |
 
 ## Round three, first session: a second reader

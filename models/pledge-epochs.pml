@@ -3,27 +3,31 @@
  * records its epoch, and the controller, if the log is not its own. This is rejoin.pml, with a
  * pledge that is made in one step.
  *
- * A, B and C vote, and B leads. A or C pledges to B, or B to A, and may be released or have the
- * pledge annulled. After the pledge, TWIN may start on a copy of A's disk, while A runs on. Then one
- * replica may restart, or B or C may be wiped. In the controller's own log no disk is wiped once a
- * pledge has cleared a copy: see BROKEN_ONE_RECORD_OUTLASTS_A_WIPE.
+ * A, B and C vote, and B leads. A or C pledges to B, or C to A. It may be released, and the pledge
+ * may lapse or be annulled. After the pledge, TWIN may start on a copy of A's disk, while A runs on.
+ * Then one replica may restart, or B or C may be wiped or rolled back.
+ *
+ * Once a pledge has cleared A or TWIN, no disk is rolled back, nor wiped in the controller's own log
+ * (BROKEN_ONE_RECORD_OUTLASTS_A_WIPE). That is why the code clears nobody at another address.
  *
  * A log is a set of entries, one bit for each term. An epoch is twice its count, and one more on
  * TWIN: those are its random bits.
  *
- * It also holds for any pledge, before TWIN starts or after (30 million states): too slow for CI.
+ * It also holds for any pledge, which is too slow for CI.
  *
  * Always: a term has one leader, whose log holds all that was committed in earlier terms.
  */
 #define MOST_CANDIDACIES 1
 
-/* Two broken variants search less, to find their harm sooner. */
+/* Some broken variants search less, to find their harm sooner. */
 #if defined(BROKEN_RELEASE_OMITS_EPOCHS)
 #define isSearched(n, h) (n == C && h == B && !arbitrates)
+#elif defined(BROKEN_ANY_PROCESS_RELEASES) || defined(BROKEN_HOLDERS_TWIN_JOINS_AT_ONCE)
+#define isSearched(n, h) (n == C && h == A && !arbitrates)
 #elif defined(BROKEN_ONE_RECORD_OUTLASTS_A_WIPE)
 #define isSearched(n, h) (n == A && h == B && !arbitrates)
 #else
-#define isSearched(n, h) (h == B || n == B && h == A)
+#define isSearched(n, h) (h == B || n == C && h == A)
 #endif
 
 
@@ -139,10 +143,16 @@ inline pledgeTo(n, h) {
 #define mayRelease(h, n) admits(h, n)
 #endif
 
+#ifdef BROKEN_ANY_PROCESS_RELEASES
+#define leavesNoOrphan(h) true
+#else
+#define leavesNoOrphan(h) (holder == h || holder == NOBODY)
+#endif
+
 /* By any machine that acts as the holder, whether or not it has joined. */
 inline release(n, h) {
   d_step { isIn(n) && me.bound && id(h) == third(n, against) && replica[h].role != OFF &&
-           mayRelease(h, n) && admits(n, h) ->
+           mayRelease(h, n) && admits(n, h) && leavesNoOrphan(h) ->
     meet(n, h);
 #ifndef BROKEN_RELEASE_OMITS_EPOCHS
     learn(n, h);
@@ -168,8 +178,15 @@ inline beginRound(n, round) {
 #define hasPledge(n) \
   (me.shown && counts(n, third(pledger, against)) && (!me.lost || id(n) == pledger && own(n) != 0))
 
+/* A pledger does not help its holder's twin to join while the holder may still clear somebody. */
+#ifdef BROKEN_HOLDERS_TWIN_JOINS_AT_ONCE
+#define withholds(w, n) false
+#else
+#define withholds(w, n) (replica[w].bound && holder == A && n == TWIN && !annulled)
+#endif
+
 inline hear(n, w) {
-  d_step { isAsking(n) && id(w) != id(n) && replica[w].role != OFF && !counts(n, id(w)) ->
+  d_step { isAsking(n) && !withholds(w, n) && id(w) != id(n) && replica[w].role != OFF && !counts(n, id(w)) ->
     meet(n, w); learn(n, w);
     me.heard = me.heard | 1 << id(w);
     me.heardLost = me.heardLost & ~(1 << id(w)) | replica[w].lost << id(w);
@@ -225,10 +242,12 @@ inline restart(n) {
   faulted = 1; me.bound = 0; holder = (holder == n -> NOBODY : holder); beginRound(n, FIRST_ROUND)
 }
 
-#ifdef BROKEN_ONE_RECORD_OUTLASTS_A_WIPE /* It does not, which is what the pledge costs that log. */
+#define noCopyIsCleared (!copyWasCleared && (pledger != A && against != A || !replica[A].shown && !replica[TWIN].shown))
+
+#ifdef BROKEN_ONE_RECORD_OUTLASTS_A_WIPE
 #define mayWipe true
 #else
-#define mayWipe (arbitrates || !copyWasCleared && !replica[A].shown && !replica[TWIN].shown)
+#define mayWipe (arbitrates || noCopyIsCleared)
 #endif
 
 /* The new disk is admitted, so it has the directory. Whoever learns of that forgets the old one. */
@@ -245,6 +264,11 @@ inline wipe(n) {
   printf("%d is wiped\n", n)
 }
 
+inline rollBack(n) {
+  restart(n); me.log = (n == B -> entry(1) : 0); me.term = 1;
+  me.epoch[A] = 0; me.epoch[B] = 0; me.epoch[C] = 0; printf("%d is rolled back\n", n)
+}
+
 #define mayFail (!faulted && pledger != NOBODY && replica[TWIN].role != OFF)
 
 inline act(n) {
@@ -254,6 +278,8 @@ inline act(n) {
   :: release(n, A) :: release(n, B) :: release(n, C) :: release(n, TWIN) :: annul(n)
   :: d_step { mayFail -> restart(n); printf("%d restarts\n", n) }
   :: d_step { mayFail && id(n) != A && !isOldCopy && mayWipe -> wipe(n) }
+  :: d_step { mayFail && id(n) != A && !isOldCopy && noCopyIsCleared -> rollBack(n) }
+  :: d_step { holder == n && !arbitrates -> holder = NOBODY; printf("the pledge lapses\n") }
   fi
 }
 

@@ -18,7 +18,7 @@ A has pledged to B that it will not work with C, and only B can release it. For 
 
 None is possible among three replicas, short of undoing the pledge, and the old stop was the commoner: it took one outage and any restart. If A and C went on without B, A could return as an old copy while C is down. B could not tell that from the plain restart that it must clear.
 
-A vouch for A ends the wait. **Stop B first** if it is only cut off, since it still holds the pledge: that could clear an old copy of A's disk, or of C's, until B hears from C.
+A vouch for A ends the wait, once the pledge has lapsed: 33 s after B fell silent, or A restarted. The lapse alone cannot, since B may have cleared a copy of A's disk.
 
 ## Cost
 

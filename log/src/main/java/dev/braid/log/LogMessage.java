@@ -77,7 +77,6 @@ public sealed interface LogMessage {
    *     empty
    * @param lost its disk was found empty, damaged or superseded, and has not caught up
    * @param epochs its own, and its record of the others'
-   * @param pledges those that it holds
    */
   @Tag(11)
   record Testimony(
@@ -87,15 +86,16 @@ public sealed interface LogMessage {
       List<Members> members,
       boolean lost,
       List<Epochs.Latest> epochs,
-      List<Pledge> pledges)
+      Pledge.Held held)
       implements LogMessage {
     public static Testimony ofEmpty(long nonce, int term, List<Epochs.Latest> epochs) {
-      return new Testimony(nonce, term, Point.START, List.of(), true, epochs, List.of());
+      return new Testimony(nonce, term, Point.START, List.of(), true, epochs, Pledge.Held.NONE);
     }
 
     /** It names the voters that remain, of whom an asker with an old disk may know nothing. */
     public static Testimony ofDeleted(long nonce, Members reported) {
-      return new Testimony(nonce, 0, Point.START, List.of(reported), true, List.of(), List.of());
+      return new Testimony(
+          nonce, 0, Point.START, List.of(reported), true, List.of(), Pledge.Held.NONE);
     }
 
     public long epochOf(ReplicaId replica) {
@@ -113,7 +113,7 @@ public sealed interface LogMessage {
 
   /** The sender cannot hear {@code absent}, and would hold a pledge that comes with this ticket. */
   @Tag(14)
-  record Offer(ReplicaId absent, long ticket, boolean holding) implements OfPledge {}
+  record Offer(ReplicaId absent, long process, long ticket, boolean holding) implements OfPledge {}
 
   @Tag(15)
   record Pledged(long ticket, Pledge pledge, List<Epochs.Latest> epochs) implements OfPledge {}
@@ -127,7 +127,8 @@ public sealed interface LogMessage {
 
   /** Its last two parts are a testimony's: the sender may be the only witness of an epoch. */
   @Tag(17)
-  record Released(long nonce, boolean lost, List<Epochs.Latest> epochs) implements OfPledge {}
+  record Released(long nonce, long process, boolean lost, List<Epochs.Latest> epochs)
+      implements OfPledge {}
 
   /**
    * Asks for a part of the checkpoint. The part at 0 is of the latest, and the rest of the same.

@@ -150,7 +150,62 @@ class RestartBesideAnOutageTest {
     loseBAfterACutOfC(0);
     world.runFor(5 * SECOND);
     cluster.admin().vouch(a);
+    world.runFor(30 * SECOND); // B may only be cut off, so its pledge must lapse first.
     assertThatWritesResume();
+  }
+
+  enum Holder {
+    REPLACED,
+    CLONED,
+    /** The old copy of A comes as soon as the new B has joined. */
+    JUST_REPLACED,
+    VOUCHED_AWAY
+  }
+
+  /** B is cut off with A's pledge in its memory, and the others go on without it. */
+  @ParameterizedTest
+  @EnumSource
+  void aHolderThatIsLeftRunningClearsNoOldCopy(Holder fate) {
+    SimDisk.Backup old = a.machine().disk().backUp();
+    world.network().isolate(c.machine());
+    world.runFor(5 * SECOND);
+    world.network().heal();
+    world.network().isolate(b.machine());
+    SimNode heir = c;
+    if (fate == Holder.VOUCHED_AWAY) {
+      world.runFor(2 * SECOND);
+      cluster.admin().vouch(a);
+      cluster.await("a leader", () -> trySaving().size() == 20);
+    } else {
+      heir = fate == Holder.CLONED ? startACopyOf(b) : cluster.replace(b);
+      SimNode joining = heir;
+      cluster.await(
+          "B is replaced", fate == Holder.JUST_REPLACED ? joining::isReady : cluster::isWhole);
+    }
+    assertThatWritesResume();
+
+    a.machine().losePower();
+    a.machine().disk().restore(old);
+    world.network().reset(a.machine(), b.machine()); // Its request for a release is still queued.
+    world.network().heal();
+    world
+        .network()
+        .partition(List.of(a.machine(), b.machine()), List.of(c.machine(), heir.machine()));
+    a.start();
+
+    assertThat(world.runUntil(() -> b.leads(0) || a.leads(0), 20 * SECOND)).isFalse();
+  }
+
+  /** Only B would know of it, and B may lose its disk while the original runs on. */
+  @Test
+  void aCopyAtAnotherAddressIsNotClearedByAPledge() {
+    c.machine().losePower();
+    world.runFor(10 * SECOND);
+    world.network().isolate(a.machine());
+    SimNode copy = startACopyOf(a);
+    world.runFor(3 * SECOND);
+
+    assertThat(world.runUntil(() -> b.leads(0) || copy.leads(0), 20 * SECOND)).isFalse();
   }
 
   /** Against "the other one is enough": to B and to A's disk, this looks like an idle log. */
@@ -204,6 +259,14 @@ class RestartBesideAnOutageTest {
     restoreAWithoutC(cold);
 
     assertThatNothingIsLost(sends);
+  }
+
+  private SimNode startACopyOf(SimNode original) {
+    SimNode copy = cluster.replace(original);
+    copy.machine().kill();
+    copy.machine().disk().restore(original.machine().disk().backUp());
+    copy.start();
+    return copy;
   }
 
   private static void restart(SimNode node) {

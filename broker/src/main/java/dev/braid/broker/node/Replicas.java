@@ -154,6 +154,7 @@ public final class Replicas {
       replica.setReserveBytes(node.tuning().diskReserveBytes());
     }
     hosted.put(log, new Hosted(id, replica));
+    replica.pledges().locateBy(node.peers()::addressOf);
     arbitrate(log);
     replica.start();
   }

@@ -36,9 +36,7 @@ final class NodeCommand {
   @Command(
       description = {
         "Swears that a node's disk is not an old copy, so that its replicas stop waiting.",
-        "If the disk was restored from a backup or a snapshot, this can lose acknowledged"
-            + " messages.",
-        "If health says that it cannot work with one node until it hears another, stop that other."
+        "If the disk was restored from a backup or a snapshot, this can lose acknowledged messages."
       })
   void vouch(
       @Parameters(paramLabel = "NODE", description = "Its ID, or its address.") String node,

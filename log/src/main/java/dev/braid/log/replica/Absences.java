@@ -35,18 +35,19 @@ final class Absences {
     return probed;
   }
 
-  void suspect(ReplicaId id) {
+  /** Says whether that is new. */
+  boolean suspect(ReplicaId id) {
     Peer peer = peers.computeIfAbsent(id, _ -> new Peer());
-    if (!peer.probed && !id.equals(context.self())) {
+    boolean isNew = !peer.probed && !id.equals(context.self());
+    if (isNew) {
       peer.probed = true;
       peer.probedSince = context.nanos();
     }
+    return isNew;
   }
 
-  void suspectIfSilent(ReplicaId id) {
-    if (!peers.containsKey(id) || context.nanos() - peers.get(id).heardAt > SILENT_NANOS) {
-      suspect(id);
-    }
+  boolean isSilent(ReplicaId id) {
+    return !peers.containsKey(id) || context.nanos() - peers.get(id).heardAt > SILENT_NANOS;
   }
 
   boolean isAbsent(ReplicaId id) {

@@ -8,39 +8,65 @@ import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The {@linkplain Pledge pledges} that bind a replica. After a restart it learns of them from their
- * holders. They are on its disk only for the sake of a vouch, which skips those testimonies.
+ * The {@linkplain Pledge pledges} that bind a replica. They are on its disk, and since that may be
+ * an old copy, it also learns of them from their holders.
+ *
+ * <p>A release speaks only for the process that gives it. An earlier process of the holder may
+ * still run, cut off, with the pledge in its memory. Such an <em>orphan</em> binds until it has
+ * lapsed or been annulled.
  */
 final class Bonds {
   /** A holder that has not answered for this long is given up on. */
   private static final long OVERDUE_NANOS = 300 * Clock.MILLISECOND;
 
+  /** A tenth longer than the lease, for clocks that run at different speeds. */
+  private static final long LAPSED_NANOS = Pledge.LEASE_NANOS * 11 / 10;
+
+  private static final long NEVER = Long.MIN_VALUE;
+
   private static final class State {
     Pledge.Bond bond;
 
-    /** Only the disk has told of it, which may be an old copy. */
-    boolean fromDisk;
+    /** No pledge to that process is later than this; and none to any other than the next. */
+    long pledgedAt;
+
+    long orphanedAt = NEVER;
+
+    /** 0 until the release has been asked for. */
+    long nonce;
+
+    boolean released;
+
+    /** Since when it has been in the way. */
+    long wantedAt = NEVER;
 
     /** An operator has vouched, and the holder has not been heard since. */
     boolean waived;
 
-    /** 0 until the release is wanted. */
-    long nonce;
+    /** The holder has that process now, or 0 if none is known. */
+    void noteProcess(long process) {
+      orphanedAt = process != 0 && process == bond.process() ? orphanedAt : pledgedAt;
+    }
 
-    long askedAt;
+    Pledge.Bond toSave() {
+      return orphanedAt == NEVER ? bond : bond.withProcess(0);
+    }
   }
 
   private final ReplicaContext context;
   private final ReplicaFolder folder;
   private final Map<ReplicaId, State> byHolder = new TreeMap<>();
-  private boolean loaded;
+
+  /** As last written; null until the disk has been read. */
+  private List<Pledge.Bond> saved;
+
   private boolean vouched;
-  private boolean changed;
   private int writing;
 
   Bonds(ReplicaContext context, ReplicaFolder folder) {
@@ -73,42 +99,35 @@ final class Bonds {
     return byHolder.values().stream().map(it -> it.bond.against());
   }
 
-  void load(List<Pledge.Bond> saved) {
-    for (Pledge.Bond bond : saved) {
-      if (!loaded && !byHolder.containsKey(bond.holder())) {
-        State state = bind(bond);
-        state.fromDisk = true;
-        state.waived = vouched;
-      }
+  void load(List<Pledge.Bond> found) {
+    if (saved == null) {
+      found.forEach(this::add);
+      byHolder.values().forEach(it -> it.waived = vouched);
     }
-    loaded = true;
+    saved = found;
   }
 
-  /** The testimonies have shown every pledge that can still be used. */
-  void onTestified() {
-    endIf((state, _) -> state.fromDisk);
-  }
-
-  /** A replica has one pledge at a time, which it may renew until it asks for its release. */
+  /** A replica has one holder at a time. It may renew its pledge unless a release is under way. */
   boolean mayPledge(ReplicaId holder, ReplicaId against) {
     return byHolder.values().stream()
         .allMatch(
             it ->
-                it.nonce == 0
+                (it.nonce == 0 || it.released)
                     && it.bond.holder().equals(holder)
                     && it.bond.against().equals(against));
   }
 
   void add(Pledge.Bond bond) {
-    var _ = bind(bond);
-  }
-
-  private State bind(Pledge.Bond bond) {
     State state = new State();
     State earlier = byHolder.put(bond.holder(), state);
     state.bond = bond;
-    changed |= earlier == null || !earlier.bond.equals(bond);
-    return state;
+    state.pledgedAt = context.nanos();
+    if (earlier != null) {
+      if (!earlier.released) {
+        earlier.noteProcess(bond.process());
+      }
+      state.orphanedAt = earlier.orphanedAt;
+    }
   }
 
   /** A renewal must not be older than what it renews, though the directory was rolled back. */
@@ -122,10 +141,28 @@ final class Bonds {
       for (State state : byHolder.values()) {
         state.waived &= !state.bond.holder().equals(peer);
         if (state.bond.against().equals(peer)) {
-          seekRelease(state);
+          wantEnded(state);
         }
       }
     }
+  }
+
+  private void wantEnded(State state) {
+    if (state.wantedAt == NEVER) {
+      state.wantedAt = context.nanos();
+      seekRelease(state);
+    }
+  }
+
+  /** The bond with that holder, unless every pledge to it is a lease that has lapsed. */
+  Optional<Pledge.Bond> inForceWith(ReplicaId holder, boolean leased) {
+    return Optional.ofNullable(byHolder.get(holder))
+        .filter(it -> !leased || context.nanos() - it.pledgedAt <= LAPSED_NANOS)
+        .map(it -> it.bond);
+  }
+
+  void onReplaced(ReplicaId holder) {
+    wantEnded(byHolder.get(holder));
   }
 
   /** The pledge would go with its holder, but the bond would stay. */
@@ -138,33 +175,61 @@ final class Bonds {
   private void seekRelease(State state) {
     if (state.nonce == 0) {
       state.nonce = context.host().random().nextLong() | 1;
-      state.askedAt = context.nanos();
       askForRelease(state);
     }
   }
 
-  void askAgain() {
-    byHolder.values().stream().filter(it -> it.nonce != 0).forEach(this::askForRelease);
-  }
-
   private void askForRelease(State state) {
-    context.send(state.bond.holder(), new LogMessage.Release(state.nonce));
+    if (state.nonce != 0 && !state.released) {
+      context.send(state.bond.holder(), new LogMessage.Release(state.nonce));
+    }
   }
 
-  void onReleased(ReplicaId holder, long nonce) {
-    endIf((state, bond) -> bond.holder().equals(holder) && state.nonce == nonce);
+  void onReleased(ReplicaId holder, long process, long nonce) {
+    if (byHolder.containsKey(holder) && byHolder.get(holder).nonce == nonce) {
+      onNotHeld(holder, process);
+    }
+  }
+
+  /** That process holds no pledge of this replica's, and will take none that has been sent. */
+  void onNotHeld(ReplicaId holder, long process) {
+    State state = byHolder.get(holder);
+    if (state != null && !state.released) {
+      state.released = true;
+      state.noteProcess(process);
+      endIf(it -> it.released && it.orphanedAt == NEVER);
+    }
   }
 
   void onAnnulled(long version) {
-    endIf((_, bond) -> bond.version() < version);
+    endIf(it -> it.bond.version() < version);
+  }
+
+  /**
+   * For a log in which pledges lapse. That alone frees nobody, since the holder may be the only
+   * witness of an epoch. But if it is gone, an operator's word must do in place of its own.
+   */
+  void reviewLeases() {
+    for (State state : List.copyOf(byHolder.values())) {
+      if (state.waived && isOverdue(state) && !state.released) {
+        context.marks().hit("log.pledge_waived");
+        onNotHeld(state.bond.holder(), 0);
+      }
+      if (state.orphanedAt != NEVER && context.nanos() - state.orphanedAt > LAPSED_NANOS) {
+        state.orphanedAt = NEVER;
+      }
+    }
+    endIf(it -> it.released && it.orphanedAt == NEVER);
   }
 
   /** No pledge is used once its holder has been removed, nor needed once the other has. */
-  void onMembers(Members committed) {
+  void tick(Members committed) {
     endIf(
-        (_, bond) ->
-            committed.index() > bond.membersIndex()
-                && !committed.voters().containsAll(List.of(bond.holder(), bond.against())));
+        it ->
+            committed.index() > it.bond.membersIndex()
+                && !committed.voters().containsAll(List.of(it.bond.holder(), it.bond.against())));
+    byHolder.values().forEach(this::askForRelease);
+    var _ = save();
   }
 
   void onVouch() {
@@ -172,33 +237,30 @@ final class Bonds {
     byHolder.values().forEach(it -> it.waived = true);
   }
 
-  /** Where nobody can annul a pledge, an operator's word that its holder is gone must do. */
-  void endWaived() {
-    if (byHolder.values().stream().anyMatch(it -> it.waived && isOverdue(it))) {
-      context.marks().hit("log.pledge_waived");
-      endIf((state, _) -> state.waived && isOverdue(state));
-    }
-  }
-
-  /** Those whose holders do not answer. */
+  /** Those that keep it from a replica that is back. */
   Stream<Pledge.Bond> overdue() {
     return byHolder.values().stream().filter(this::isOverdue).map(it -> it.bond);
   }
 
-  private boolean isOverdue(State state) {
-    return state.nonce != 0 && context.nanos() - state.askedAt > OVERDUE_NANOS;
+  boolean isReleasedBy(ReplicaId holder) {
+    return byHolder.get(holder).released;
   }
 
-  private void endIf(BiPredicate<State, Pledge.Bond> ended) {
-    changed |= byHolder.values().removeIf(it -> ended.test(it, it.bond));
+  private boolean isOverdue(State state) {
+    return state.wantedAt != NEVER && context.nanos() - state.wantedAt > OVERDUE_NANOS;
+  }
+
+  private void endIf(Predicate<State> ended) {
+    byHolder.values().removeIf(ended);
   }
 
   /** Says whether the disk has them already. Not while the folder is being recovered. */
   boolean save() {
-    if (changed) {
-      changed = false;
+    List<Pledge.Bond> bonds = byHolder.values().stream().map(State::toSave).toList();
+    if (!bonds.equals(saved)) {
+      saved = bonds;
       writing++;
-      folder.saveBonds(byHolder.values().stream().map(it -> it.bond).toList(), () -> writing--);
+      folder.saveBonds(bonds, () -> writing--);
     }
     return writing == 0;
   }

@@ -2,46 +2,70 @@ package dev.braid.log.replica;
 
 import dev.braid.log.LogMessage;
 import dev.braid.log.Pledge;
+import dev.braid.log.ReplicaContext;
 import dev.braid.protocol.model.ReplicaId;
-import java.util.List;
+import dev.braid.protocol.port.Clock;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 
 /**
  * The {@linkplain Pledge pledges} that a replica holds for others. They are only in memory, where
  * no old copy of a disk can bring one back. To forget one is always safe.
  */
 final class HeldPledges {
-  private final RandomGenerator random;
-  private final Map<ReplicaId, Pledge> byPledger = new TreeMap<>();
+  private static final long RENEW_NANOS = Clock.SECOND;
 
-  /** A pledge must echo one of these, so that none is taken after its pledger thinks it gone. */
-  private final Map<ReplicaId, Long> tickets = new TreeMap<>();
+  /** A pledge must echo one, so that none is taken after its pledger thinks it gone. */
+  private record Ticket(long number, long drawnAt) {}
 
-  HeldPledges(RandomGenerator random) {
-    this.random = random;
+  private record Held(Pledge pledge, long offeredAt) {}
+
+  private final ReplicaContext context;
+  private final Map<ReplicaId, Held> byPledger = new TreeMap<>();
+  private final Map<ReplicaId, Ticket> tickets = new TreeMap<>();
+
+  /** Differs from that of any other start of this replica, and from 0. */
+  final long process;
+
+  /** Whether they lapse, and so must be renewed. */
+  boolean leased = true;
+
+  HeldPledges(ReplicaContext context) {
+    this.context = context;
+    this.process = context.host().random().nextLong() | 1;
   }
 
   LogMessage.Offer offer(ReplicaId pledger, ReplicaId absent) {
-    Pledge held = byPledger.get(pledger);
-    return new LogMessage.Offer(
-        absent,
-        tickets.computeIfAbsent(pledger, _ -> random.nextLong()),
-        held != null && held.against().equals(absent));
+    Held held = byPledger.get(pledger);
+    Ticket ticket =
+        tickets.computeIfAbsent(
+            pledger, _ -> new Ticket(context.host().random().nextLong(), context.nanos()));
+    boolean holding =
+        held != null && held.pledge.against().equals(absent) && !isOlder(held, RENEW_NANOS);
+    return new LogMessage.Offer(absent, process, ticket.number, holding);
   }
 
-  void take(long ticket, Pledge pledge) {
-    if (tickets.remove(pledge.from(), ticket)) {
-      byPledger.put(pledge.from(), pledge);
+  private boolean isOlder(Held held, long nanos) {
+    return leased && context.nanos() - held.offeredAt > nanos;
+  }
+
+  /** Says whether it was taken. */
+  boolean take(long number, Pledge pledge) {
+    Ticket ticket = tickets.get(pledge.from());
+    if (ticket == null || ticket.number != number) {
+      return false;
     }
+    tickets.remove(pledge.from());
+    byPledger.put(pledge.from(), new Held(pledge, ticket.drawnAt));
+    return true;
   }
 
   /** For a testimony. No pledge that the asker sent before it will be taken. */
-  List<Pledge> showTo(ReplicaId asker) {
+  Pledge.Held showTo(ReplicaId asker) {
     tickets.remove(asker);
-    return List.copyOf(byPledger.values());
+    byPledger.values().removeIf(it -> isOlder(it, Pledge.LEASE_NANOS));
+    return new Pledge.Held(process, byPledger.values().stream().map(Held::pledge).toList());
   }
 
   /** Forgets what these have pledged, and whatever they have yet to deliver. */
@@ -51,6 +75,6 @@ final class HeldPledges {
   }
 
   void forgetIf(Predicate<Pledge> useless) {
-    byPledger.values().removeIf(useless);
+    byPledger.values().removeIf(it -> useless.test(it.pledge));
   }
 }

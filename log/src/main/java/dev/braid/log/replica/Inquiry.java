@@ -121,7 +121,7 @@ final class Inquiry {
     epochs.learn(from, testimony.lost(), testimony.epochs());
     if (!isOver()) {
       var _ = onRecorded(testimony.epochOf(context.self()));
-      pledges.onShown(from, testimony.pledges());
+      pledges.onShown(from, testimony.held());
     }
     if (!counts(testimony) && hasTestified(from)) {
       return;
@@ -285,7 +285,6 @@ final class Inquiry {
         && (missing(own, directive).isEmpty() || tryAPledge(own, directive))) {
       if (round == Round.SECOND || testimonies.isEmpty()) {
         floor = highest();
-        pledges.onTestified();
       } else {
         claimEpoch(own, directive);
       }
@@ -296,7 +295,7 @@ final class Inquiry {
   /** Lets a pledge stand in for a witness, if no other is missing. */
   private boolean tryAPledge(List<Members> own, Directive directive) {
     for (ReplicaId holder : List.copyOf(testimonies.keySet())) {
-      for (Pledge pledge : testimonies.get(holder).pledges()) {
+      for (Pledge pledge : testimonies.get(holder).held().pledges()) {
         ReplicaId absent = pledge.otherThan(context.self());
         if (mayUse(pledge) && testimonies.putIfAbsent(absent, pledge.asTestimony(nonce)) == null) {
           // A pledger that restarts asks only the members, and is bound only by what they show.
@@ -305,6 +304,9 @@ final class Inquiry {
               && (round == Round.FIRST || pledges.tryToRecordEpoch())) {
             context.marks().hit("log.cleared_by_pledge");
             standIn = absent;
+            if (round == Round.SECOND) {
+              pledges.onUsed(pledge);
+            }
             return true;
           }
           testimonies.remove(absent);

@@ -177,7 +177,7 @@ final class OpenLog implements Raft.Owner {
   }
 
   /** Once synced, or a power cut could leave the asker waiting for an entry that nobody has. */
-  void testify(ReplicaId to, long nonce, boolean lost, List<Pledge> held, EpochFile epochs) {
+  void testify(ReplicaId to, long nonce, boolean lost, Pledge.Held held, EpochFile epochs) {
     if (leadership != null && leadership.followers().isNewInquiry(nonce)) {
       forgetProgressOf(to.node());
     }

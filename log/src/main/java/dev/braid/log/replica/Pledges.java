@@ -7,17 +7,22 @@ import dev.braid.log.Members;
 import dev.braid.log.Pledge;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Ticks;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * Prepares for a restart while another replica is out. Once two voters have both probed the third
  * in vain, each gives the other a {@link Pledge} against it. When the third is back, each asks the
  * other for its release; and if that is silent, asks the controller to annul the log's pledges.
  *
- * <p>Nobody can do that for the controller's own log, which then waits for the holder.
+ * <p>Nobody can do that for the controller's own log, which then waits for the holder. Its pledges
+ * lapse instead, so that one cannot live on in a holder that has been replaced.
  */
 public final class Pledges {
   private final ReplicaContext context;
@@ -29,6 +34,14 @@ public final class Pledges {
   /** Null if no controller arbitrates for this log. */
   private Arbitration arbitration;
 
+  /** Where this node sends to each other. */
+  private IntFunction<Optional<Address>> addressOf = _ -> Optional.empty();
+
+  /** Where each pledger was when it pledged, and each suspect when it fell silent. */
+  private final Map<ReplicaId, Optional<Address>> pledgedFrom = new TreeMap<>();
+
+  private final Map<ReplicaId, Optional<Address>> lastSeenAt = new TreeMap<>();
+
   private long epochToRecord;
   private long probeAt;
 
@@ -36,8 +49,12 @@ public final class Pledges {
     this.context = context;
     this.bonds = bonds;
     this.epochs = epochs;
-    this.held = new HeldPledges(context.host().random());
+    this.held = new HeldPledges(context);
     this.absences = new Absences(context);
+  }
+
+  public void locateBy(IntFunction<Optional<Address>> addresses) {
+    addressOf = addresses;
   }
 
   /** The version of a pledge that the controller should annul. */
@@ -61,6 +78,7 @@ public final class Pledges {
   public void arbitrate(Arbitration latest) {
     if (!latest.equals(arbitration)) {
       arbitration = latest;
+      held.leased = false;
       epochs.learn(context.self(), false, latest.epochs());
     }
   }
@@ -82,8 +100,35 @@ public final class Pledges {
     return recordedEpoch() == epochToRecord;
   }
 
-  List<Pledge> showTo(ReplicaId asker) {
+  /**
+   * At another address the asker may be a copy whose original runs on, which must be known to both
+   * witnesses.
+   */
+  Pledge.Held showTo(ReplicaId asker) {
+    Optional<Address> address = addressOf.apply(asker.node());
+    held.forgetIf(
+        it ->
+            it.concerns(asker)
+                && !address.equals(
+                    (it.from().equals(asker) ? pledgedFrom : lastSeenAt).get(asker)));
     return held.showTo(asker);
+  }
+
+  /**
+   * Whether the asker, if it is new or elsewhere, would replace a holder that may still run. That
+   * one must first be unable to clear anybody, who would not hear that it has been superseded.
+   */
+  boolean delaysTestimonyTo(ReplicaId asker, long epoch) {
+    boolean replaces =
+        bonds
+            .inForceWith(asker, arbitration == null)
+            .filter(it -> arbitration == null || it.version() >= arbitration.annulledAt())
+            .filter(it -> epoch == 0 || !it.address().equals(addressOf.apply(asker.node())))
+            .isPresent();
+    if (replaces) {
+      bonds.onReplaced(asker);
+    }
+    return replaces;
   }
 
   /** Until that is over, the replica does not know whom it shuns. */
@@ -92,20 +137,30 @@ public final class Pledges {
   }
 
   /** A restart ends no pledge. */
-  void onShown(ReplicaId holder, List<Pledge> shown) {
-    shown.stream()
+  void onShown(ReplicaId holder, Pledge.Held shown) {
+    shown.pledges().stream()
         .filter(it -> it.from().equals(context.self()) && !isVoid(it))
-        .forEach(it -> bind(holder, it));
+        .findAny()
+        .ifPresentOrElse(
+            it -> bind(it.bondWith(holder, shown.process(), addressOf.apply(holder.node()))),
+            () -> bonds.onNotHeld(holder, shown.process()));
   }
 
-  void onTestified() {
-    bonds.onTestified();
+  /** It has stood in for a testimony. A pledger holds nothing from the one that it shuns. */
+  void onUsed(Pledge pledge) {
+    bonds.onNotHeld(pledge.from(), pledge.process());
   }
 
   /** Whoever is cleared by a pledge against it would not hear of what the pledger holds. */
-  private void bind(ReplicaId holder, Pledge pledge) {
-    bonds.add(pledge.bondWith(holder));
-    held.forgetFrom(pledge.against()::equals);
+  private void bind(Pledge.Bond bond) {
+    bonds.add(bond);
+    held.forgetFrom(bond.against()::equals);
+  }
+
+  private void suspect(ReplicaId peer) {
+    if (absences.suspect(peer)) {
+      lastSeenAt.put(peer, addressOf.apply(peer.node()));
+    }
   }
 
   /** That peer has joined the log, and so has this replica. */
@@ -119,7 +174,8 @@ public final class Pledges {
   /** A replica that has yet to join may release too. It knows the epochs once it has recovered. */
   void release(ReplicaId pledger, long nonce, boolean lost) {
     held.forgetFrom(pledger::equals);
-    context.send(pledger, new LogMessage.Released(nonce, lost, context.epochs().all()));
+    context.send(
+        pledger, new LogMessage.Released(nonce, held.process, lost, context.epochs().all()));
   }
 
   /** Only once the replica has joined. It may pledge if it has caught up. */
@@ -134,25 +190,31 @@ public final class Pledges {
       }
       case LogMessage.Offer offer -> {
         onPresent(from);
-        absences.suspect(offer.absent());
+        suspect(offer.absent());
         if (caughtUp && !offer.holding() && absences.isAbsent(offer.absent())) {
           pledge(from, offer, open, version);
         }
       }
       case LogMessage.Leaving(ReplicaId absent) -> {
         onPresent(from);
-        absences.suspect(absent);
+        suspect(absent);
         bonds.onLeaving(from);
       }
       case LogMessage.Pledged(long ticket, Pledge pledge, List<Epochs.Latest> known) -> {
         epochs.learn(from, false, known);
-        if (!bonds.shuns(from) && absences.isAbsent(pledge.against())) {
-          held.take(ticket, pledge);
+        if (!bonds.shuns(from)
+            && absences.isAbsent(pledge.against())
+            && held.take(ticket, pledge)) {
+          pledgedFrom.put(from, addressOf.apply(from.node()));
         }
       }
-      case LogMessage.Released(long nonce, boolean lost, List<Epochs.Latest> known) -> {
+      case LogMessage.Released(
+              long nonce,
+              long process,
+              boolean lost,
+              List<Epochs.Latest> known) -> {
         epochs.learn(from, lost, known);
-        bonds.onReleased(from, nonce);
+        bonds.onReleased(from, process, nonce);
       }
       case LogMessage.Release _ -> {}
     }
@@ -168,12 +230,13 @@ public final class Pledges {
       var pledge =
           new Pledge(
               context.self(),
+              held.process,
               offer.absent(),
-              bonds.versionFor(version),
+              arbitration == null ? 0 : bonds.versionFor(version),
               open.tail.term(),
               open.tail.last(),
               views);
-      bind(holder, pledge);
+      bind(pledge.bondWith(holder, offer.process(), addressOf.apply(holder.node())));
       context.marks().hit("log.pledged");
       var message = new LogMessage.Pledged(offer.ticket(), pledge, context.epochs().all());
       bonds.whenSaved(() -> open.tail.whenDurable(() -> context.send(holder, message)));
@@ -187,19 +250,19 @@ public final class Pledges {
     }
     probeAt = context.nanos() + Ticks.HEARTBEAT_NANOS;
     List<ReplicaId> voters = open.applier.members().voters();
-    bonds.onMembers(open.applier.members());
     if (arbitration == null) {
-      bonds.endWaived();
+      bonds.reviewLeases();
     } else {
       bonds.onAnnulled(arbitration.annulledAt());
     }
-    var _ = bonds.save();
-    bonds.askAgain();
+    bonds.tick(open.applier.members());
     held.forgetIf(it -> isVoid(it) || !voters.contains(it.against()));
     absences.retain(voters::contains);
-    bonds.shunned().forEach(absences::suspect);
+    pledgedFrom.keySet().retainAll(voters);
+    lastSeenAt.keySet().retainAll(voters);
+    bonds.shunned().forEach(this::suspect);
     if (open.isServing()) {
-      voters.forEach(absences::suspectIfSilent);
+      voters.stream().filter(absences::isSilent).forEach(this::suspect);
     }
     absences.suspects().forEach(it -> probe(it, voters, open.isWilling()));
   }
@@ -223,7 +286,12 @@ public final class Pledges {
         .findFirst()
         .map(
             it ->
-                "cannot work with node %d until it has heard from node %d"
-                    .formatted(it.against().node(), it.holder().node()));
+                "cannot work with node " + it.against().node() + " until " + awaited(it.holder()));
+  }
+
+  private String awaited(ReplicaId holder) {
+    return bonds.isReleasedBy(holder)
+        ? "its pledge to an earlier process of node " + holder.node() + " has lapsed"
+        : "it has heard from node " + holder.node();
   }
 }

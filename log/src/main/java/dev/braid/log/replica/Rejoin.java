@@ -100,8 +100,10 @@ final class Rejoin {
   }
 
   /** The log is null on an empty disk. */
-  void testify(ReplicaId to, long nonce, OpenLog open) {
-    if (open == null) {
+  void testify(ReplicaId to, long epoch, long nonce, OpenLog open) {
+    if (pledges.delaysTestimonyTo(to, epoch)) {
+      context.marks().hit("log.testimony_delayed");
+    } else if (open == null) {
       // It need not wait for its disk, since it will itself hear every epoch before it joins.
       context.send(to, LogMessage.Testimony.ofEmpty(nonce, termWhileEmpty, context.epochs().all()));
     } else {
@@ -109,7 +111,7 @@ final class Rejoin {
     }
   }
 
-  /** It joins only once its disk has its bonds, since a vouch would later go by that. */
+  /** It joins only once its disk has its bonds, since a vouch would later go by that alone. */
   boolean mayJoin(List<Members> views, Directive directive) {
     return inquiry.tryToConclude(views, directive) && bonds.save();
   }

@@ -137,7 +137,7 @@ public final class Replica {
     switch (message) {
       case LogMessage.OfRaft raft when open != null -> open.receive(from, raft);
       case LogMessage.Inquire inquire when !recovering -> {
-        rejoin.testify(from, inquire.nonce(), open);
+        rejoin.testify(from, epoch, inquire.nonce(), open);
         rejoin.inquiry().askBack(from, inquire.nonce(), directive.info().replicas());
       }
       case LogMessage.Superseded(long later) -> onRecorded(later);

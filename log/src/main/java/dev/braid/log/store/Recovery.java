@@ -248,8 +248,8 @@ public final class Recovery {
   /** Queues the changes that make the folder hold just what was recovered. */
   public void tidy(Folder folder) {
     Set<String> kept =
-        new HashSet<>(
-            List.of(Checkpoint.FILE, TERM_FILE, LOSS_FILE, SavedEpochs.FILE, SavedBonds.FILE));
+        new HashSet<>(List.of(Checkpoint.FILE, TERM_FILE, LOSS_FILE, SavedEpochs.FILE));
+    bonds.ifPresent(_ -> kept.add(SavedBonds.FILE));
     Set<String> listed = new HashSet<>();
     checkpoint.ifPresent(it -> it.parts().forEach(part -> listed.add(part.name())));
     checkpoint.ifPresent(

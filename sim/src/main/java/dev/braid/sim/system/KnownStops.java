@@ -4,12 +4,14 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.broker.node.Broker;
+import dev.braid.log.Pledge;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.fault.Nemesis;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,17 +46,20 @@ public final class KnownStops {
   }
 
   /** The two that run a log whose third voter is destroyed. */
-  private record Pair(List<Life> lives, long since) {}
+  private record Pair(List<Life> lives, long since, long until) {}
 
   private final SimCluster cluster;
+  private final Nemesis nemesis;
   private final Map<Integer, Pair> inSync = new TreeMap<>();
 
-  /** By log, the last pair that was in sync for long enough. */
+  /** By log, the last pair that was in sync for long enough, with no fault in force. */
   private final Map<Integer, Pair> pledged = new TreeMap<>();
 
   private boolean watching = true;
+  private long healedAt;
 
-  KnownStops(SimCluster cluster) {
+  KnownStops(SimCluster cluster, Nemesis nemesis) {
+    this.nemesis = nemesis;
     this.cluster = cluster;
     watch();
   }
@@ -63,6 +68,10 @@ public final class KnownStops {
     if (cluster.nodes().stream().anyMatch(SimNode::isDestroyed)) {
       Map<Integer, Pair> before = new TreeMap<>(inSync);
       inSync.clear();
+      if (!nemesis.isAllHealed()) {
+        // A fault may make a holder unfit, and its pledger is then released.
+        pledged.values().removeIf(it -> it.lives.stream().allMatch(Life::goesOn));
+      }
       for (SimNode node : running()) {
         replicasOn(node).stream()
             .filter(it -> it.role() == Role.LEADER)
@@ -85,15 +94,22 @@ public final class KnownStops {
             .toList();
     if (voters.size() != 3 || left.size() != 2) {
       pledged.remove(log.log());
-    } else if (left.stream().allMatch(it -> it.isRunning() && log.inSync().contains(it.id()))) {
+    } else if (nemesis.isAllHealed()
+        && left.stream().allMatch(it -> it.isRunning() && log.inSync().contains(it.id()))) {
       List<Life> lives = left.stream().map(Life::of).toList();
       long now = cluster.world().now();
-      Pair pair = before != null && before.lives.equals(lives) ? before : new Pair(lives, now);
+      long since = before != null && before.lives.equals(lives) ? before.since : now;
+      Pair pair = new Pair(lives, since, now);
       inSync.put(log.log(), pair);
-      if (now - pair.since >= TIME_TO_PLEDGE_NANOS) {
+      if (now - since >= TIME_TO_PLEDGE_NANOS) {
         pledged.put(log.log(), pair);
       }
     }
+  }
+
+  /** The faults have healed, and every node that is left runs. */
+  void onAllRunning() {
+    healedAt = cluster.world().now();
   }
 
   void endWatch() {
@@ -139,11 +155,18 @@ public final class KnownStops {
     Pair pair = pledged.get(log);
     if (replicas.stream().noneMatch(KnownStops::isRejoining)) {
       return Optional.of("controller-waits-for-a-holder").filter(_ -> log == Ids.CONTROLLER_LOG);
-    } else if (pair == null || !pair.lives.stream().allMatch(Life::hasKeptItsDisk)) {
+    } else if (pair == null
+        || !pair.lives.stream().allMatch(Life::hasKeptItsDisk)
+        || mayHaveLapsed(log, pair)) {
       return Optional.of("restart-before-a-pledge");
     }
     return Optional.of("two-restarts-beside-an-outage")
         .filter(_ -> pair.lives.stream().noneMatch(Life::goesOn));
+  }
+
+  private boolean mayHaveLapsed(int log, Pair pair) {
+    return log == Ids.CONTROLLER_LOG
+        && healedAt - pair.until > Pledge.LEASE_NANOS - TIME_TO_PLEDGE_NANOS;
   }
 
   private static boolean isRejoining(OfReplica replica) {
