@@ -50,7 +50,7 @@ Each row's last cell is the test that plants a violation.
 
 | Checker | What it excused | Now | Test |
 | --- | --- | --- | --- |
-| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart if a replica that cannot reach a peer has restarted, or needs a controller that is stopped: [the three stops that are left](bugs/restart-beside-an-outage.md) | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
+| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart if a replica that cannot reach a peer has restarted, or needs a controller that is stopped: [the three stops that are left](bugs/restart-beside-an-outage.md) | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
 | The seeds | They judge neither promise 6 nor 9 | **Still so.** Their disks and networks alone can take 50 ms, and they have no hostile client | |
 | `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |
 | `SimWorker.watchContactWith` | Overlapping calls, if any node missed the worker for 1.6 s | Only if the leader of either call's lane did, for 1.8 s. A worker that is heard only through a tunnel still counts as missed | `OverlappingCallsTest` |

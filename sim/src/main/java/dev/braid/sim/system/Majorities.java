@@ -55,9 +55,16 @@ final class Majorities {
         nodesOf(replicas).stream()
             .filter(this::isSound)
             .map(SimNode::machine)
-            .filter(node -> network.isClear(client, node))
+            .filter(node -> node == client || network.isClear(client, node))
             .toList();
     return hasConnected(sound, replicas.size() / 2 + 1);
+  }
+
+  /** A seal joins several logs, and so needs a way between their majorities. */
+  boolean haveAWayBetween(List<LogInfo> logs) {
+    return cluster.nodes().stream()
+        .filter(Majorities::isAwake)
+        .anyMatch(node -> logs.stream().allMatch(log -> hasOneFor(node.machine(), log)));
   }
 
   private boolean hasConnected(List<Machine> nodes, int needed) {

@@ -163,7 +163,8 @@ final class WriteProbes {
     }
 
     private boolean haveMajorities(List<LogInfo> logs) {
-      return logs.stream().allMatch(log -> majorities.hasOneFor(prober.producer.machine(), log));
+      return logs.stream().allMatch(log -> majorities.hasOneFor(prober.producer.machine(), log))
+          && majorities.haveAWayBetween(logs);
     }
   }
 }
