@@ -114,6 +114,30 @@ class RelayTest {
     cluster.finish();
   }
 
+  /**
+   * The producers reach every node. The leader's followers are on one side, all else on the other.
+   */
+  @Test
+  void aProducerWhoseRelaysAreAllAcrossAPartitionFindsTheNewLeader() {
+    List<SimProducer> producers = startProducers(20);
+    List<Machine> followers =
+        cluster.admin().view().log(lane.log()).orElseThrow().voters().stream()
+            .map(voter -> cluster.nodes().get(voter.node() - 1).machine())
+            .filter(machine -> machine != leader)
+            .toList();
+    List<Machine> rest =
+        cluster.nodes().stream()
+            .map(SimNode::machine)
+            .filter(it -> !followers.contains(it))
+            .toList();
+    cluster.world().network().partition(followers, rest);
+    cluster.world().after(15 * SECOND, () -> cluster.world().network().heal());
+
+    assertThat(sendFor(SECOND, producers))
+        .filteredOn(sent -> !sent.isSaved() || sent.waitNanos() >= 5 * SECOND)
+        .isEmpty();
+  }
+
   @Test
   void aSlowLeaderIsNoReasonToSendTwice() {
     List<SimProducer> producers = startProducers(20);

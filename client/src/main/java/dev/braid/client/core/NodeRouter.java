@@ -23,6 +23,9 @@ final class NodeRouter {
   private static final long HEDGE_NANOS = Clock.SECOND;
   private static final int FEW_NODES = 8;
 
+  /** These take longer than an election, so a mere failover moves no home. */
+  private static final int QUESTIONS_THROUGH_RELAYS = 8;
+
   private static final class Home {
     int node;
 
@@ -150,6 +153,9 @@ final class NodeRouter {
     int question = leaders.question(log, host.loop().nanos());
     if (question == 0) {
       return;
+    } else if (relays && question >= QUESTIONS_THROUGH_RELAYS && question % 2 == 0) {
+      askAsANewHome(leaders.another(log), log);
+      return;
     }
     boolean ofReplica = links.nodes().size() <= FEW_NODES ? question % 4 != 0 : question % 8 == 0;
     int node = ofReplica ? leaders.another(log) : relays() ? Ids.NO_NODE : links.anyNode();
@@ -161,6 +167,19 @@ final class NodeRouter {
     }
     if (link != null) {
       send(link, node == Ids.NO_NODE ? link.node() : node, new Request.Locate(log));
+    }
+  }
+
+  /** Every home may be across a partition from the log's majority, and answer with old news. */
+  private void askAsANewHome(int replica, int log) {
+    if (replica == Ids.NO_NODE) {
+      return;
+    }
+    moveHomeTo(replica);
+    Home home = homeFor(replica);
+    Link link = home.node == replica || home.successor == replica ? links.to(replica) : null;
+    if (link != null) {
+      link.send(new Request.Locate(log));
     }
   }
 
