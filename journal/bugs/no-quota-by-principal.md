@@ -6,20 +6,22 @@
 
 ## How it showed
 
-One owner can take all lanes or groups, and idle groups slow other topics. With each of its topics it can take [most of the free disk space](one-topic-fills-the-disks.md) that is left.
+One owner could take all lanes or groups. With each of its topics it can take [most of the free disk space](one-topic-fills-the-disks.md) that is left, and its idle groups slow other topics.
 
 ## Cause
 
-Topics, lanes and groups are limited for the cluster, and memory and disk for each topic. Nothing records whose a topic is.
+Topics, lanes and groups were limited for the cluster, and memory and disk are limited for each topic. Nothing records whose a topic is.
 
 ## Fix
 
-None yet. The directory would have to record each topic's owner, which changes its format, and the limits would need a setting: an equal share alone would refuse a cluster's only tenant its 20,000 lanes. d4f5477 has both (`Ownership`, `Quotas`). Requests, relays and tunnels are already shared by principal, and hot lanes have a [reserve](splits-by-hand.md) that no command can take.
+In part. A principal now holds the topics and groups that the access rules would let it create (`Tenant`), so nothing need be recorded. It may have eight ninths of the topics, lanes, groups and cursors that the others leave, as with connections. The controller checks that as it decides each command, and a leader for splits and moves by hand. Whoever administers `*` has no share, and nor has a sale's split.
+
+**Still open:** disk space and deduplication are shared by topic, so an owner of several gets several shares. A leader would have to add up a principal's topics, and the rules may give one topic to many principals. Eight ninths of the groups are also enough to slow a leader.
 
 ## Cost
 
-None yet.
+API: a principal that does not administer `*` is refused as `INVALID` a ninth sooner. On three nodes it can still create 20,000 lanes.
 
 ## Test
 
-`GreedyOwnerTest`, for lanes. Nothing shows the idle groups yet.
+`GreedyOwnerTest` passes. `LargerTopicTest.aLargeTopicIsWritableBesideAnOwnerOfSeveral` shows what is left of the disks. Nothing shows the idle groups yet.

@@ -1,5 +1,6 @@
 package dev.braid.broker.access;
 
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Identities;
@@ -148,6 +149,11 @@ final class CheckedPass implements Pass {
   @Override
   public String principal() {
     return principal;
+  }
+
+  @Override
+  public Tenant tenant() {
+    return rules.tenant(principal);
   }
 
   @Override

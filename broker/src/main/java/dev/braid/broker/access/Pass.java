@@ -1,5 +1,6 @@
 package dev.braid.broker.access;
 
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
@@ -37,6 +38,10 @@ public interface Pass {
   /** Empty for a node, or where anyone may do anything. */
   default String principal() {
     return "";
+  }
+
+  default Tenant tenant() {
+    return Tenant.UNLIMITED;
   }
 
   /** What replaces a node's pass when it carries a tunnel; empty if the principal has no seat. */

@@ -2,6 +2,7 @@ package dev.braid.broker.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.model.Identities;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,6 +105,14 @@ public final class Rules {
                 && covers(rule.topics, topic)
                 && !rule.groups.isEmpty()
                 && covers(rule.groups, group));
+  }
+
+  Tenant tenant(String principal) {
+    return allows(principal, Action.ADMINISTER, ALL)
+        ? Tenant.UNLIMITED
+        : new Tenant(
+            topic -> allows(principal, Action.ADMINISTER, topic),
+            (topic, group) -> allowsJoining(principal, topic, group));
   }
 
   /** Whoever may do anything with a topic may know how it is laid out. */

@@ -1,5 +1,6 @@
 package dev.braid.broker.access;
 
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
@@ -29,6 +30,11 @@ final class TunnelledPass implements Pass {
   @Override
   public String principal() {
     return seated.principal();
+  }
+
+  @Override
+  public Tenant tenant() {
+    return seated.tenant();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.log.Arbitration;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
@@ -77,8 +78,9 @@ public final class Controller implements StateMachine {
   }
 
   /** Only while it leads. */
-  public void perform(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {
-    leader.perform(operation, ticket, done);
+  public void perform(
+      Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> done) {
+    leader.perform(operation, ticket, tenant, done);
   }
 
   public void onQuorumRead(int from, PeerMessage.QuorumRead question) {

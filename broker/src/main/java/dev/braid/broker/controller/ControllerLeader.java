@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.Codec;
@@ -41,7 +42,8 @@ final class ControllerLeader {
 
   private static final int MAX_REQUESTS = 4_096;
 
-  private record Asked(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {}
+  private record Asked(
+      Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> done) {}
 
   /**
    * An answer that waits until logs have adopted a change.
@@ -122,7 +124,7 @@ final class ControllerLeader {
     propose();
   }
 
-  void perform(Operation operation, Optional<Ticket> ticket, Consumer<Result> done) {
+  void perform(Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> done) {
     if (directory.clusterId() == 0) {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the cluster is being founded"));
     } else if (operation instanceof Operation.Command && ticket.isEmpty()) {
@@ -131,7 +133,8 @@ final class ControllerLeader {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the controller is overloaded"));
     } else {
       requests.add(
-          new Asked(operation, ticket.filter(_ -> operation instanceof Operation.Command), done));
+          new Asked(
+              operation, ticket.filter(_ -> operation instanceof Operation.Command), tenant, done));
       propose();
     }
   }
@@ -206,7 +209,9 @@ final class ControllerLeader {
     if (instead.isPresent()) {
       return new Decisions.Decision(List.of(), instead.get());
     }
-    var decision = new Decisions(directory, starts, node.clock().millis()).decide(asked.operation);
+    var decision =
+        new Decisions(directory, starts, asked.tenant, node.clock().millis())
+            .decide(asked.operation);
     asked
         .ticket
         .map(it -> Receipts.Receipt.of(it, decision.result()))

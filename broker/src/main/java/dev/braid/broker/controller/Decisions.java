@@ -3,6 +3,7 @@ package dev.braid.broker.controller;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.LaneCount;
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
@@ -53,9 +54,11 @@ final class Decisions {
 
   private final Directory directory;
   private final StartTimes starts;
+  private final Tenant tenant;
   private final long nowMillis;
 
-  Decisions(Directory directory, StartTimes starts, long nowMillis) {
+  Decisions(Directory directory, StartTimes starts, Tenant tenant, long nowMillis) {
+    this.tenant = tenant;
     this.starts = starts;
     this.directory = directory;
     this.nowMillis = nowMillis;
@@ -98,14 +101,15 @@ final class Decisions {
           Problem.Code.ALREADY_EXISTS, "topic " + create.topic() + " already exists");
     } else if (create.lanes() < 1
         || create.lanes() > MAX_LANES
-        || directory.topics().size() >= MAX_TOPICS) {
+        || tenant.topicsLeft(directory, MAX_TOPICS - directory.topics().size()) <= 0) {
       return Decision.refuse(
           Problem.Code.INVALID,
           "a topic has 1 to "
               + MAX_LANES
               + " lanes, and a cluster at most "
               + MAX_TOPICS
-              + " topics");
+              + " topics"
+              + tenant.note());
     }
     Map<Integer, Integer> homes = Homes.count(directory);
     if (homes.isEmpty()) {
@@ -117,13 +121,15 @@ final class Decisions {
               + directory.founding().replicas()
               + " machines");
     }
-    long room = room().lanes();
+    long room = tenant.room(directory).lanes();
     if (create.lanes() > room) {
       return Decision.refuse(
           Problem.Code.INVALID,
           "the cluster has room for "
               + Math.max(0, room)
-              + " more lanes: use fewer, delete a topic, or add nodes");
+              + " more lanes"
+              + tenant.note()
+              + ": use fewer, delete a topic, or add nodes");
     }
     int id = directory.lastId() + 1;
     return Decision.of(
@@ -195,31 +201,30 @@ final class Decisions {
 
   private Decision ensureGroup(TopicInfo topic, Operation.EnsureGroup ensure) {
     Optional<GroupInfo> existing = directory.group(topic.id(), ensure.group());
+    int groups = directory.groups().size() + directory.departures().size();
     if (!ensure.group().matches(NAME)) {
       return badName(ensure.group());
     } else if (existing.isPresent()) {
       return existing.get().isOvertaken()
           ? Decision.refuse(Problem.Code.OVERTAKEN, existing.get().overtakenMessage())
           : Decision.of();
-    } else if (directory.groups().size() + directory.departures().size() >= MAX_GROUPS) {
+    } else if (tenant.groupsLeft(directory, MAX_GROUPS - groups) <= 0) {
       return Decision.refuse(
-          Problem.Code.INVALID, "a cluster has at most " + MAX_GROUPS + " groups");
-    } else if (!room().fits(LaneCount.ofGroupIn(directory, topic.id()))) {
+          Problem.Code.INVALID, "a cluster has at most " + MAX_GROUPS + " groups" + tenant.note());
+    } else if (!tenant.room(directory).fits(LaneCount.ofGroupIn(directory, topic.id()))) {
       return Decision.refuse(
           Problem.Code.INVALID,
           "the cluster has no room for another group on "
               + LaneCount.ofGroupIn(directory, topic.id()).cursors()
-              + " lanes: delete a group, or add nodes");
+              + " lanes"
+              + tenant.note()
+              + ": delete a group, or add nodes");
     }
     boolean strict = ensure.settings().strict();
     return withStart(
         ensure.settings().startMillis(),
         start ->
             Decision.of(created(topic.id(), ensure.group(), new GroupSettings(start, strict))));
-  }
-
-  private LaneCount room() {
-    return LaneCount.capacityOf(directory).minus(LaneCount.allIn(directory));
   }
 
   private Change created(int topic, String name, GroupSettings settings) {

@@ -3,6 +3,7 @@ package dev.braid.broker.node;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.broker.group.Feeds;
 import dev.braid.broker.group.Roster;
 import dev.braid.broker.intake.Intake;
@@ -160,13 +161,13 @@ final class Leader {
     }
   }
 
-  void perform(Operation.OnLane operation, Consumer<Result> done) {
+  void perform(Operation.OnLane operation, Tenant tenant, Consumer<Result> done) {
     if (operation instanceof Operation.ReadLane read) {
       read(read, done);
     } else if (operation instanceof Operation.OnCursor onCursor) {
       feeds.perform(onCursor, done);
     } else {
-      planner.manualSeals().perform(operation, done);
+      planner.manualSeals().perform(operation, tenant, done);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.broker.controller.Controller;
 import dev.braid.broker.controller.Receipts;
 import dev.braid.log.replica.Replica;
@@ -53,11 +54,12 @@ final class Operations {
           reads.await(
               () -> caller.answerInTurn(() -> mapOf(fetch.topic())),
               () -> caller.answer(redirectToController()));
-      case Operation.OnLane onLane -> onLane(onLane, caller::answer);
+      case Operation.OnLane onLane -> onLane(onLane, caller.pass().tenant(), caller::answer);
       case Operation.DescribeCluster describe ->
           onController(caller, it -> describeAfresh(it, describe, caller));
       case Operation.OnController _ ->
-          onController(caller, it -> it.perform(operation, ticket, caller::answer));
+          onController(
+              caller, it -> it.perform(operation, ticket, caller.pass().tenant(), caller::answer));
     }
   }
 
@@ -74,6 +76,7 @@ final class Operations {
     controller.perform(
         describe,
         Optional.empty(),
+        Tenant.UNLIMITED,
         result -> {
           if (result instanceof Result.Done) {
             caller.answerInTurn(() -> new Result.Cluster(current.view()));
@@ -126,12 +129,12 @@ final class Operations {
     return redirect(directoryCopy.controller(), "the controller");
   }
 
-  private void onLane(Operation.OnLane operation, Consumer<Result> done) {
+  private void onLane(Operation.OnLane operation, Tenant tenant, Consumer<Result> done) {
     int log = Ids.logOf(operation.lane());
     Leader leader = replicas.leaderOf(log);
     List<Routes.ToLog> routes = replicas.routeTo(log).logs();
     if (leader != null) {
-      leader.perform(operation, done);
+      leader.perform(operation, tenant, done);
     } else if (log == Ids.CONTROLLER_LOG || (routes.isEmpty() && node.directory().version() > 0)) {
       done.accept(Result.Failed.of(Problem.Code.INVALID, "there is no lane " + operation.lane()));
     } else {

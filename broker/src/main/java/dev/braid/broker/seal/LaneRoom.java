@@ -2,6 +2,7 @@ package dev.braid.broker.seal;
 
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.LaneCount;
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.Seal;
@@ -40,16 +41,15 @@ final class LaneRoom {
    * Why a command may not give a lane so many children, if it may not. The log's own lanes are
    * counted too, since the directory hears of no seal while the controller is down.
    */
-  Optional<String> objectionToCommand(Lane parent, int children) {
-    Directory directory = term.directory();
+  Optional<String> objectionToCommand(Lane parent, int children, Tenant tenant) {
     LaneCount added = LaneCount.of(children, parent.cursors().size());
     if (!LaneCount.LOG_CAPACITY.minus(here(_ -> true)).minus(underWay).fits(added)) {
       return Optional.of("log " + term.log() + " has no room for more lanes");
     }
-    LaneCount left = LaneCount.capacityOf(directory).minus(LaneCount.allIn(directory));
-    return left.minus(underWay).fits(added)
+    LaneCount unheard = here(lane -> !term.directory().lineage().hasLane(lane.id()));
+    return tenant.room(term.directory()).minus(unheard).minus(underWay).fits(added)
         ? Optional.empty()
-        : Optional.of("the cluster has no room for more lanes");
+        : Optional.of("the cluster has no room for more lanes" + tenant.note());
   }
 
   /**

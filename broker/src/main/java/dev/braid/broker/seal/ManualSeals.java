@@ -1,5 +1,6 @@
 package dev.braid.broker.seal;
 
+import dev.braid.broker.cluster.Tenant;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.Limits;
@@ -38,7 +39,7 @@ public final class ManualSeals {
     this.room = room;
   }
 
-  public void perform(Operation.OnLane operation, Consumer<Result> done) {
+  public void perform(Operation.OnLane operation, Tenant tenant, Consumer<Result> done) {
     List<Long> ids = new ArrayList<>(List.of(operation.lane()));
     if (operation instanceof Operation.MergeLanes merge) {
       ids.addAll(merge.others());
@@ -52,13 +53,13 @@ public final class ManualSeals {
     } else {
       planFor(operation, lanes)
           .ifPresentOrElse(
-              plan -> begin(plan, operation, done),
+              plan -> begin(plan, operation, tenant, done),
               () -> done.accept(Result.Failed.of(Problem.Code.INVALID, RULES)));
     }
   }
 
-  private void begin(Plan plan, Operation.OnLane operation, Consumer<Result> done) {
-    Optional<String> objection = objectionTo(plan);
+  private void begin(Plan plan, Operation.OnLane operation, Tenant tenant, Consumer<Result> done) {
+    Optional<String> objection = objectionTo(plan, tenant);
     objection.ifPresentOrElse(
         why ->
             done.accept(
@@ -68,14 +69,14 @@ public final class ManualSeals {
         () -> sealer.begin(plan, child -> done.accept(resultOf(operation, child))));
   }
 
-  private Optional<String> objectionTo(Plan plan) {
+  private Optional<String> objectionTo(Plan plan, Tenant tenant) {
     if (plan.kind() == Seal.Kind.MERGE) {
       return Optional.empty();
     }
     Lane parent = plan.parents().getFirst();
     return plan.kind() == Seal.Kind.MOVE && !room.isLeftIn(plan.candidates().getFirst(), parent)
         ? Optional.of("log " + plan.candidates().getFirst() + " has no room for more lanes")
-        : room.objectionToCommand(parent, plan.pieces().size());
+        : room.objectionToCommand(parent, plan.pieces().size(), tenant);
   }
 
   private Optional<Plan> planFor(Operation.OnLane operation, List<Lane> lanes) {

@@ -5,6 +5,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
@@ -57,6 +58,19 @@ class LargerTopicTest {
     }
     assertThat(cluster.nodes().getFirst().machine().disk().usedBytes())
         .isLessThan(used + 3 * MESSAGE_BYTES);
+    assertPaymentsAreSaved();
+  }
+
+  /** Each of its topics takes most of what the last has left. */
+  @KnownBug("no-quota-by-principal")
+  @Test
+  void aLargeTopicIsWritableBesideAnOwnerOfSeveral() {
+    createTopics();
+    write("payments", 600);
+    for (int topic = 0; topic < 5; topic++) {
+      cluster.admin().createTopic("clicks" + topic, 1, TopicSettings.DEFAULT.withSplitting(false));
+      write("clicks" + topic, 400);
+    }
     assertPaymentsAreSaved();
   }
 
