@@ -14,12 +14,14 @@ From a handler, `close` cannot wait for the workers, but it closed the producers
 
 ## Fix
 
-From a handler it only tells the workers to stop. Another thread waits for them, and then closes the producers.
+From a handler it tells the workers to stop, and flushes the producers. Another thread waits for the workers, and then closes the producers.
+
+The first version did not flush, and that thread could be a daemon. A tester had a process end with two thirds of its sends unanswered.
 
 ## Cost
 
-From a handler, `close` returns before the producers are flushed.
+None.
 
 ## Test
 
-`ClosingClientIT.otherCallsMayStillSendOnceAHandlerHasClosedTheClient`.
+`ClosingClientIT.otherCallsMayStillSendOnceAHandlerHasClosedTheClient`, `CloseFromAHandlerIT`.

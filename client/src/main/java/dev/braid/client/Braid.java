@@ -160,31 +160,34 @@ public final class Braid implements AutoCloseable {
 
   /**
    * Closes the workers and then the producers that are still open, and ends the threads. From a
-   * handler, it returns at once, and does the rest when the workers have stopped: their last calls
-   * may still send.
+   * handler, it only flushes the producers, and does the rest when the workers have stopped: their
+   * last calls may still send.
    */
   @Override
   public void close() {
     List<ThreadedWorker> closing = List.copyOf(workers);
     closing.forEach(ThreadedWorker::beginClose);
     if (closing.stream().anyMatch(ThreadedWorker::wouldWaitForItself)) {
-      new Thread(this::close, "braid-close").start();
+      Thread closer = new Thread(this::close, "braid-close");
+      closer.setDaemon(false); // A handler's thread may be one, and the process must not end first.
+      closer.start();
+      forEachProducer(Producer::flush);
       return;
     }
     closing.forEach(ThreadedWorker::awaitClose);
     try {
-      closeProducers();
+      forEachProducer(Producer::close);
     } finally {
       endThreads();
     }
   }
 
   /** All of them, though some may throw, as they do if this thread is interrupted. */
-  private void closeProducers() {
+  private void forEachProducer(Consumer<Producer> action) {
     RuntimeException first = null;
     for (Producer producer : List.copyOf(producers)) {
       try {
-        producer.close();
+        action.accept(producer);
       } catch (RuntimeException e) {
         first = first == null ? e : first;
       }
