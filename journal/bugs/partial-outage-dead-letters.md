@@ -18,11 +18,11 @@ No such rule can work. While one shard of a database is down, or one row is lock
 
 ## Fix
 
-The guess is deleted. An attempt counts only if the handler throws `PoisonMessageException`, or something that it caused. Two workers must still reject the message, if two are live, and another failure is no longer a second opinion.
+The guess is deleted. An attempt counts only if the handler throws `PoisonMessageException`, or something that it caused. Two workers must still reject the message, if two are live, and another failure is no longer a second opinion ([one-bad-worker-parks](one-bad-worker-parks.md)).
 
 ## Cost
 
-**The API changes.** A limit on attempts does nothing for a handler that never throws the new exception. Its poison messages wait and are reported, as without a limit. A handler that throws it wrongly on every worker is believed, up to 100 sub-keys a lane.
+**The API changes.** A limit on attempts does nothing for a handler that never throws the new exception. Its poison messages wait and are reported, as without a limit. A handler that throws it wrongly on two workers is believed, up to 100 sub-keys a lane.
 
 The frames are the same, but `Failure.countedAttempts` now counts rejections.
 

@@ -14,11 +14,11 @@ An attempt counted only after another message had succeeded. In a sealed lane th
 
 ## Fix
 
-The handler now [says which messages are poison](partial-outage-dead-letters.md), so counting needs no other message, nor a worker that is succeeding. A first fix, which guessed, was [undone](sealed-outage.md).
+The handler now [says which messages are poison](partial-outage-dead-letters.md), so counting needs no other message. A first fix, which guessed, was [undone](sealed-outage.md).
 
 ## Cost
 
-As on that page. A failure that the handler does not call poison still holds up a sealed lane's children, as it does with no limit on attempts: it may be an outage.
+As on that page. A group of one worker that rejects all that it is given [still waits](poison-of-a-lone-worker.md). A failure that the handler does not call poison still holds up a sealed lane's children, as it does with no limit on attempts: it may be an outage.
 
 ## Test
 

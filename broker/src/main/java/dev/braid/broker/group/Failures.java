@@ -54,10 +54,8 @@ final class Failures {
     final long position;
     final long sinceNanos;
 
-    /** The first worker to reject it, or 0; and whether a second has. */
-    long rejectedBy;
-
-    boolean rejectedByAnother;
+    /** The workers that have rejected it as poison. */
+    final Set<Long> rejecters = new HashSet<>();
 
     /** The workers on which a call with it has timed out. */
     final Set<Long> hungWorkers = new HashSet<>();
@@ -77,16 +75,16 @@ final class Failures {
       this.grant = flow.grant;
     }
 
-    void update(Flow flow, Failure latest) {
+    void update(Flow flow, Failure latest, long now) {
       if (grant != flow.grant) {
         earlierAttempts = failure.attempts();
         earlierCounted = counted();
         grant = flow.grant;
       }
       failure = latest;
+      rejecters.removeIf(worker -> !isConnected(flow.feed.team().member(worker), now));
       if (wasLastRejected()) {
-        rejectedBy = rejectedBy == 0 ? flow.worker : rejectedBy;
-        rejectedByAnother |= flow.worker != rejectedBy;
+        rejecters.add(flow.worker);
       }
       hungWorkers.removeIf(worker -> flow.feed.team().member(worker) == null);
     }
@@ -170,9 +168,13 @@ final class Failures {
     long hung =
         message.hungWorkers.stream()
             .map(feed.team()::member)
-            .filter(it -> it != null && it.isConnected(term.nanos()) && !it.status().taking())
+            .filter(it -> isConnected(it, term.nanos()) && !it.status().taking())
             .count();
     return hung >= Math.max(2, feed.team().live().size());
+  }
+
+  private static boolean isConnected(Member member, long now) {
+    return member != null && member.isConnected(now);
   }
 
   /** Lets the rest of a slice go on without a message that is held back. */
@@ -222,7 +224,7 @@ final class Failures {
       message = new Failing(flow, failure, term.nanos());
       failing.add(message);
     }
-    message.update(flow, failure);
+    message.update(flow, failure, term.nanos());
     if (failure.error().equals(Failure.TIMEOUT)) {
       message.hungWorkers.add(flow.worker);
       message.hungWorkers.addAll(workersOfBatchesAhead(flow));
@@ -266,9 +268,12 @@ final class Failures {
 
   private void decide(Flow flow, Failing message) {
     boolean workerAtFault = flow.member().health() == HandlerHealth.FAILING;
-    long other = feed.team().another(flow.worker, term.node().host().random());
-    if ((message.rejectedByAnother || other == 0)
-        && hasUsedItsAttempts(message)
+    boolean used = hasUsedItsAttempts(message);
+    // A worker that has lately been failing gets no other work, but still has its say.
+    long other = feed.team().another(flow.worker, used, term.node().host().random());
+    boolean believedAlone = other == 0 && !workerAtFault && flow.member().hasEverSucceeded();
+    if (used
+        && (message.rejecters.size() > 1 || believedAlone)
         && feed.deadLetters.obstacleTo(message.failure.subKey()).isEmpty()) {
       park(flow, message.failure, "the group's policy", _ -> {});
     } else if (message.failure.attempts() - message.earlierAttempts < ATTEMPTS_PER_WORKER) {

@@ -34,6 +34,7 @@ public final class Member {
   private final ArrayDeque<Heard> older = new ArrayDeque<>();
 
   private long unsaturatedAt;
+  private boolean hasEverSucceeded;
 
   // Kept apart, since a status may already show them: each may only make a move less likely.
   private double promisedGain;
@@ -47,6 +48,7 @@ public final class Member {
       return; // From a connection that it has since replaced.
     }
     client = from;
+    hasEverSucceeded |= status.health() == HandlerHealth.SUCCEEDING;
     if (earlier != null && (older.isEmpty() || earlier.at - older.getLast().at >= SAMPLE_NANOS)) {
       older.add(earlier);
     }
@@ -104,6 +106,11 @@ public final class Member {
 
   HandlerHealth health() {
     return status().health();
+  }
+
+  /** As far as this node has heard. */
+  boolean hasEverSucceeded() {
+    return hasEverSucceeded;
   }
 
   /** How full it may be, going by the higher of its two figures. It has room only below this. */

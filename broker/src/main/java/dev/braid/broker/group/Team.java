@@ -140,8 +140,13 @@ public final class Team {
    * A worker to try a failing message on, at random so that an outage does not herd every slice to
    * one; or 0 if there is no other.
    */
-  long another(long worker, Random random) {
-    List<Member> others = live().stream().filter(member -> member.id() != worker).toList();
+  long another(long worker, boolean evenBroken, Random random) {
+    Collection<Member> all = evenBroken ? members() : live();
+    List<Member> others =
+        all.stream()
+            .filter(member -> !evenBroken || member.isLive(clock.nanos()))
+            .filter(member -> member.id() != worker)
+            .toList();
     List<Member> succeeding = others.stream().filter(Team::isSucceeding).toList();
     List<Member> choice = succeeding.isEmpty() ? others : succeeding;
     return choice.isEmpty() ? 0 : choice.get(random.nextInt(choice.size())).id();

@@ -20,6 +20,7 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimWorker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -330,6 +331,23 @@ class DeadLetterTest {
   void oneWorkersRejectionsInAnOutageDeadLetterNothing() {
     ledger.workers.getFirst().throwing(_ -> new PoisonMessageException("unknown kind"));
     failForAWhile(_ -> true);
+  }
+
+  /** It has a new ID each time, but is no second worker. */
+  @Test
+  void aLoneWorkerThatRejectsEverythingDeadLettersNothingAcrossRestarts() {
+    deadLetterAfter(2);
+    ledger.workers.forEach(SimWorker::leave);
+    shop.run(1);
+    ledger.rejectOn(_ -> true);
+    for (int i = 0; i < 3; i++) {
+      ledger.hire(1, MILLISECOND);
+      shop.run(3);
+      ledger.workers.getLast().leave();
+      shop.run(0.5);
+    }
+
+    assertThat(shop.marks("group.parked")).isZero();
   }
 
   private void failForAWhile(Predicate<Delivery> needsDatabase) {

@@ -3,6 +3,7 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -70,6 +71,7 @@ class SealedPoisonTest {
   /** Their workers fail all that they are given. */
   @ParameterizedTest(name = "{0} workers")
   @ValueSource(ints = {1, 3})
+  @KnownBug(value = "poison-of-a-lone-worker", cases = "1")
   void soIsARunOfThem(int workers) {
     Shop shop = Shop.byHand(3, 1);
     Crew ledger = shop.ledger(workers, MILLISECOND);
