@@ -138,8 +138,13 @@ final class Failures {
   /** The flow was returned after a timeout, which does not say which message of a batch hung. */
   void onTimeout(Flow flow, long below) {
     timedOut.removeIf(
-        it -> it.range.equals(flow.range) || feed.flows().stream().noneMatch(it::isAheadOf));
+        it -> isReplacedBy(it, flow) || feed.flows().stream().noneMatch(it::isAheadOf));
     timedOut.add(new TimedOut(flow.worker, flow.range, flow instanceof ReplayFlow, below));
+  }
+
+  private boolean isReplacedBy(TimedOut earlier, Flow flow) {
+    return earlier.range.equals(flow.range)
+        && (earlier.worker == flow.worker || feed.team().member(earlier.worker) == null);
   }
 
   /** The flow was returned unasked, as it is when a failing message takes too much of a buffer. */

@@ -40,6 +40,18 @@ final class Retries {
     return slice.failingSubKeys >= MAX_FAILING_SUB_KEYS;
   }
 
+  /**
+   * Whether a slice that is looking for a message that hangs must first wait for its oldest. The
+   * leader hears of no later one, and soon isolates this one if it can.
+   */
+  static boolean awaitsIsolation(HeldSlice slice) {
+    Pending oldest = slice.unfinished.first();
+    return slice.failingSubKeys > 0
+        && slice.isCalledAlone()
+        && oldest.failures > 0
+        && oldest.delivery.attempt() <= MAX_DOUBLINGS;
+  }
+
   /** A position of the key that has most of a slice's failing sub-keys, if those are many. */
   static Optional<Long> failingKeyOf(HeldSlice slice) {
     if (slice.oneKey || slice.failingSubKeys < MANY_FAILING_SUB_KEYS) {

@@ -97,6 +97,7 @@ final class Scheduler {
   private boolean mayRead(HeldSlice slice, long now) {
     return !slice.pages.isEmpty()
         && !Retries.isAtLimit(slice)
+        && !Retries.awaitsIsolation(slice)
         && slice.unfinished.bytes() - slice.failingBytes < sliceBytes
         && slice.unfinished.blocked() < MAX_BLOCKED
         && (slice.state() == HeldSlice.State.ACTIVE
