@@ -11,6 +11,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | Test | Change | Why |
 | --- | --- | --- |
 | `DeadLetterTest`, `SealedPoisonTest`, `ManyPoisonsTest`, `MassReleaseTest`, `SlowCallRejoinTest`, `ClientLimitsTest`, `PoisonTest`, `PoisonIT`, `Billing`, `check/Driver.java` | Where a limit on attempts meets a poison message, or a worker with old code, the handler throws `PoisonMessageException` (`Crew.rejectOn`). One expected header names that class. Outages throw what they did | [The API changed](bugs/partial-outage-dead-letters.md). Loads, times, seeds and the other assertions are the same |
+| `PoisonTest.aPolicyDeadLettersNothingForATimeout` | As above, but it then passed without the rule for timeouts. `norForATimeoutAfterEnoughRejections` was added, which does not | Found by the tester who checked these changes |
 | `PlantedBugsTest`, "an outage counts against a message" | It is planted in `Inbox.blamesMessage` | That now decides what counts |
 ## What became of each eased test, excuse and promise
 

@@ -22,7 +22,7 @@ The guess is deleted. An attempt counts only if the handler throws `PoisonMessag
 
 ## Cost
 
-**The API changes.** A limit on attempts does nothing for a handler that never throws the new exception. Its poison messages wait and are reported, as without a limit. A handler that throws it wrongly on two workers is believed, up to 100 sub-keys a lane.
+**The API changes.** A limit on attempts does nothing for a handler that never throws the new exception. Its poison messages wait and are reported, as without a limit ([undeclared-poison](undeclared-poison.md)). A handler that throws it wrongly on two workers is believed, up to 100 sub-keys a lane.
 
 The frames are the same, but `Failure.countedAttempts` now counts rejections.
 

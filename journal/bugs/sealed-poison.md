@@ -18,7 +18,7 @@ The handler now [says which messages are poison](partial-outage-dead-letters.md)
 
 ## Cost
 
-As on that page. A group of one worker that rejects all that it is given [still waits](poison-of-a-lone-worker.md). A failure that the handler does not call poison still holds up a sealed lane's children, as it does with no limit on attempts: it may be an outage.
+As on that page. A group of one worker that rejects all that it is given [still waits](poison-of-a-lone-worker.md). [A failure that the handler does not call poison](undeclared-poison.md) still holds up a sealed lane's children, as it does with no limit on attempts: it may be an outage.
 
 ## Test
 

@@ -160,7 +160,14 @@ final class GroupCommand {
       @Mixin ClusterOptions cluster) {
     cluster.change(
         admin -> admin.setDeadLetters(topic, group, deadLetterTopic, attempts),
-        "The dead letters of " + group + " go to " + deadLetterTopic + ".");
+        "The dead letters of "
+            + group
+            + " go to "
+            + deadLetterTopic
+            + "."
+            + (attempts == 0
+                ? ""
+                : " An attempt counts only if the handler throws PoisonMessageException."));
   }
 
   @Command(

@@ -140,6 +140,28 @@ class PoisonTest {
     assertThat(cursor.stuck()).singleElement().asString().contains("timeout");
   }
 
+  /** It has been rejected often enough, and by the time that it hangs no other worker is left. */
+  @Test
+  void norForATimeoutAfterEnoughRejections() {
+    Crew ledger =
+        shop.crew("ledger", GroupSettings.DEFAULT).hire(2, SimWorker.limits(1, 4), 0, MILLISECOND);
+    shop.admin.call(new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 2));
+    shop.everyone().at(100);
+    shop.run(3);
+    LaneInfo lane = shop.startingLaneOf("hot");
+    SimWorker reader = ledger.readerOf(lane);
+    Predicate<Delivery> isPoison = delivery -> delivery.message().subKey().equals("bad");
+    ledger.rejectOn(isPoison);
+    reader.delaying(it -> isPoison.test(it) && it.attempt() > 2 ? 3_600 * SECOND : 0);
+    shop.producers.getFirst().send("hot", "bad");
+    shop.run(1);
+    ledger.workers.stream().filter(it -> it != reader).forEach(SimWorker::leave);
+    shop.run(35);
+
+    assertThat(shop.cursorOf(lane).parked()).isEmpty();
+    assertThat(shop.cursorOf(lane).stuck()).singleElement().asString().contains("timeout");
+  }
+
   /** Promise 3 wins over the children's other keys. */
   @Test
   void inASealedLaneItHoldsUpTheChildrenUntilAnOperatorSkipsIt() {

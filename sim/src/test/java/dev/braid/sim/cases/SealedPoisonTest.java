@@ -68,6 +68,26 @@ class SealedPoisonTest {
     assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
   }
 
+  @Test
+  @KnownBug("undeclared-poison")
+  void soIsOneThatTheHandlerDoesNotCallPoison() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.ledger(2, MILLISECOND);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "orders.dead", 2), Result.Done.class);
+    ledger.throwOn(delivery -> delivery.message().subKey().equals("bad"));
+    shop.producers.getFirst().send("shop", "bad");
+    Traffic before = shop.everyone().at(100);
+    shop.run(15);
+    before.stop();
+
+    shop.admin.split(shop.startingLanes.getFirst().id(), 2);
+    Traffic others = shop.everyone().burst(100);
+    shop.run(30);
+
+    assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
+  }
+
   /** Their workers fail all that they are given. */
   @ParameterizedTest(name = "{0} workers")
   @ValueSource(ints = {1, 3})
