@@ -10,7 +10,7 @@ B held A's pledge against C, was cut off, and was replaced but left running. A, 
 
 ## Cause
 
-The new B released A from a pledge that it had never held, and which lived on in the old B's memory. A true vouch, given while B was cut off, did the same.
+The new B released A from a pledge that it had never held, and which lived on in the old B's memory. A true vouch, given while B was cut off, did the same. So did the testimony of a copy of B, in any log.
 
 ## Fix
 
@@ -27,7 +27,7 @@ Not covered: two copies of one disk that run at one and the same address, in sep
 - A replica of the controller that is down for over 30 s beside an outage waits for the third, as before the pledge. So does any node that changes its address.
 - A holder that is replaced or moves joins the controller's log up to 33 s later, which is stopped meanwhile.
 - If a holder has restarted, its pledger shuns the third replica of the controller's log for up to 33 s more, and that of another log until the controller has answered.
-- The lease rests on monotonic clocks, as workers' leases do.
+- The lease rests on monotonic clocks, as workers' leases do. A holder whose clock stands still, as in a suspended machine, keeps its pledge for longer.
 
 ## Test
 

@@ -2,11 +2,11 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: the check, in round three's second session
+- Found by: the check and a tester, in round three's second session
 
 ## How it showed
 
-A node was replaced by a copy of its disk, and left running. After a partition had parted the two, one peer stayed out of sync in every log that the new copy led, and some producers' sends failed after 60 s. Also, with a copy running beside a live node, a failover of the controller could leave that node listed as down for good.
+A node was replaced by a copy of its disk, and left running. After a partition had parted the two, one peer stayed out of sync in every log that the new copy led, and some producers' sends failed after 60 s. Also, with a copy running beside a live node, a failover of the controller could leave that node listed as down for good, and a peer that started slowly could turn to the copy by itself.
 
 ## Cause
 

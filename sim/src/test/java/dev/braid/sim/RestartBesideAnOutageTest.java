@@ -186,7 +186,7 @@ class RestartBesideAnOutageTest {
 
     a.machine().losePower();
     a.machine().disk().restore(old);
-    world.network().reset(a.machine(), b.machine()); // Its request for a release is still queued.
+    world.network().reset(b.machine(), a.machine()); // A's request for a release is still queued.
     world.network().heal();
     world
         .network()
