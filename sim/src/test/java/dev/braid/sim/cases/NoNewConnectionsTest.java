@@ -3,6 +3,8 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.sim.check.Sent;
@@ -33,6 +35,22 @@ class NoNewConnectionsTest {
     shop.run(5);
 
     assertThat(sends).allMatch(Sent::isSaved);
+  }
+
+  @Test
+  @KnownBug("no-new-connections-for-workers")
+  void aNewWorkerIsServed() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+    Sent sent = shop.producers.getFirst().send("merchant", "order");
+    shop.run(5);
+    Machine leader = shop.cluster.leaderOf(shop.startingLanes.getFirst().log()).machine();
+    shop.world.network().blockDials("no new connections", (_, to) -> to == leader);
+
+    ledger.hire(1, 20_000);
+    shop.run(15);
+
+    assertThat(ledger.hasHandled(sent)).isTrue();
   }
 
   @Test
