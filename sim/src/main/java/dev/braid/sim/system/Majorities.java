@@ -24,6 +24,7 @@ final class Majorities {
   private final SimCluster cluster;
   private final Nemesis nemesis;
   private final SimNetwork network;
+  private final PledgedPairs pairs = new PledgedPairs();
   private ClusterView newest;
 
   Majorities(SimCluster cluster, Nemesis nemesis) {
@@ -89,19 +90,36 @@ final class Majorities {
     return node.isRunning() && !node.machine().isPaused();
   }
 
+  /** To be called often, from before the first fault. */
+  void watchPairs() {
+    for (LogInfo log : view().logs()) {
+      pairs.look(log, nodesOf(log.voters()), this::areUntroubled, cluster.world().now());
+    }
+  }
+
+  /** Either may be down, but nothing else is wrong with them. */
+  private boolean areUntroubled(List<SimNode> pair) {
+    List<Machine> machines = pair.stream().map(SimNode::machine).toList();
+    return machines.stream().allMatch(it -> nemesis.hasSoundDisk(it) && !it.isPaused())
+        && (!machines.stream().allMatch(Machine::isUp)
+            || areLinked(machines.getFirst(), machines.getLast()));
+  }
+
   /** The open bug that stops this log just now, if any does. */
   Optional<String> knownStopOf(LogInfo log, Machine client) {
-    if (waitsBesideAnOutage(log, Majorities::hasYetToRejoin)) {
+    boolean rejoining = waitsBesideAnOutage(log, Majorities::hasYetToRejoin);
+    if (rejoining && !pairs.has(log)) {
       return Optional.of("restart-before-a-pledge or two-restarts-beside-an-outage");
-    } else if (!waitsBesideAnOutage(log, KnownStops::awaitsAHolder)) {
+    } else if (!rejoining && !waitsBesideAnOutage(log, KnownStops::awaitsAHolder)) {
       return Optional.empty();
     }
     LogInfo controller = view().log(Ids.CONTROLLER_LOG).orElseThrow();
-    boolean cannotAnnul =
+    boolean controllerIsStopped =
         !hasOneFor(client, controller)
-            || waitsBesideAnOutage(
-                controller, it -> hasYetToRejoin(it) || KnownStops.awaitsAHolder(it));
-    return cannotAnnul ? Optional.of("controller-waits-for-a-holder") : Optional.empty();
+            || waitsBesideAnOutage(controller, KnownStops::awaitsAHolder)
+            || (!pairs.has(controller)
+                && waitsBesideAnOutage(controller, Majorities::hasYetToRejoin));
+    return controllerIsStopped ? Optional.of("controller-waits-for-a-holder") : Optional.empty();
   }
 
   /** One that is catching up with a leader stops nothing for long. */

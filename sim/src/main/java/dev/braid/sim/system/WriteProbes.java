@@ -78,6 +78,14 @@ final class WriteProbes {
     }
     unjudged++;
     world.after(nanos + 2 * GAP_NANOS, () -> unjudged--);
+    watchPairs();
+  }
+
+  private void watchPairs() {
+    majorities.watchPairs();
+    if (!isIdle()) {
+      world.after(GAP_NANOS, this::watchPairs);
+    }
   }
 
   private Prober ofSingleLogs() {
