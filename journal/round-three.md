@@ -25,3 +25,4 @@ Refuted: `Peers.onHeard` takes a `machine` only from the address that it sends t
 
 These failed on some commit in between, and passed again with no change of their own, because the traces had moved: `LateFixesTest`, `RetiredLanesTest`'s control, `RepeatedSalesTest.smallSales…`,
 `CompactionTest.aFullFollowerCompacts…`, and cases of `SplittingTest` and `SlowNetworkTest`. `CrowdTest` and `SiegeIT` each failed once on starved cores. None was traced.
+[What has been found since](test-changes.md#tests-that-depended-on-their-seed).

@@ -44,6 +44,14 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `RepeatedSalesTest.smallSales…` | [sale-after-a-split](bugs/sale-after-a-split.md) | Fixed. The test is unchanged |
 | `RetiredLanesTest`'s control | Its sale began within milliseconds of the merge. A node that had heard only that the lanes had moved home sent producers there, to be refused again | **Changed:** it waits until every node knows of the merge. The bound is the same |
 | `SlowNetworkTest` (two) | In 2 seeds of 40, the lossy leader moved all its lanes away within 2 s, and then led an idle log | **Changed:** it must lead no lane, where it had to give up one log. Only after such moves may it hand over later. About 1 seed in 25 still fails: losses come by chance, and noticing took 2.5 to 5.1 s in 38 seeds |
+| `StalledRepairTest.aNodeOfAFullCluster…`, `CompactionTest.aFullFollower…`, `LateFixesTest` | Not traced here. They already passed on seeds 2 to 5 after the first session's fixes | Unchanged |
+| `DrainPaceTest.commitsThatAreSlow…`, `SweepTest.slicesThatAHiccup…` | **Not found.** They pass on seeds 1 to 5, but nothing was done for them, so that may be luck | Unchanged |
+| `SplittingTest.severalSalesAtOnce…`, `shortBursts…` | The splitting rules, which 0e752a7e and bf02eb13 changed | Unchanged, and passing on seeds 2 to 5 since |
+| `RepeatedSalesTest.smallSales…` | A second sale in a lane that the first had just left was split half a second late | Unchanged. See 2462a35e, and the test beside it |
+| `ReliefTest.aSplitForRelief…` | [needless-relief](bugs/needless-relief.md) | **Open.** It runs on seed 2 too, marked |
+| `RelayTest.whenEveryRelayIsLate…` | With six relays, 165 to 402 sends went twice in 12 seeds, against a bound of 376. Hedges are rationed, but not how many sends each repeats | **Unchanged, and fails on 1 seed in 6.** No promise names that figure |
+
+The slow classes that CI never ran were not part of this work.
 
 ### Excuses
 
@@ -51,7 +59,7 @@ Each row's last cell is the test that plants a violation.
 
 | Checker | What it excused | Now | Test |
 | --- | --- | --- | --- |
-| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart if a replica that cannot reach a peer has restarted, or needs a controller that is stopped: [the three stops that are left](bugs/restart-beside-an-outage.md) | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
+| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart if a replica that cannot reach a peer has restarted, or needs a controller that is stopped. That is **wider** than [the three stops that are left](bugs/restart-beside-an-outage.md): a restart is held to the 5 s only if the third node is down, and the other two had been in sync for 4 s with no other trouble | `PlantedBugsTest.aFailoverThatTakesSevenSeconds`, `aRestartLongAfterAnOutage…` |
 | The seeds | They judge neither promise 6 nor 9 | **Still so.** Their disks and networks alone can take 50 ms, and they have no hostile client | |
 | `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |
 | `SimWorker.watchContactWith` | Overlapping calls, if any node missed the worker for 1.6 s | Only if the leader of either call's lane did, for 1.8 s. A worker that is heard only through a tunnel still counts as missed | `OverlappingCallsTest` |

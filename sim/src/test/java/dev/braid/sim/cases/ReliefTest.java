@@ -2,6 +2,7 @@ package dev.braid.sim.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
 import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
@@ -21,6 +22,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Loads that begin at once, far below any lane's limit, and yet more than one broker can take. As
@@ -169,9 +172,11 @@ class ReliefTest {
   }
 
   /** With the controller down, no hint says so. */
-  @Test
-  void aSplitForReliefIsCalledOffIfEveryLogThatAnswersIsLate() {
-    start(new Shop(7, 7), 10);
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2})
+  @KnownBug(value = "needless-relief", cases = "2", sometimes = true)
+  void aSplitForReliefIsCalledOffIfEveryLogThatAnswersIsLate(long seed) {
+    start(new Shop(seed, 7, 7, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT), 10);
     ClusterView view = shop.admin.view();
     List<ReplicaId> controllers = view.log(Ids.CONTROLLER_LOG).orElseThrow().voters();
     List<SimNode> down =
