@@ -15,6 +15,7 @@ import dev.braid.broker.group.Roster;
 import dev.braid.log.Marks;
 import dev.braid.log.Standing;
 import dev.braid.log.Ticks;
+import dev.braid.log.disk.CountingDisk;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.Limits;
@@ -87,7 +88,7 @@ public final class Broker implements Connection.Listener {
         new NodeContext(
             host,
             settings,
-            disk,
+            new CountingDisk(disk),
             new Marks(),
             directory,
             peers,
