@@ -107,7 +107,7 @@ The runner's and the audit's new rules have met only doctored histories, and no 
 | `CompactionTest.aFullFollowerTakesItsPeersCompactedSegments` | Renamed `aFullFollowerCompactsByWhatItsPeersRetain`. Its mark, `log.compacted_by_peer`, now counts rewrites on a peer's word, and not fetches | A full follower no longer fetches. The steps and assertions are the same |
 | Every seed | `LATE_REPAIR` is a new fault, and a log's first leader draws one more random number, so each seed tells another story. `Copies` is a new check | [repair-during-merge](bugs/repair-during-merge.md), [frames-in-messages](bugs/frames-in-messages.md) |
 | `SheddingTest`, `ForwardingRoomTest`, `PrincipalQueuesTest` | One more `null` for `NodeContext`; the room's size is passed as a supplier; the queues get full limits | Signatures, for [no-memory-budget](bugs/no-memory-budget.md) |
-| `Clicks.enlargeDisks` | **Restored:** deleted, so nobody gives space back after a disk is lost | [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) is fixed. No seed is counted apart |
+| `Clicks.enlargeDisks` | **Restored:** deleted, so nobody gives space back after a disk is lost | [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) is fixed as far as the seeds reach. No seed is counted apart |
 | `Clicks.RESERVE_BYTES`, `send` | **Restored:** the reserve is 2 MiB again, and 1.5 may be used. The messages keep their later size, 60 KB | Seed 3794 of 6,000 then failed: [batches-into-the-reserve](bugs/batches-into-the-reserve.md) |
 
 ## Weaker, and now mended
@@ -477,7 +477,7 @@ New tests were read only where a later commit removed one of their assertions. T
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `Clicks.enlargeDisks` | Added after 16 of 6,000 seeds stopped | **The test was changed, and not the system.** A log with one replica lost and another full cannot commit the delete that would free it. Since fixed, and the test restored |
+| `Clicks.enlargeDisks` | Added after 16 of 6,000 seeds stopped | **The test was changed, and not the system.** A log with one replica lost and another full cannot commit the delete that would free it. Since fixed in part, and the test restored |
 | `RESERVE` | 4 MiB of the reserve may be used, where 1.5 could | **Raised after a failure.** It is a smaller share, and the guarantee names no amount, but nothing derives the 4 |
 | `HandlerCallsTest.aBacklogStaysWithinTheBuffer` | May overrun by two messages | Not recorded. The option's documentation was weakened in the same commit, so the test matches it. The old bound still passes |
 | `Workers.settle` | Replaces a worker that has yet to join | Not recorded. Sound, since faults now outlast a join's 60 s, but a first worker that never joins goes unnoticed. 600 seeds pass without it |

@@ -1,6 +1,6 @@
 # full-follower-and-a-lost-one
 
-- Status: fixed
+- Status: open
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -14,16 +14,18 @@ A follower could acknowledge a new entry only once it had room for every segment
 
 ## Fix
 
-Once a leader has been unable to commit for 3 s, it says so with its checkpoint. A voter whose refill does not fit then installs that checkpoint without the segments of which it never had an entry (`Refill.defer`). It may use five eighths of its reserve for the segment that it had open, and for the leader's open one.
+In part. Once a leader has been unable to commit for 3 s, it says so with its checkpoint. A voter whose refill does not fit then installs that checkpoint without the segments of which it never had an entry (`Refill.defer`). It may use five eighths of its reserve for the segment that it had open, and for the leader's open one.
 
 No copy is lost: each deferred entry was committed by the two other replicas, and neither can defer it. A replica that has lost data never defers, and nor does a learner, so a replacement is always whole. The checkpoint still names the deferred files, so health reports them and the scrubber fetches them once there is room outside the reserve. Until then the replica declines the lead, and hands it over.
+
+**Still open:** each log that rejoins keeps up to two segments of the reserve, and the default allows a node two and a half. On three real nodes with default settings, a tester saw two logs of three rejoin. The third waits until a delete or a trim frees space in the others, or a node or space is added. Not tried: a reserve sized by the node's replicas; or keeping only the part of its own open segment that the follower had.
 
 ## Cost
 
 Protocol: a new message between replicas. A replica that finds a file missing at a restart does not lead until it has fetched it, if another can. What a deferring replica replaces is checked against the peer's files only as far as the fetched indexes lead, so a peer that has found a hole of its own does not invite it.
 
-A rejoin needs up to two segments of room. With the defaults, a node's logs rejoin one or two at a time, and the rest wait until those free space. If another program has taken most of the reserve, an operator must still add some.
+If another program has taken most of the reserve, an operator must still add some.
 
 ## Test
 
-`MajorityAliveTest.aDeleteFreesAFullFollowerAfterTheOtherIsLost`, `DeferredSegmentsTest`, and the seeds with small disks, whose operator no longer enlarges them.
+`MajorityAliveTest.aDeleteFreesAFullFollowerAfterTheOtherIsLost`, `DeferredSegmentsTest`, and the seeds with small disks, whose operator no longer enlarges them. `FewSegmentsFreeTest` shows what is left.

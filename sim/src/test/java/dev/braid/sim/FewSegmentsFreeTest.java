@@ -1,0 +1,79 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimProducer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The reserve is four segments, as it is by default. In each test the first case is a control. */
+class FewSegmentsFreeTest {
+  private static final int SEGMENT = 256 << 10;
+  private static final long RESERVE = 4L * SEGMENT;
+  private static final TopicSettings FIXED = TopicSettings.DEFAULT.withSplitting(false);
+
+  private SimCluster cluster;
+
+  /** Each log that rejoins keeps up to two segments of the reserve. */
+  @KnownBug(value = "full-follower-and-a-lost-one", cases = "18")
+  @ParameterizedTest(name = "{0} lanes")
+  @ValueSource(ints = {1, 18})
+  void everyLogOfAFullNodeCommitsAgainAfterAnotherIsLost(int lanes) {
+    start(3);
+    cluster.admin().createTopic("payments", lanes, FIXED);
+    cluster.nodes().getLast().machine().disk().leaveFree(RESERVE + 4L * SEGMENT);
+    assertThat(write("payments", 1_500)).allMatch(Sent::isSaved);
+    cluster.nodes().get(1).machine().kill();
+    cluster.world().runFor(60 * SECOND);
+
+    Operation group = new Operation.EnsureGroup("payments", "ledger", GroupSettings.DEFAULT);
+    assertThat(cluster.admin().call(group)).isInstanceOf(Result.Done.class);
+  }
+
+  /** Its size is a sawtooth one segment high, which is more than an eighth of what stays free. */
+  @KnownBug(value = "one-topic-fills-the-disks", cases = "400")
+  @ParameterizedTest(name = "{0} clicks")
+  @ValueSource(ints = {10, 400})
+  void aTopicThatOnlyReplacesWhatItTrimsIsNotRefused(int clicks) {
+    start(1);
+    cluster.nodes().forEach(node -> node.machine().disk().leaveFree(RESERVE + 21L * SEGMENT));
+    cluster.admin().createTopic("payments", 1, FIXED.withRetentionBytes(11L * SEGMENT));
+    cluster.admin().createTopic("clicks", 1, FIXED);
+    assertThat(write("payments", 380)).allMatch(Sent::isSaved);
+    write("clicks", clicks);
+
+    assertThat(write("payments", 100)).allMatch(Sent::isSaved);
+  }
+
+  private void start(int logsPerNode) {
+    cluster =
+        SimCluster.start(
+            3,
+            new LogSettings(SEGMENT, 32_768, 64 << 10, 100 << 20, 4 << 20, false),
+            new Tuning(logsPerNode, 4_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, RESERVE));
+  }
+
+  private List<Sent> write(String topic, int messages) {
+    SimProducer producer = cluster.producer(topic);
+    List<Sent> sends = new ArrayList<>();
+    for (int i = 0; i < messages; i++) {
+      sends.add(producer.send("merchant" + i, "", 10_000));
+      cluster.world().runFor(50 * MILLISECOND);
+    }
+    cluster.world().runFor(10 * SECOND);
+    return sends;
+  }
+}
