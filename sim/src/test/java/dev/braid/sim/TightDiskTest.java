@@ -179,6 +179,25 @@ class TightDiskTest {
     assertThat(cluster.marks()).containsEntry("log.file_repaired", 6L);
   }
 
+  /** What a rewrite replaces is deleted only after a checkpoint, which waits for the log's sync. */
+  @Test
+  void rewritesDoNotFillTheReserveWhileOneSyncIsSlow() {
+    long reserve = 1_024 * KIB;
+    start(SMALL, new Tuning(1, 4_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, reserve));
+    createTopics("audit", "clicks");
+    write(300, 20_000, "clicks");
+    world.runFor(2 * SECOND);
+    disk.steadySyncTime(20 * SECOND);
+    write(20, 0, "clicks");
+    world.runFor(2 * SECOND);
+    disk.steadySyncTime(MILLISECOND);
+    disk.leaveFree(reserve - 20 * KIB);
+    cluster.admin().start(new Operation.DeleteTopic("clicks"), _ -> {});
+
+    assertThat(world.runUntil(() -> disk.freeBytes() < reserve / 4, 60 * SECOND)).isFalse();
+    assertThat(disk.freeBytes()).isGreaterThan(2 * reserve);
+  }
+
   /** An earlier version could drop a segment by mistake. Its room has since been taken. */
   @Test
   void aHoleIsFilledOnAFullDisk() {

@@ -58,6 +58,9 @@ public final class Compactor {
    */
   private static final int REFUSED_DIVISOR = 8;
 
+  /** Copies whose sources are yet to be deleted may take this part of the free space. */
+  private static final int UNFREED_DIVISOR = 8;
+
   /** What is known of one segment's runs. */
   private static final class Usage {
     final long seenAt;
@@ -88,6 +91,7 @@ public final class Compactor {
   private long auditAt;
   private long savedAt;
   private long compactAt;
+  private long unfreedBytes;
   private boolean examining;
   private boolean deleting;
   private boolean compacting;
@@ -267,13 +271,19 @@ public final class Compactor {
   }
 
   private void compactNext() {
-    if (compacting || loop.nanos() < compactAt) {
+    // Sources are deleted only after a checkpoint, which waits for the log's own sync.
+    unfreedBytes = archive.isSaved() && !compacting ? 0 : unfreedBytes;
+    if (compacting
+        || loop.nanos() < compactAt
+        || unfreedBytes > space.freeBytes() / UNFREED_DIVISOR) {
       return;
     }
     Optional<Compaction.Plan> plan = planRewrite().or(this::planMerge);
     if (plan.isPresent()) {
       compacting = true;
-      loan = budget.borrow(archive, plan.get().sources().stream().mapToLong(this::copyBytes).sum());
+      long bytes = plan.get().sources().stream().mapToLong(this::copyBytes).sum();
+      unfreedBytes += bytes;
+      loan = budget.borrow(archive, bytes);
       // A quarter of a refill's pace, since every replica on the disk may be compacting at once.
       new Compaction(
               replica,

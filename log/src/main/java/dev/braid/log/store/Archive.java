@@ -86,6 +86,13 @@ public final class Archive {
     return durable;
   }
 
+  /**
+   * Whether the checkpoint on disk has every swap, so that what those replaced is being deleted.
+   */
+  public boolean isSaved() {
+    return durable.segments().equals(latest.segments());
+  }
+
   /** The queue in which to write the files of a segment for a {@link Swap}. */
   public Folder folder() {
     return folder;
