@@ -313,7 +313,7 @@ final class Decisions {
         ? then.apply(start.getAsLong())
         : Decision.refuse(
             Problem.Code.UNAVAILABLE,
-            "the clocks once went far back, so a start at a time waits to hear from every log");
+            "a start at a time waits to hear from the logs, in case the clocks once went far back");
   }
 
   private Decision withTopic(String name, Function<TopicInfo, Decision> then) {

@@ -41,7 +41,8 @@ final class StartTimes {
 
   /** Empty while it cannot be told, because a log has yet to report. */
   OptionalLong inLogs(long startMillis) {
-    if (startMillis <= GroupSettings.BEGINNING || clock.era() == 0) {
+    // No node stores the era, so after a restart only a log's report shows that it is still 0.
+    if (startMillis <= GroupSettings.BEGINNING || (clock.era() == 0 && !reports.isEmpty())) {
       return OptionalLong.of(Math.min(startMillis, Era.logMillis(0, startMillis)));
     }
     int era = clock.era();
