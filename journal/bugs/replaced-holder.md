@@ -20,7 +20,7 @@ The model then showed that no release is needed for the harm: the old B clears a
 
 A copy of the pledger is the same danger the other way round, since only the holder learns its epoch. So a pledge clears nobody at another address.
 
-Not covered: two copies of one disk that run at one and the same address, in separate networks, while another disk is rolled back.
+Copies at one address, and suspended holders, still lose messages: see [pledge-leftovers](pledge-leftovers.md).
 
 ## Cost
 

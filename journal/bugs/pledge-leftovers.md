@@ -1,0 +1,32 @@
+# pledge-leftovers
+
+- Status: open
+- Class: Loss
+- Found by: a tester's attack on the fix of [replaced-holder](replaced-holder.md). [The pledge](restart-beside-an-outage.md) brought it
+
+## How it showed
+
+On three nodes, each case begins with C cut off for 6 s, so that A and B pledge against it. Each lost acknowledged messages.
+
+- `suspended`: B's machine is suspended, and replaced. It wakes beside an old copy of A.
+- `holder`: B is cut off, and a copy of it starts elsewhere, with B's address. An old copy of A then meets the original.
+- `pledger`: the same is done to A, and the original is truly vouched for.
+- `both`: A and B are cut off from each other, and each side starts a copy of the other, with its address. No disk is lost.
+
+## Cause
+
+The pledge assumes that one process runs at an address, and that a holder's monotonic clock runs. Without a pledge, neither is needed.
+
+## Fix
+
+None yet: it was found at the session's end. To lapse a lease by the wall clock too should mend most suspensions. The other three need a pledge to be used only once a third party has ordered its uses. Other logs have the controller for that; its own log would have to do without pledges, and so would a cluster of three.
+
+## Cost
+
+None yet.
+
+## Test
+
+`system-tests/src/test/scripts/pledge-leftovers.sh`, as root. No marked test runs it yet.
+
+Cannot be tested: in the simulator as it is, where no two machines share an address, and no clock stands still.
