@@ -6,7 +6,6 @@ import static dev.braid.sim.cases.Shop.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
-import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.sim.cluster.SimNode;
@@ -56,17 +55,14 @@ class SlowNetworkTest {
     startTraffic(shop.producers);
     impair(victim, trouble);
     shop.run(trouble.secondsToGiveWay);
-    assertItLeadsNoLane();
-    long idleLogs =
-        Stream.of(itsLanes.getFirst().log(), Ids.CONTROLLER_LOG).filter(victim::leads).count();
-    assertThat(idleLogs == 0 || shop.marks("seal.move") == itsLanes.size()).isTrue();
+    assertThat(victim.leads(itsLanes.getFirst().log())).isFalse();
+    assertThat(victim.leads(Ids.CONTROLLER_LOG)).isFalse();
 
     shop.run(0.5);
     long goneAt = shop.world.now();
     long elections = shop.marks("log.elected");
     shop.run(30);
-    // It hands an idle log over before the lanes come home.
-    assertThat(shop.marks("log.elected")).isBetween(elections, elections + idleLogs);
+    assertThat(shop.marks("log.elected")).isEqualTo(elections);
 
     shop.world.network().mend(victim.machine());
     shop.run(10);
@@ -102,16 +98,8 @@ class SlowNetworkTest {
     impair(victim, Trouble.LOSS);
     shop.run(Trouble.LOSS.secondsToGiveWay);
 
-    assertItLeadsNoLane();
+    assertThat(victim.leads(itsLanes.getFirst().log())).isFalse();
     shop.close();
-  }
-
-  /** Late sends may make it move its lanes away first. An idle log then needs no other leader. */
-  private void assertItLeadsNoLane() {
-    ClusterView view = victim.broker().view();
-    assertThat(view.openLanes(itsLanes.getFirst().topic()))
-        .isNotEmpty()
-        .noneMatch(lane -> victim.leads(lane.log()));
   }
 
   @ParameterizedTest
