@@ -26,7 +26,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `DiskLosses.review` | It waited a second after "whole" | Restored in the first session |
 | `Workers.settle` | It replaced a worker that had not joined | That worker must join, if it has 5 s of its minute left once the cluster is whole |
 | `Refunds.settle` | It sped up the slow worker | The worker keeps its cost. The minute for recovery starts after the handler's own time for what it has yet to handle, which alone can be 50 s |
-| `CrowdingTest.aHeavyLane…` | Its disks lost their slow fsyncs | **Replaced.** They are back, and waits are counted in entries: 7 and 12, which are the steady case's 300 and 500 ms. The old 600 ms could not be met: one fsync takes up to 420 ms, and the other three entries 190. A wait of 669 ms was 4 entries, as on steady disks |
+| `CrowdingTest.aHeavyLane…` | Its disks lost their slow fsyncs | **Replaced.** They are back, and waits are counted in entries: 7 and 12, which are the steady case's 300 and 500 ms. The old 600 ms could not be met: one fsync takes up to 420 ms, and the other three entries 190. A wait of 669 ms was 4 entries, as on steady disks. A second reader showed that counting misses a pause after a slow fsync, so no two commits may be 500 ms apart |
 | `SplittingTest.aKeyThatKeepsGrowing…`, `aCrowdOfWarmKeysIsCut…` | Lower limits for a lane | **Still so** |
 | `HandlerCallsTest.aBacklogStays…` | It allowed two messages over | The old bound, which fails on seed 5: [buffer-overrun](bugs/buffer-overrun.md). Marked, with a larger case. The looser bound is a test of its own |
 | `SweepTest.deadWorkers…` | 0.6 s of work in 0.7 became 0.75 in 1 | **Deleted, as wrong.** The old bound fails with no death at all (290 messages against 300; with a death, 289), since slices are unequal. `deathsCost…` has the same faults and the old 100 ms, against an unharmed twin, and now ends with every check |
@@ -43,7 +43,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `SplittingTest.shortBursts…` | [burst-across-a-step](bugs/burst-across-a-step.md) | Fixed, but for 1 run in 40. The test is unchanged |
 | `RepeatedSalesTest.smallSales…` | [sale-after-a-split](bugs/sale-after-a-split.md) | Fixed. The test is unchanged |
 | `RetiredLanesTest`'s control | Its sale began within milliseconds of the merge. A node that had heard only that the lanes had moved home sent producers there, to be refused again | **Changed:** it waits until every node knows of the merge. The bound is the same |
-| `SlowNetworkTest` (two) | In 2 seeds of 40, the lossy leader moved all its lanes away within 2 s, and then led an idle log | **Changed:** it must lead no lane, where it had to give up one log. Only after such moves may it hand over later. About 1 seed in 25 still fails: losses come by chance, and noticing took 2.5 to 5.1 s in 38 seeds |
+| `SlowNetworkTest` (two) | [shed-log-keeps-a-lossy-leader](bugs/shed-log-keeps-a-lossy-leader.md), in 2 seeds of 40. We first took the test for wrong and eased it, which a second reader caught | Fixed, and the test is restored. **A seed in 40 to 75 still fails:** losses come by chance, and noticing can take just over 5 s |
 | `StalledRepairTest.aNodeOfAFullCluster…`, `CompactionTest.aFullFollower…`, `LateFixesTest` | Not traced here. They already passed on seeds 2 to 5 after the first session's fixes | Unchanged |
 | `DrainPaceTest.commitsThatAreSlow…`, `SweepTest.slicesThatAHiccup…` | **Not found.** They pass on seeds 1 to 5, but nothing was done for them, so that may be luck | Unchanged |
 | `SplittingTest.severalSalesAtOnce…`, `shortBursts…` | The splitting rules, which 0e752a7e and bf02eb13 changed | Unchanged, and passing on seeds 2 to 5 since |

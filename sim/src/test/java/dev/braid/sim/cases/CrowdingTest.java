@@ -72,7 +72,11 @@ class CrowdingTest {
             .toList();
     shop.run(0.5);
     Traffic flood = shop.merchant(HOT).ofBytes(50_000).burst(40);
+    long floodedAt = shop.world.now();
     shop.run(6);
+    for (long at : commits.tailSet(floodedAt)) {
+      assertThat(at - commits.lower(at)).as("between commits").isLessThan(500 * MILLISECOND);
+    }
     shop.close();
 
     assertThat(flood.acknowledgements().mostOf(commits)).isBetween(1, 500 / 40);
