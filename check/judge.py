@@ -60,7 +60,7 @@ REPORT_SECONDS = 0.25  # the most that a producer takes to report its failures, 
 class Message:
     def __init__(self, send):
         self.send, self.sends, self.answers = send, [], []
-        self.acked = NEVER
+        self.acked = self.delivered = NEVER
         self.sub_key = send.topic, send.key, send.sub_key
         self.copies = {}  # the ID at each (lane, offset) from which it was delivered
 
@@ -109,7 +109,9 @@ class Judge:
         self.calls = sorted((it for it in rows["call"] if it.n in self.messages), key=lambda it: it.at)
         self.live_calls = [it for it in self.calls if not is_replay(it)]
         for it in self.live_calls:
-            self.messages[it.n].copies.setdefault((it.lane, it.offset), it.id)
+            message = self.messages[it.n]
+            message.copies.setdefault((it.lane, it.offset), it.id)
+            message.delivered = min(message.delivered, it.at)
         self.groups = grouped(self.calls, lambda it: (it.topic, it.group))
         self.stalls = sorted(rows["stall"])
         self.lanes = {it.lane: it for it in reversed(rows["lane"])}
@@ -213,7 +215,8 @@ class Judge:
     def follows(self, message, failed_at):
         """Whether it was sent once a failure was being reported. A send made during that report is held."""
         sent = message.send.at
-        return sent + REPORT_SECONDS + self.stalled(sent, failed_at) > failed_at and message.acked > failed_at
+        seen = min(message.acked, message.delivered)
+        return sent + REPORT_SECONDS + self.stalled(sent, failed_at) > failed_at and seen > failed_at
 
     def handled(self, topic, group):
         """The call that counts for each message: its first success, or in a group that was sought, its last."""
