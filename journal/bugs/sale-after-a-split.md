@@ -18,7 +18,7 @@ A worker has room if it says so. Planned load still decides which worker gets a 
 
 ## Cost
 
-Splits that follow each other within 400 ms may make more lanes than there are workers to read them.
+Splits that follow each other within 400 ms may make more lanes than there are workers to read them. So a topic sooner reaches its limit of four extra lanes for each worker, past which slices carry a flood.
 
 ## Test
 

@@ -37,6 +37,9 @@ final class Splits {
   /** How many of the latest steps show where a flood's sub-keys fall. */
   private static final int FLOOD_STEPS = 25;
 
+  /** Lane-mates can wait behind this much work, and still have their 50 ms. */
+  private static final long HARMLESS_NANOS = 50 * Clock.MILLISECOND;
+
   private static final int MAX_DEPTH = 16;
   static final int MAX_EXTRA_LANES = 2_048;
 
@@ -112,10 +115,13 @@ final class Splits {
 
   /**
    * One burst fills two steps if it falls across the end of the first. The {@link FloodDetector} is
-   * as quick, and can tell it from a flood.
+   * as quick, and can tell it from a flood. But a long burst delays the lane-mates by itself.
    */
   private boolean mayBeOneBurst(Heat heat, Heat.Alarm alarm, long key) {
-    return alarm.steps() == 2 && heat.meter().flood().suspects(key, term.nanos());
+    FloodDetector flood = heat.meter().flood();
+    return alarm.steps() == 2
+        && flood.suspects(key, term.nanos())
+        && flood.queueNanos(term.nanos()) < HARMLESS_NANOS;
   }
 
   private Optional<Plan> ifFlooded(Lane lane, Heat heat) {

@@ -27,6 +27,24 @@ class NoticingTest {
     assertThat(mates.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
   }
 
+  @Test
+  void burstsThatAreLongEnoughToDelayTheLaneMatesSplitTheirKeyOff() {
+    Shop shop = new Shop(3, 1);
+    shop.ledger(8, MILLISECOND);
+    shop.everyone().at(200);
+    shop.run(3);
+    Traffic bursts = shop.merchant("hot");
+    for (int i = 0; i < 6; i++) {
+      shop.run(0.4937);
+      bursts.at(20_000);
+      shop.run(0.008);
+      bursts.stop();
+    }
+    shop.close();
+
+    assertThat(shop.seals(Seal.Kind.SPLIT)).isNotEmpty();
+  }
+
   /** Each comes half a millisecond later in the meter's step than the last. */
   @Test
   void aBurstCausesNoSealWhereverItFallsInAStep() {
@@ -36,9 +54,10 @@ class NoticingTest {
     Traffic bursts = shop.merchant("hot");
     for (int i = 0; i < 20; i++) {
       shop.run(3.0085);
-      bursts.at(24_000);
-      shop.run(0.002);
-      bursts.stop();
+      for (int part = 0; part < 10; part++) {
+        bursts.burst(5);
+        shop.run(0.0002);
+      }
     }
     shop.close();
 
