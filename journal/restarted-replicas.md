@@ -19,5 +19,5 @@ identities are used only when a log moves to another node. The Spin model of res
   may already have been promoted, so it must answer too ([membership.md](membership.md)).
 - A new learner must not wait for the dead node that it replaces. It need not, if a majority still has it as a learner.
 
-**The price** was the design's: a replica that restarted while a second was down waited for it, unless an operator vouched. [Pledges](bugs/restart-beside-an-outage.md) have ended most of that. Nobody
+**The price** is the design's: a replica that restarts while a second is down waits for it, unless an operator vouches. Nobody
 can vouch for a disk that was found empty or damaged.

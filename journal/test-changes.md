@@ -21,7 +21,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 
 | Test | What had been eased | Now |
 | --- | --- | --- |
-| `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | The operator vouches only for a stop that `KnownStops` matches to an open bug. For the founding, see [disk-lost-at-founding](bugs/disk-lost-at-founding.md) |
+| `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | The operator vouches only for a stop that `KnownStops` matches to an open bug; while the controller is stopped, only its log is matched. **The founding is still spared**: see [disk-lost-at-founding](bugs/disk-lost-at-founding.md) |
 | `Clicks` | Disks grew after a loss, and more of the reserve could be used | Restored, with the reserve of 2 MiB: see [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) |
 | `DiskLosses.review` | It waited a second after "whole" | Restored in the first session |
 | `Workers.settle` | It replaced a worker that had not joined | That worker must join, if it has 5 s of its minute left once the cluster is whole |
@@ -59,8 +59,9 @@ Each row's last cell is the test that plants a violation.
 
 | Checker | What it excused | Now | Test |
 | --- | --- | --- | --- |
-| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart if a replica that cannot reach a peer has restarted, or needs a controller that is stopped. That is **wider** than [the three stops that are left](bugs/restart-beside-an-outage.md): a restart is held to the 5 s only if the third node is down, and the other two had been in sync for 4 s with no other trouble | `PlantedBugsTest.aFailoverThatTakesSevenSeconds`, `aRestartLongAfterAnOutage…` |
+| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart, as [restart-beside-an-outage](bugs/restart-beside-an-outage.md), if a replica that cannot reach a peer is waiting after a restart. That is wider than the bug: one look at such a replica excuses the whole write | `PlantedBugsTest.aFailoverThatTakesSevenSeconds`, `aRestartLongAfterAnOutage…` |
 | The seeds | They judge neither promise 6 nor 9 | **Still so.** Their disks and networks alone can take 50 ms, and they have no hostile client | |
+| The check's G2.1 | A gap before any message that was acknowledged after a failure, if its producer calls `resume` | Only if it was also sent within 0.25 s of that failure or later, and not delivered before it. A tester read the first half of this | `selftest.py` |
 | `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |
 | `SimWorker.watchContactWith` | Overlapping calls, if any node missed the worker for 1.6 s | Only if the leader of either call's lane did, for 1.8 s. A worker that is heard only through a tunnel still counts as missed | `OverlappingCallsTest` |
 | `Measure.growthIn` | Growth under 25% | Only what chance explains, or under 10% (2% for a node's heap). The old leak shows after 600 days; CI's 72 are too few | `MeasureTest` |
@@ -508,16 +509,6 @@ Slow tests, which include most reproductions on real processes and `EndlessElect
 | `Fault` | Two more kinds, so every seed draws another plan | `CLONED_DISK` and `READMITTED_DISK` |
 | `DiskLosses.review` | No longer waits a second after the cluster is whole | Stricter: `false-in-sync` is fixed |
 | `healthy-after-a-failed-restart.sh` | It waits with `health --node ID`, where the tester's first version had `health` | It follows the runbook, which changed |
-
-## Pledges
-
-| Test | Change | Why |
-| --- | --- | --- |
-| `Operator.settle` | No longer vouches whenever a node was destroyed. It does only if `KnownStops` matches every stopped log to an open bug; the seed is then counted apart under that name, and goes on | Stricter: a stop that a pledge should have prevented now fails `RECOVERS`. The match goes by who ran and was in sync for 3 s with no other fault in force, not by whether they pledged |
-| `GuardsTest.aNewLeaderFindsALagging…` | Two cases, with the same steps and limit. In one, `Cluster` annuls pledges as the controller does. The other, which is the old test, is marked | It now shows [controller-waits-for-a-holder](bugs/controller-waits-for-a-holder.md) |
-| `FaultsIT.twoNodesThatRestart…`, `MonitoringTest` | Node 1 restarts along with node 2. `FaultsIT` vouches for both | They need a replica that waits, which one restart no longer gives |
-| `RestartBesideAnOutageTest.aVouchEndsTheWait…`, which is new with the pledge | Waits 30 s after the vouch | It asked for what lost messages: see [replaced-holder](bugs/replaced-holder.md) |
-| `ReplacementTest` | Passes a second argument to `Directory.restore` | Its signature changed |
 
 ## Round three, first session: a second reader
 

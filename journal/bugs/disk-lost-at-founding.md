@@ -16,7 +16,7 @@ The second round of the inquiry ([readmitted-disk](readmitted-disk.md)) has made
 
 ## Fix
 
-None yet. It is [restart-before-a-pledge](restart-before-a-pledge.md) at a log's first start. A first election that waited until all three founders had joined would let the controller found any of its logs afresh; its own would still need the founder back.
+None yet. It is [restart-beside-an-outage](restart-beside-an-outage.md) at a log's first start. A first election that waited until all three founders had joined would let the controller found any of its logs afresh; its own would still need the founder back.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The new replica never left RECOVERING, in which state it counted as making progr
 
 Time spent recovering, or behind a sync that does not end, is no progress (`OwnProgress`), so the replica is placed elsewhere after 30 s; a voter too. And a leader adds a learner only once that has copied the log and taken an epoch, so until then no restart waits for it.
 
-A disk that hangs in the moment between that and the promotion still holds up restarts until its replica is placed elsewhere, since no [pledge](restart-beside-an-outage.md) stands in for a learner.
+A disk that hangs in the moment between that and the promotion still holds up restarts until its replica is placed elsewhere, as any silent witness does ([restart-beside-an-outage](restart-beside-an-outage.md)).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # pledge-leftovers
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester's attack on the fix of [replaced-holder](replaced-holder.md). [The pledge](restart-beside-an-outage.md) brought it
 
@@ -19,14 +19,12 @@ The pledge assumes that one process runs at an address, and that a holder's mono
 
 ## Fix
 
-None yet: it was found at the session's end. To lapse a lease by the wall clock too should mend most suspensions. The other three need a pledge to be used only once a third party has ordered its uses. Other logs have the controller for that; its own log would have to do without pledges, and so would a cluster of three.
+The pledge was undone before it landed, and [its stop](restart-beside-an-outage.md) is open again.
 
 ## Cost
 
-None yet.
+That stop.
 
 ## Test
 
-`system-tests/src/test/scripts/pledge-leftovers.sh`, as root. No marked test runs it yet.
-
-Cannot be tested: in the simulator as it is, where no two machines share an address, and no clock stands still.
+`CopiesBesideAnOutageIT`.

@@ -14,21 +14,12 @@ The new B released A from a pledge that it had never held, and which lived on in
 
 ## Fix
 
-A bond names the holder's process, and a release from any other leaves it standing (`Bonds`). The controller then annuls the pledge. In the controller's own log a pledge is a lease of 30 s, renewed each second, and the bond ends 33 s after the last renewal to the old process. A vouch waits for that too.
-
-The model then showed that no release is needed for the harm: the old B clears an old copy, and knows nothing of what the new B has saved with C. So a pledger gives no testimony to a holder that is empty or at another address, until the pledge has lapsed or been annulled.
-
-A copy of the pledger is the same danger the other way round, since only the holder learns its epoch. So a pledge clears nobody at another address.
-
-Copies at one address, and suspended holders, still lose messages: see [pledge-leftovers](pledge-leftovers.md).
+A first fix (c57f4d2b) tied a release to the holder's process, and made the controller's pledges leases. [Four losses remained](pledge-leftovers.md), so the pledge was undone before it landed.
 
 ## Cost
 
-- A replica of the controller that is down for over 30 s beside an outage waits for the third, as before the pledge. So does any node that changes its address.
-- A holder that is replaced or moves joins the controller's log up to 33 s later, which is stopped meanwhile.
-- If a holder has restarted, its pledger shuns the third replica of the controller's log for up to 33 s more, and that of another log until the controller has answered.
-- The lease rests on monotonic clocks, as workers' leases do. A holder whose clock stands still, as in a suspended machine, keeps its pledge for longer.
+[Its stop](restart-beside-an-outage.md) is open again.
 
 ## Test
 
-`RestartBesideAnOutageTest.aHolderThatIsLeftRunning…` and `aCopyAtAnotherAddress…`; `models/pledge-epochs.pml`.
+`CopiesBesideAnOutageIT`.

@@ -1,39 +1,40 @@
 # restart-beside-an-outage
 
-- Status: fixed
+- Status: open
 - Class: Stops
 - Found by: an independent review of c79de7e
 
 ## How it showed
 
-A restart while another replica had long been down stopped the log until that one returned, or an operator vouched.
+A restart while another replica is down stops the log until that one returns, or an operator vouches. A hasty rolling restart chains such waits.
 
 ## Cause
 
-Replica A restarts while C is down, and B runs on. A's disk may be an old copy, which has forgotten what only C saw, so A waited for C (`Inquiry.missing`).
+Replica A restarts while C is down, and B runs on. A's disk may be an old copy, which has forgotten what only C saw, so A waits for C (`Inquiry.missing`). The log stops although two intact disks are running.
 
 ## Fix
 
-Once A and B have both probed C in vain, about a second into the outage, each gives the other a **pledge** (`Pledges`): no Raft message will pass between it and C until it is released. The pledge states its log, so it is a testimony that cannot go stale. The holder keeps it only in memory. When A or C restarts, it stands in for the other's testimony.
+**Tried, and undone.** The pledge below was built, with three Spin models (82d753ab, 2fb04ffd, c57f4d2b). Such a restart then cost under 3 s on real processes.
+But testers made it lose acknowledged messages in [three ways](replaced-holder.md), and once those were mended, in [four more](pledge-leftovers.md). A loss is worse than this stop.
 
-- A restart ends no pledge: the holder's testimony binds the pledger again. A vouch skips that testimony, so the pledger also has it on disk (`Bonds`).
-- When C is back, or B is about to stop, A asks B for its release. If B is silent, the controller annuls the log's pledges.
-- Only B records the [epoch](readmitted-disk.md) of a replica that a pledge clears. So the controller records it too, before the replica joins. That one commit also tells the replica of any annulment. A release carries the holder's epochs, and a superseded disk gets none.
-- A release counts only from the process that held the pledge: see [replaced-holder](replaced-holder.md).
-- A disk that is new, or at another address, or was admitted in another's place, still waits for both witnesses. A damaged one or an old copy may use its own pledge.
+All but one of those needed the controller's own log to reopen on a pledge, where nobody can record an epoch. Left to try: the same commits with no pledges in that log, and so with no lease.
+That would mend most restarts in a large cluster, and none in a cluster of three. Even with pledges everywhere, 121 seeds of 1,000 still stopped, for a restart that came before any pledge.
 
-A ticket for clean restarts (d4f5477) was not taken: it rests on clocks, and mends no crash.
+These were the two designs.
 
-Three stops remain, each with a page: [a restart with no pledge](restart-before-a-pledge.md), [two restarts at once](two-restarts-beside-an-outage.md), and one that this fix brought, [in the controller's own log](controller-waits-for-a-holder.md).
+| | A ticket (in the refused work, d4f5477) | A pledge |
+| --- | --- | --- |
+| The rule | A replica that stops cleanly gets a one-use ticket from one peer, which keeps it in memory for 30 s | Once C has been silent for 300 ms, A promises B to exchange no Raft message with C until B releases it. B keeps that in memory, and it stands in for C's testimony |
+| Mends | A clean restart that takes under 30 s: one of the four cases of `RestartBesideAnOutageTest` | Any restart, even from an old copy, 2 s or more after C went out; and C's return while B is down |
+| Rests on | A lease, and so on clocks. Its review found three ways to reuse a ticket, each of which lost messages | No clock. The controller annuls a pledge whose holder is silent |
+| Costs | A vouch, or a holder on a new disk, waits up to 34 s | 20 small messages a second in an outage. The controller's own log cannot be annulled, so it stalls if a cut moves from C to B |
+
+The claim that a crash just after the first failure cannot be mended holds. With B cut off, A and C may or may not have saved a message before both lose power, and an old copy of A's disk looks the same in both cases. Epochs do not help, since A did not restart in between.
 
 ## Cost
 
-- Availability: that new stop. In other logs, writes wait for the controller after such a restart, and when B fails before C is back.
-- If A joined on a pledge, and before C is back B loses data and an earlier copy of A's disk acts at A's address, that copy may not be noticed. Those are two lost disks, and so outside promise 1, but it used to be noticed. `pledge-epochs.pml` shows it.
-- In an outage each survivor sends 20 small messages a second for each log, and replaces a small file once.
-- Protocol: six messages between replicas, and two changes to the directory. Nodes of the old version cannot run beside the new. Clients are not affected.
-- Format: a file `bonds` in a replica's folder, and a list at the end of the directory. Old folders open.
+None yet.
 
 ## Test
 
-`RestartBesideAnOutageTest`, `OverlappingOutagesTest`, `MajorityAliveTest`; `models/pledge.pml`, `pledge-epochs.pml` and `pledge-members.pml`; `check/run restarts`.
+`RestartBesideAnOutageTest`, `MajorityAliveTest`, `OverlappingOutagesTest`; `check/run restarts`.

@@ -47,9 +47,7 @@ class MonitoringTest {
                     .contains("BraidNodeDown", "BraidLogUnderReplicated")
                     .doesNotContain("BraidLogWithoutLeader"));
         cluster.node(2).kill();
-        cluster.node(1).kill(); // With it goes the pledge that would have cleared node 2.
         cluster.node(2).start();
-        cluster.node(1).start();
         until(
             () ->
                 assertThat(prometheus.alerts())

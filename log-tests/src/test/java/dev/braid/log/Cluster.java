@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.log.replica.Pledges;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
@@ -103,16 +102,6 @@ final class Cluster {
         new LogInfo(LOG, replicas.stream().map(node -> node.id).toList(), info.voters(), 0, 0, 1);
     infoVersion++;
     nodes.forEach(this::direct);
-  }
-
-  /** Speaks for the controller from now on, which annuls pledges when it is asked to. */
-  void arbitrate(Arbitration earlier) {
-    List<Pledges> all = nodes.stream().filter(Node::isUp).map(it -> it.replica.pledges()).toList();
-    boolean asked = all.stream().anyMatch(it -> it.toAnnul().orElse(-1) >= earlier.annulledAt());
-    Arbitration latest = asked ? new Arbitration(LOG, ++infoVersion, List.of()) : earlier;
-    nodes.forEach(this::direct);
-    all.forEach(it -> it.arbitrate(latest));
-    world.after(250 * MILLISECOND, () -> arbitrate(latest));
   }
 
   void direct(Node node) {

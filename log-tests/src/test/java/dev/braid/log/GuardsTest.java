@@ -6,7 +6,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.Recovery;
@@ -15,8 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A test for each guard around MicroRaft. Each was seen to fail with its guard taken out: the
@@ -93,14 +90,9 @@ class GuardsTest {
     assertThat(cluster.acknowledged).isEqualTo(before + 2);
   }
 
-  @ParameterizedTest(name = "{0}")
-  @ValueSource(strings = {"a log of lanes", "the controller's log"})
-  @KnownBug(value = "controller-waits-for-a-holder", cases = "the controller's log")
-  void aNewLeaderFindsALaggingFollowersPlaceAtOnce(String kind) {
+  @Test
+  void aNewLeaderFindsALaggingFollowersPlaceAtOnce() {
     Cluster cluster = new Cluster(ROOMY);
-    if (kind.equals("a log of lanes")) {
-      cluster.arbitrate(Arbitration.none(Cluster.LOG));
-    }
     cluster.isolate(cluster.node(3));
     cluster.write(5000);
     cluster.node(1).machine.kill();

@@ -30,19 +30,6 @@ public final class Epochs {
     return recorded != epoch && count(recorded) >= count(epoch);
   }
 
-  public static boolean isAbove(long epoch, long other) {
-    return count(epoch) > count(other);
-  }
-
-  /** 0 if it is not among them. */
-  public static long find(ReplicaId replica, List<Latest> among) {
-    return among.stream()
-        .filter(it -> it.replica().equals(replica))
-        .mapToLong(Latest::epoch)
-        .max()
-        .orElse(0);
-  }
-
   private static long count(long epoch) {
     return epoch >>> 32;
   }
@@ -58,7 +45,7 @@ public final class Epochs {
 
   /** Records an epoch if its count is higher than that of the record, and says whether it was. */
   public boolean advance(ReplicaId replica, long epoch) {
-    boolean higher = isAbove(epoch, of(replica));
+    boolean higher = count(epoch) > count(of(replica));
     if (higher) {
       latest.put(replica, epoch);
     }

@@ -9,9 +9,6 @@ public sealed interface LogMessage {
   /** Raft's own messages. */
   sealed interface OfRaft extends LogMessage {}
 
-  /** What makes and ends a {@link Pledge}. */
-  sealed interface OfPledge extends LogMessage {}
-
   /** A request for part of a replica's closed segments. */
   sealed interface Fetch extends LogMessage {}
 
@@ -85,50 +82,29 @@ public sealed interface LogMessage {
       Point last,
       List<Members> members,
       boolean lost,
-      List<Epochs.Latest> epochs,
-      Pledge.Held held)
+      List<Epochs.Latest> epochs)
       implements LogMessage {
     public static Testimony ofEmpty(long nonce, int term, List<Epochs.Latest> epochs) {
-      return new Testimony(nonce, term, Point.START, List.of(), true, epochs, Pledge.Held.NONE);
+      return new Testimony(nonce, term, Point.START, List.of(), true, epochs);
     }
 
     /** It names the voters that remain, of whom an asker with an old disk may know nothing. */
     public static Testimony ofDeleted(long nonce, Members reported) {
-      return new Testimony(
-          nonce, 0, Point.START, List.of(reported), true, List.of(), Pledge.Held.NONE);
+      return new Testimony(nonce, 0, Point.START, List.of(reported), true, List.of());
     }
 
     public long epochOf(ReplicaId replica) {
-      return Epochs.find(replica, epochs);
+      return epochs.stream()
+          .filter(it -> it.replica().equals(replica))
+          .mapToLong(Epochs.Latest::epoch)
+          .max()
+          .orElse(0);
     }
   }
 
   /** The sender has recorded this epoch for the receiver, and ignores its earlier ones. */
   @Tag(12)
   record Superseded(long epoch) implements LogMessage {}
-
-  /** Only a replica that has joined answers it. */
-  @Tag(13)
-  record Probe(boolean answer) implements OfPledge {}
-
-  /** The sender cannot hear {@code absent}, and would hold a pledge that comes with this ticket. */
-  @Tag(14)
-  record Offer(ReplicaId absent, long process, long ticket, boolean holding) implements OfPledge {}
-
-  @Tag(15)
-  record Pledged(long ticket, Pledge pledge, List<Epochs.Latest> epochs) implements OfPledge {}
-
-  /** In place of an offer: the sender may be about to stop, so its pledger should be released. */
-  @Tag(18)
-  record Leaving(ReplicaId absent) implements OfPledge {}
-
-  @Tag(16)
-  record Release(long nonce) implements OfPledge {}
-
-  /** Its last two parts are a testimony's: the sender may be the only witness of an epoch. */
-  @Tag(17)
-  record Released(long nonce, long process, boolean lost, List<Epochs.Latest> epochs)
-      implements OfPledge {}
 
   /**
    * Asks for a part of the checkpoint. The part at 0 is of the latest, and the rest of the same.

@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Position;
@@ -20,9 +21,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Replica C goes out, and later B. C is the first to come back, so A and C are a majority. B cannot
- * release A from its pledge against C, so the controller annuls it. Whoever restarts later must
- * know of that.
+ * Replica C goes out, and later B. C is the first to come back, so A and C are a majority. If C has
+ * restarted, it waits for B ({@code Inquiry.missing}) and the log stays stopped: the first test
+ * fails today. The second is its control, in which C was only cut off.
+ *
+ * <p>A pledge that only its holder can release would break the second. One that the controller
+ * annuls unknown to the next restart would break the third.
  */
 class OverlappingOutagesTest {
   private static final String TOPIC = "orders";
@@ -60,6 +64,7 @@ class OverlappingOutagesTest {
   }
 
   @Test
+  @KnownBug("restart-beside-an-outage")
   void theFirstToCrashIsTheFirstToRestart() {
     c.machine().losePower();
     world.runFor(5 * SECOND);
@@ -84,53 +89,8 @@ class OverlappingOutagesTest {
   void anOldCopyIsNotClearedAfterTheCutHasMoved() {
     SimDisk.Backup old = a.machine().disk().backUp();
     moveACutFromCToB();
-
-    assertThatRestoringALosesNothing(old, save(5 * SECOND));
-  }
-
-  /** A has not heard from B since it restarted, and so must remember its pledge by itself. */
-  @Test
-  void aVouchEndsNoPledge() {
-    SimDisk.Backup old = a.machine().disk().backUp();
-    moveACutFromCToB();
-    a.machine().losePower();
-    a.start();
-    world.runFor(SECOND);
-    cluster.admin().vouch(a);
-
-    assertThatRestoringALosesNothing(old, save(5 * SECOND));
-  }
-
-  /** C has not recorded A's last epoch, and B has forgotten it. */
-  @Test
-  void theControllerRemembersAnEpochThatWasTakenOnAPledge() {
-    world.network().isolate(c.machine());
-    world.runFor(5 * SECOND);
-    a.machine().losePower();
-    SimDisk.Backup old = a.machine().disk().backUp();
-    a.start();
     List<Sent> saved = save(5 * SECOND);
 
-    a.machine().losePower();
-    b.machine().losePower();
-    SimDisk.Backup latest = a.machine().disk().unmount();
-    a.machine().disk().restore(old);
-    b.machine().disk().wipe();
-    b.start();
-    world.runFor(5 * SECOND);
-    a.start();
-    world.network().heal();
-    world.runFor(10 * SECOND);
-    assertThat(List.of(a, b, c)).noneMatch(node -> node.leads(lane.log()));
-
-    a.machine().losePower();
-    a.machine().disk().restore(latest);
-    a.start();
-    cluster.awaitWhole();
-    assertThat(cluster.readAll()).containsAll(saved);
-  }
-
-  private void assertThatRestoringALosesNothing(SimDisk.Backup old, List<Sent> saved) {
     a.machine().losePower();
     c.machine().losePower();
     a.machine().disk().restore(old);

@@ -1,6 +1,5 @@
 package dev.braid.sim;
 
-import static dev.braid.protocol.port.Clock.SECOND;
 import static dev.braid.sim.Mutant.YES;
 import static java.lang.constant.ConstantDescs.CD_List;
 import static java.lang.constant.ConstantDescs.CD_Object;
@@ -17,7 +16,6 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
@@ -157,25 +155,6 @@ class PlantedBugsTest {
         };
 
     Optional<String> found = new Hunt(patient, false, "BRIEF:").search(400_000, hasOnlyThatFault);
-
-    System.out.println(found);
-    assertThat(found).isPresent();
-  }
-
-  /** The stops that are known must not pass for this one, which is fixed. */
-  @Test
-  void aRestartLongAfterAnOutageThatWaitsForIt() throws ReflectiveOperationException {
-    Mutant wary = new Mutant().replace("log.replica.Pledges", "pledge", CodeBuilder::return_);
-    LongPredicate hasOnlyLongCrashes =
-        seed -> {
-          FaultPlan plan = FaultPlan.of(seed);
-          return plan.style() == FaultPlan.Style.LONG
-              && plan.spanNanos() > 50 * SECOND
-              && plan.spanNanos() < 120 * SECOND
-              && Set.of(Fault.KILL, Fault.POWER_LOSS, Fault.RESTART).containsAll(plan.mix());
-        };
-
-    Optional<String> found = new Hunt(wary, false, "BRIEF:").search(2_000_000, hasOnlyLongCrashes);
 
     System.out.println(found);
     assertThat(found).isPresent();

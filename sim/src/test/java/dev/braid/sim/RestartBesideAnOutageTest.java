@@ -22,8 +22,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Replica A restarts while C is down, and B runs on. A pledge that B holds stands in for C. Each
- * test that ends in a check for loss is the counter-example to a simpler rule.
+ * Replica A restarts while C is down, and B runs on. A waits for C ({@code Inquiry.missing}), so
+ * the log stops although two intact disks are running.
+ *
+ * <p>The first test says which such cases a pledge can mend, and fails today. The others pass
+ * today, and must go on passing: each is the counter-example to a simpler rule.
  */
 class RestartBesideAnOutageTest {
   private static final String TOPIC = "orders";
@@ -58,6 +61,7 @@ class RestartBesideAnOutageTest {
   /** The second restart shows that the pledge is not used up. */
   @ParameterizedTest
   @EnumSource
+  @KnownBug("restart-beside-an-outage")
   void aReplicaThatRestartsLongAfterAnotherWentDownServesAgain(Restart how) {
     SimDisk.Backup old = a.machine().disk().backUp();
     c.machine().losePower();
@@ -81,131 +85,6 @@ class RestartBesideAnOutageTest {
       assertThat(probe.isSaved()).as("saved within 5 s of restart %d", restarts).isTrue();
       assertThat(cluster.admin().read(lane.id())).hasSize(sends.size() + restarts);
     }
-  }
-
-  @Test
-  void theOtherTwoRestartInTurn() {
-    c.machine().losePower();
-    for (SimNode node : List.of(a, b, a, b)) {
-      world.runFor(2 * SECOND);
-      restart(node);
-      cluster.await("it is ready", node::isReady);
-    }
-    assertThatWritesResume();
-  }
-
-  /** To A's disk and to B, this looks like {@link #aCrashOfBothIsNotClearedByTheThird}. */
-  @Test
-  @KnownBug("restart-before-a-pledge")
-  void aReplicaThatCrashesWithAnotherServesAgain() {
-    c.machine().losePower();
-    restart(a);
-    assertThatWritesResume();
-  }
-
-  @Test
-  @KnownBug("two-restarts-beside-an-outage")
-  void theOtherTwoRestartTogether() {
-    c.machine().losePower();
-    world.runFor(10 * SECOND);
-    restart(a);
-    restart(b);
-    assertThatWritesResume();
-  }
-
-  /** Only B would know that it had taken the place of another disk. */
-  @Test
-  void aNewDiskIsNotClearedByItsPredecessorsPledge() {
-    c.machine().losePower();
-    world.runFor(10 * SECOND);
-    a.machine().losePower();
-    a.machine().disk().wipe();
-    a.start();
-
-    assertThat(trySaving()).isEmpty();
-  }
-
-  /** The control is an outage that has ended before the next begins. */
-  @ParameterizedTest(name = "B fails {0} ms after C is back")
-  @ValueSource(ints = {3_000, 0})
-  @KnownBug(value = "controller-waits-for-a-holder", cases = "0")
-  void aCutThatMovesStopsNoSmallCluster(int millis) {
-    loseBAfterACutOfC(millis * MILLISECOND);
-    assertThatWritesResume();
-  }
-
-  /** As in a rolling restart that does not wait for health. */
-  @Test
-  void aHolderThatStopsCleanlyReleasesItsPledger() {
-    c.stop();
-    world.runFor(5 * SECOND);
-    b.stop();
-    cluster.await("B has stopped", () -> !b.machine().isUp());
-    c.start();
-    assertThatWritesResume();
-  }
-
-  @Test
-  void aVouchEndsTheWaitForAHolderThatIsGone() {
-    loseBAfterACutOfC(0);
-    world.runFor(5 * SECOND);
-    cluster.admin().vouch(a);
-    world.runFor(30 * SECOND); // B may only be cut off, so its pledge must lapse first.
-    assertThatWritesResume();
-  }
-
-  enum Holder {
-    REPLACED,
-    CLONED,
-    /** The old copy of A comes as soon as the new B has joined. */
-    JUST_REPLACED,
-    VOUCHED_AWAY
-  }
-
-  /** B is cut off with A's pledge in its memory, and the others go on without it. */
-  @ParameterizedTest
-  @EnumSource
-  void aHolderThatIsLeftRunningClearsNoOldCopy(Holder fate) {
-    SimDisk.Backup old = a.machine().disk().backUp();
-    world.network().isolate(c.machine());
-    world.runFor(5 * SECOND);
-    world.network().heal();
-    world.network().isolate(b.machine());
-    SimNode heir = c;
-    if (fate == Holder.VOUCHED_AWAY) {
-      world.runFor(2 * SECOND);
-      cluster.admin().vouch(a);
-      cluster.await("a leader", () -> trySaving().size() == 20);
-    } else {
-      heir = fate == Holder.CLONED ? startACopyOf(b) : cluster.replace(b);
-      SimNode joining = heir;
-      cluster.await(
-          "B is replaced", fate == Holder.JUST_REPLACED ? joining::isReady : cluster::isWhole);
-    }
-    assertThatWritesResume();
-
-    a.machine().losePower();
-    a.machine().disk().restore(old);
-    world.network().reset(b.machine(), a.machine()); // A's request for a release is still queued.
-    world.network().heal();
-    world
-        .network()
-        .partition(List.of(a.machine(), b.machine()), List.of(c.machine(), heir.machine()));
-    a.start();
-
-    assertThat(world.runUntil(() -> b.leads(0) || a.leads(0), 20 * SECOND)).isFalse();
-  }
-
-  /** Only B would know of it, and B may lose its disk while the original runs on. */
-  @Test
-  void aCopyAtAnotherAddressIsNotClearedByAPledge() {
-    c.machine().losePower();
-    world.runFor(10 * SECOND);
-    world.network().isolate(a.machine());
-    SimNode copy = startACopyOf(a);
-    world.runFor(3 * SECOND);
-
-    assertThat(world.runUntil(() -> b.leads(0) || copy.leads(0), 20 * SECOND)).isFalse();
   }
 
   /** Against "the other one is enough": to B and to A's disk, this looks like an idle log. */
@@ -259,33 +138,6 @@ class RestartBesideAnOutageTest {
     restoreAWithoutC(cold);
 
     assertThatNothingIsLost(sends);
-  }
-
-  private SimNode startACopyOf(SimNode original) {
-    SimNode copy = cluster.replace(original);
-    copy.machine().kill();
-    copy.machine().disk().restore(original.machine().disk().backUp());
-    copy.start();
-    return copy;
-  }
-
-  private static void restart(SimNode node) {
-    node.machine().losePower();
-    node.start();
-  }
-
-  private void loseBAfterACutOfC(long nanos) {
-    world.network().isolate(c.machine());
-    world.runFor(5 * SECOND);
-    world.network().heal();
-    world.runFor(nanos);
-    b.machine().losePower();
-  }
-
-  private void assertThatWritesResume() {
-    List<Sent> sends = send();
-    world.runFor(5 * SECOND);
-    assertThat(sends).allMatch(Sent::isSaved);
   }
 
   private List<Sent> save() {

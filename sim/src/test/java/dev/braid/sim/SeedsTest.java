@@ -7,7 +7,6 @@ import dev.braid.sim.raft.LogScenario;
 import dev.braid.sim.run.Campaign;
 import dev.braid.sim.run.Outcome;
 import dev.braid.sim.run.Scenario;
-import dev.braid.sim.system.KnownStops;
 import dev.braid.sim.system.SystemScenario;
 import java.util.Arrays;
 import java.util.List;
@@ -50,9 +49,6 @@ class SeedsTest {
   void theSystemKeepsItsPromises() {
     Campaign campaign = Campaign.run(SystemScenario::play, 1, SEEDS, CORES, System.out::println);
 
-    campaign.seedsByMark().entrySet().stream()
-        .filter(it -> it.getKey().startsWith(KnownStops.MARK))
-        .forEach(System.out::println);
     assertThat(campaign.failures()).isEmpty();
     assertThat(campaign.seedsByMark().keySet())
         .containsAll(Arrays.stream(Fault.values()).map(fault -> "fault " + fault).toList())

@@ -131,17 +131,13 @@ class FaultsIT {
   }
 
   @Test
-  void twoNodesThatRestartWhileTheThirdIsDownWaitUntilVouchedFor() throws Exception {
+  void aNodeThatRestartsWhileAnotherIsDownWaitsUntilVouchedFor() throws Exception {
     start(3, SMALL);
     node(3).kill();
     load.awaitProgress();
     node(2).kill();
-    node(1).kill(); // With it goes any pledge that it held.
     node(2).start();
-    node(1).start();
     awaitHealthSays("node 2's replica of log 1 is waiting");
-    awaitHealthSays("node 1's replica of log 1 is waiting");
-    cluster.admin.vouch(node(1).address(), "a test");
     cluster.admin.vouch(node(2).address(), "a test");
     load.check();
     assertThat(node(2).log()).content().contains("a test");

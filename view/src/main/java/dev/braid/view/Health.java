@@ -204,7 +204,8 @@ public record Health(
     if (now.reports.stream()
         .flatMap(it -> it.replicas().stream())
         .anyMatch(it -> it.role() == Role.WAITING)) {
-      notes.add("A restarted replica waits for the others, in case its disk is an old copy.");
+      notes.add(
+          "A restarted replica waits for both of the others, in case its disk is an old copy.");
       notes.add("Bring them back. If one is gone for good, see 'braid node vouch --help'.");
     }
     now.view.groups().stream()

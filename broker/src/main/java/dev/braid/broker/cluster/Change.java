@@ -1,6 +1,5 @@
 package dev.braid.broker.cluster;
 
-import dev.braid.log.Epochs;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LaneInfo;
@@ -37,14 +36,6 @@ public sealed interface Change {
   @Tag(5)
   record LogLed(int log, int leader, int term, long membersIndex, List<ReplicaId> voters)
       implements Change {}
-
-  /** Voids the pledges made in a log so far, unless those of that version are void already. */
-  @Tag(60)
-  record PledgesAnnulled(int log, long version) implements Change {}
-
-  /** A replica will join on a pledge, so only one other has recorded its new epoch. */
-  @Tag(61)
-  record EpochTaken(int log, Epochs.Latest taken) implements Change {}
 
   /** Creates a topic, or with no lanes, alters it. */
   @Tag(6)

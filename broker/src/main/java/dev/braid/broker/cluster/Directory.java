@@ -1,6 +1,5 @@
 package dev.braid.broker.cluster;
 
-import dev.braid.log.Arbitration;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
@@ -52,7 +51,7 @@ public final class Directory {
     static final long RETIRED = 0;
   }
 
-  /** The whole of a directory, but for its {@link Arbitrations}, which follow it in each format. */
+  /** The whole of a directory. */
   public record Image(
       Change.Founded founding,
       long catalogVersion,
@@ -72,7 +71,6 @@ public final class Directory {
   private final Map<Integer, TopicInfo> topics = new TreeMap<>();
   private final Map<Integer, GroupInfo> groups = new TreeMap<>();
   private final Lineage lineage = new Lineage();
-  private final Arbitrations arbitrations = new Arbitrations();
   private final Routing routing = new Routing(this);
   private final List<Departure> departures = new ArrayList<>();
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
@@ -85,8 +83,7 @@ public final class Directory {
   private int lastId;
   private long lastLaneNumber = -1;
 
-  public void restore(Image image, List<Arbitration> arbitrated) {
-    arbitrations.restore(arbitrated);
+  public void restore(Image image) {
     Stream.of(nodes, admissions, logs, topics, groups).forEach(Map::clear);
     recent.clear();
     image.admissions.forEach(admission -> admissions.put(admission.node, admission));
@@ -141,8 +138,6 @@ public final class Directory {
   public boolean isNews(Change change) {
     return switch (change) {
       case Change.LogLed led -> log(led.log()).filter(log -> isNews(led, log)).isPresent();
-      case Change.PledgesAnnulled it -> logs.containsKey(it.log()) && arbitrations.isNews(it);
-      case Change.EpochTaken it -> logs.containsKey(it.log()) && arbitrations.isNews(it);
       case Change.NodeAdmitted it ->
           admissions.containsKey(it.node()) && it.incarnation() > incarnationOf(it.node());
       case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(lineage::isOpen);
@@ -194,8 +189,6 @@ public final class Directory {
           logs.put(led.log(), asLed(logs.get(led.log()), led));
       case Change.LanesSealed sealed when isNews(sealed) -> lineage.seal(sealed.seal());
       case Change.LaneRetired retired when isNews(retired) -> lineage.retire(retired.lane());
-      case Change.PledgesAnnulled it -> arbitrations.annul(it.log(), version);
-      case Change.EpochTaken it -> arbitrations.record(it, logs.get(it.log()).replicas());
       case Change.LeasesEnded ended -> departures.remove(ended.departure());
       case Change.Confirmed confirmed -> unconfirmed.remove(confirmed.change());
       case Change.GroupOvertaken overtaken when isNews(overtaken) -> changeCatalog(change);
@@ -397,10 +390,6 @@ public final class Directory {
   /** Whether the group is known here, and no earlier one of its name may still be at work. */
   public boolean mayStart(GroupInfo group) {
     return groups.containsKey(group.id()) && departures.stream().noneMatch(it -> it.isOf(group));
-  }
-
-  public Arbitrations arbitrations() {
-    return arbitrations;
   }
 
   public Lineage lineage() {

@@ -97,11 +97,6 @@ public final class Fence {
     return promise == null || admitted == 0 ? admitted : Math.max(admitted, promise.incarnation());
   }
 
-  /** Whether a disk of that node is admitted by a promise alone. */
-  public boolean hasPromised(int node) {
-    return incarnationOf(node) != directory.incarnationOf(node);
-  }
-
   /** While it does, it alone admits disks: only it knows whether the last one is still alive. */
   public void setControllerAnswers(boolean answers) {
     controllerAnswers = answers;
@@ -143,7 +138,7 @@ public final class Fence {
   private boolean mayTestify(PeerMessage.Introduce sender, int log) {
     int node = sender.node().id();
     return isAdmitted(sender)
-        && (log == Ids.CONTROLLER_LOG || !hasPromised(node))
+        && (log == Ids.CONTROLLER_LOG || incarnationOf(node) == directory.incarnationOf(node))
         // This node may have been rolled back, and have forgotten whom the witness has fenced.
         && sender.fenceVersion() <= directory.fenceVersion();
   }

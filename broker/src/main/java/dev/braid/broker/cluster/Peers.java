@@ -14,7 +14,6 @@ import dev.braid.protocol.wire.Request;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -153,11 +152,6 @@ public final class Peers {
     return line != null
         ? line
         : directory.node(node).map(it -> redirect(node, it.info().address())).orElse(null);
-  }
-
-  /** Where this node sends to that one. */
-  public Optional<Address> addressOf(int node) {
-    return Optional.ofNullable(lineTo(node)).map(line -> line.address);
   }
 
   private Line redirect(int node, Address address) {

@@ -7,11 +7,9 @@ import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
-import dev.braid.log.Arbitration;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.SmallFile;
-import dev.braid.protocol.codec.AddedLater;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
@@ -77,7 +75,7 @@ public final class DirectoryCopy {
                 if (it.node != node.id()) {
                   throw new WrongFolderException(it.node, node.id());
                 }
-                directory.restore(it.image, it.arbitrations);
+                directory.restore(it.image);
                 incarnation = it.incarnation;
                 fence.onSaved(incarnation, directory.fenceVersion(), it.promises);
               });
@@ -99,11 +97,7 @@ public final class DirectoryCopy {
   }
 
   private record Saved(
-      int node,
-      long incarnation,
-      List<Change.NodeAdmitted> promises,
-      Directory.Image image,
-      @AddedLater List<Arbitration> arbitrations) {
+      int node, long incarnation, List<Change.NodeAdmitted> promises, Directory.Image image) {
     static final Codec<Saved> CODEC = Codec.of(Saved.class);
   }
 
@@ -158,13 +152,7 @@ public final class DirectoryCopy {
   }
 
   private void save(Runnable then) {
-    Saved saved =
-        new Saved(
-            node.id(),
-            incarnation,
-            fence.promises(),
-            directory.image(),
-            directory.arbitrations().all());
+    Saved saved = new Saved(node.id(), incarnation, fence.promises(), directory.image());
     saving = true;
     savedVersion = directory.version();
     SmallFile.replace(folder, FILE, SmallFile.encode(Saved.CODEC, saved));
@@ -300,10 +288,7 @@ public final class DirectoryCopy {
 
   private void adopt(PeerMessage.Update update) {
     long before = directory.version();
-    update
-        .image()
-        .filter(image -> image.view().version() > before)
-        .ifPresent(image -> directory.restore(image, update.arbitrations()));
+    update.image().filter(image -> image.view().version() > before).ifPresent(directory::restore);
     if (update.since() <= before) {
       update.changes().stream().skip(before - update.since()).forEach(directory::apply);
     }

@@ -8,7 +8,6 @@ import dev.braid.broker.group.Roster;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.log.ReplicaContext;
-import dev.braid.log.replica.Pledges;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.RewriteBudget;
@@ -113,12 +112,6 @@ public final class Replicas {
     if (here != null && (log.term() > 0 || here.id.generation() <= version)) {
       here.replica.direct(log, version);
     }
-    arbitrate(log.id());
-  }
-
-  private void arbitrate(int log) {
-    laneLog(log)
-        .ifPresent(it -> it.replica().pledges().arbitrate(node.directory().arbitrations().of(log)));
   }
 
   private void host(int log, long generation) {
@@ -154,8 +147,6 @@ public final class Replicas {
       replica.setReserveBytes(node.tuning().diskReserveBytes());
     }
     hosted.put(log, new Hosted(id, replica));
-    replica.pledges().locateBy(node.peers()::addressOf);
-    arbitrate(log);
     replica.start();
   }
 
@@ -176,10 +167,6 @@ public final class Replicas {
     }
     Hosted here = hosted.get(message.log());
     if (here != null && here.id.generation() == message.toGeneration()) {
-      if (message.message() instanceof LogMessage.Inquire
-          && node.peers().fence().hasPromised(from)) {
-        here.replica.pledges().onDiskReplaced(from);
-      }
       here.replica.receive(
           new ReplicaId(from, message.fromGeneration()), message.epoch(), message.message());
     } else if (message.message() instanceof LogMessage.Inquire inquire && wasDeleted(message)) {
@@ -260,23 +247,15 @@ public final class Replicas {
     return node.directory().routing().to(List.of(), own.or(() -> listed).stream().toList());
   }
 
-  /** What the logs here know that the directory does not. */
+  /** What the logs led here know that the directory does not. */
   List<Change> news() {
     Stream<Change> led =
         hosted.entrySet().stream()
             .filter(it -> it.getValue().replica.isServing())
             .flatMap(it -> reportOf(it.getKey(), it.getValue().replica));
-    Stream<Change> arbitrated = laneLogs.keySet().stream().flatMap(this::toArbitrate);
-    return Stream.concat(Stream.concat(led, arbitrated), leaders().flatMap(Leader::news))
+    return Stream.concat(led, leaders().flatMap(Leader::news))
         .filter(node.directory()::isNews)
         .toList();
-  }
-
-  private Stream<Change> toArbitrate(int log) {
-    Pledges pledges = hosted.get(log).replica.pledges();
-    return Stream.concat(
-        pledges.toRecord().stream().map(it -> new Change.EpochTaken(log, it)),
-        pledges.toAnnul().stream().mapToObj(it -> new Change.PledgesAnnulled(log, it)));
   }
 
   /** The logs whose replicas here are getting nowhere, and had better be placed elsewhere. */

@@ -44,7 +44,6 @@ final class EpochFile {
     boolean fenced =
         epochs.isSuperseded(from, epoch)
             && (message instanceof LogMessage.OfRaft
-                || message instanceof LogMessage.OfPledge
                 || (message instanceof LogMessage.Testimony testimony && !testimony.lost()));
     if (fenced) {
       context.send(from, new LogMessage.Superseded(epochs.of(from)));
@@ -56,11 +55,11 @@ final class EpochFile {
    * Adopts what a witness has recorded of third replicas. Of two disks that took the same count,
    * only the one that an intact witness has recorded can have joined.
    */
-  void learn(ReplicaId witness, boolean lost, List<Epochs.Latest> recorded) {
-    for (Epochs.Latest it : recorded) {
+  void learn(ReplicaId witness, LogMessage.Testimony testimony) {
+    for (Epochs.Latest it : testimony.epochs()) {
       if (!it.replica().equals(context.self()) && !it.replica().equals(witness)) {
         changed |=
-            lost
+            testimony.lost()
                 ? epochs.advance(it.replica(), it.epoch())
                 : epochs.correct(it.replica(), it.epoch());
       }

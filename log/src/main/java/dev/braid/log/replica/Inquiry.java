@@ -3,7 +3,6 @@ package dev.braid.log.replica;
 import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
-import dev.braid.log.Pledge;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.protocol.model.LogInfo;
@@ -35,8 +34,6 @@ import org.slf4j.LoggerFactory;
  * <p>It asks twice. The first round shows whether its disk has been superseded. It then takes a new
  * {@linkplain Epochs epoch}, which each witness records before it testifies again, and so fences
  * every other disk or copy that has acted as this replica.
- *
- * <p>If one witness is out, a {@link Pledge} that another holds may stand in for it.
  */
 final class Inquiry {
   private static final Logger LOG = LoggerFactory.getLogger(Inquiry.class);
@@ -51,14 +48,10 @@ final class Inquiry {
   private final ReplicaContext context;
   private final DiskTrust trust;
   private final EpochFile epochs;
-  private final Pledges pledges;
   private final Map<ReplicaId, LogMessage.Testimony> testimonies = new TreeMap<>();
 
   /** By peer, the nonce of its inquiry that was last answered with this one. */
   private final Map<ReplicaId, Long> askedBack = new TreeMap<>();
-
-  /** The witness whose testimony is only a pledge; or null. */
-  private ReplicaId standIn;
 
   private Round round = Round.FIRST;
   private long nonce;
@@ -68,8 +61,7 @@ final class Inquiry {
   /** Null until the inquiry is over. */
   private Point floor;
 
-  Inquiry(ReplicaContext context, DiskTrust trust, EpochFile epochs, Pledges pledges) {
-    this.pledges = pledges;
+  Inquiry(ReplicaContext context, DiskTrust trust, EpochFile epochs) {
     this.epochs = epochs;
     this.trust = trust;
     this.context = context;
@@ -118,16 +110,14 @@ final class Inquiry {
     if (testimony.nonce() != nonce) {
       return;
     }
-    epochs.learn(from, testimony.lost(), testimony.epochs());
-    if (!isOver()) {
-      var _ = onRecorded(testimony.epochOf(context.self()));
-      pledges.onShown(from, testimony.held());
+    epochs.learn(from, testimony);
+    if (!isOver() && isSupersededBy(testimony.epochOf(context.self()))) {
+      onSuperseded();
     }
     if (!counts(testimony) && hasTestified(from)) {
       return;
     }
     testimonies.put(from, testimony);
-    standIn = from.equals(standIn) ? null : standIn;
     List<Members> views = testimony.members();
     if (!counts(testimony) && isVoter(from, views) && isVoter(context.self(), views) && !warned) {
       warned = true;
@@ -144,17 +134,17 @@ final class Inquiry {
     }
   }
 
-  /** Takes another's record of this replica's epoch, and says whether that supersedes this disk. */
-  boolean onRecorded(long recorded) {
-    if (!Epochs.supersedes(recorded, context.epochs().of(context.self()))) {
-      return false;
-    } else if (!trust.isLost() && context.epochs().of(context.self()) != 0) {
+  boolean isSupersededBy(long recorded) {
+    return Epochs.supersedes(recorded, context.epochs().of(context.self()));
+  }
+
+  void onSuperseded() {
+    if (!trust.isLost() && context.epochs().of(context.self()) != 0) {
       context.marks().hit("log.superseded");
       LOG.warn("log {}: another disk has acted as this replica since this one did", context.log());
     }
     trust.onLoss();
     round = round == Round.SECOND ? Round.FIRST : round;
-    return true;
   }
 
   /** What a superseded disk says as an intact one counts for nothing. */
@@ -277,12 +267,9 @@ final class Inquiry {
   /** Says whether the inquiry is over. A vouch ends it, or lifts the floor if it has ended. */
   boolean tryToConclude(List<Members> own, Directive directive) {
     forgetSuperseded();
-    var _ = onRecorded(pledges.recordedEpoch());
     if (trust.takeVouch()) {
       floor = Point.START;
-    } else if (!isOver()
-        && round != Round.SAVING_EPOCH
-        && (missing(own, directive).isEmpty() || tryAPledge(own, directive))) {
+    } else if (!isOver() && round != Round.SAVING_EPOCH && missing(own, directive).isEmpty()) {
       if (round == Round.SECOND || testimonies.isEmpty()) {
         floor = highest();
       } else {
@@ -292,56 +279,16 @@ final class Inquiry {
     return isOver();
   }
 
-  /** Lets a pledge stand in for a witness, if no other is missing. */
-  private boolean tryAPledge(List<Members> own, Directive directive) {
-    for (ReplicaId holder : List.copyOf(testimonies.keySet())) {
-      for (Pledge pledge : testimonies.get(holder).held().pledges()) {
-        ReplicaId absent = pledge.otherThan(context.self());
-        if (mayUse(pledge) && testimonies.putIfAbsent(absent, pledge.asTestimony(nonce)) == null) {
-          // A pledger that restarts asks only the members, and is bound only by what they show.
-          if (missing(own, directive).isEmpty()
-              && newest(own).stream().allMatch(it -> it.voters().contains(holder))
-              && (round == Round.FIRST || pledges.tryToRecordEpoch())) {
-            context.marks().hit("log.cleared_by_pledge");
-            standIn = absent;
-            if (round == Round.SECOND) {
-              pledges.onUsed(pledge);
-            }
-            return true;
-          }
-          testimonies.remove(absent);
-        }
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Both witnesses must record a disk that takes another's place. So one that has lost data may use
-   * only its own pledge, which does not outlast the admission of another disk, and none if it is
-   * new.
-   */
-  private boolean mayUse(Pledge pledge) {
-    ReplicaId self = context.self();
-    return !pledges.isVoid(pledge)
-        && (trust.isLost()
-            ? pledge.from().equals(self) && context.epochs().of(self) != 0
-            : pledge.concerns(self));
-  }
-
   private void claimEpoch(List<Members> own, Directive directive) {
     round = Round.SAVING_EPOCH;
     trust.persist();
     epochs.claimAbove(
-        testimonies.values().stream()
-            .mapToLong(it -> it.epochOf(context.self()))
-            .reduce(pledges.recordedEpoch(), Math::max),
+        testimonies.values().stream().mapToLong(it -> it.epochOf(context.self())).max().orElse(0),
         () -> {
           if (!isOver()) {
             round = Round.SECOND;
             nonce = context.host().random().nextLong();
             testimonies.clear();
-            standIn = null;
             askAt = 0;
             ask(own, directive.info().replicas());
           }
@@ -354,7 +301,7 @@ final class Inquiry {
 
   /** The peers that have a log to copy. */
   List<ReplicaId> sources() {
-    return testimonies.keySet().stream().filter(it -> knows(it) && !it.equals(standIn)).toList();
+    return testimonies.keySet().stream().filter(this::knows).toList();
   }
 
   /**

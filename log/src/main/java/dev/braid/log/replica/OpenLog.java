@@ -4,7 +4,6 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
-import dev.braid.log.Pledge;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Standing;
@@ -177,22 +176,14 @@ final class OpenLog implements Raft.Owner {
   }
 
   /** Once synced, or a power cut could leave the asker waiting for an entry that nobody has. */
-  void testify(ReplicaId to, long nonce, boolean lost, Pledge.Held held, EpochFile epochs) {
+  void testify(ReplicaId to, long nonce, boolean lost, EpochFile epochs) {
     if (leadership != null && leadership.followers().isNewInquiry(nonce)) {
       forgetProgressOf(to.node());
     }
     var testimony =
         new LogMessage.Testimony(
-            nonce, tail.term(), tail.last(), applier.views(), lost, context.epochs().all(), held);
+            nonce, tail.term(), tail.last(), applier.views(), lost, context.epochs().all());
     epochs.whenSaved(() -> tail.whenDurable(() -> context.send(to, testimony)));
-  }
-
-  /**
-   * Whether the checkpoint's last entry is missing here. If so, nothing after it here was
-   * committed, and the log may be replaced.
-   */
-  boolean lacks(Checkpoint checkpoint) {
-    return appliedIndex() < checkpoint.point().index() && !tail.holds(checkpoint.point());
   }
 
   /** Whether it follows on from this log, and the disk has room for entries. */
@@ -251,10 +242,9 @@ final class OpenLog implements Raft.Owner {
   }
 
   /** Once it has joined. */
-  NodeReport.OfReplica report(boolean caughtUp, Optional<String> obstacle) {
+  NodeReport.OfReplica report(boolean caughtUp) {
     NodeReport.Role following = caughtUp ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
-    return report(
-        isServing() ? NodeReport.Role.LEADER : following, obstacle.orElseGet(scrubber::describe));
+    return report(isServing() ? NodeReport.Role.LEADER : following, scrubber.describe());
   }
 
   NodeReport.OfReplica report(NodeReport.Role role, String detail) {
@@ -271,11 +261,6 @@ final class OpenLog implements Raft.Owner {
         archive.bytes(),
         inSync.map(ReplicaId::node).toList(),
         detail);
-  }
-
-  /** Unlike its {@link #standing}, this does not go by the speed of the disk. */
-  boolean isWilling() {
-    return owner.standing().willing();
   }
 
   boolean isServing() {

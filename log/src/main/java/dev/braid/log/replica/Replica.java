@@ -44,10 +44,11 @@ public final class Replica {
   private final ReplicaFolder folder;
   private final StateMachine machine;
   private final Hooks hooks = new Hooks();
-  private final Rejoin rejoin;
   private final DiskTrust trust;
+  private final EpochFile epochs;
   private final OwnProgress progress;
   private final Rereads rereads;
+  private Inquiry inquiry;
   private Directive directive;
   private Standing standing = Standing.GOOD;
   private boolean recovering;
@@ -56,16 +57,20 @@ public final class Replica {
   /** Null while recovering, and on an empty disk. */
   private OpenLog open;
 
+  /** The term that was found on a disk that has no log. */
+  private int termWhileEmpty;
+
   private Refill refill;
 
   public Replica(ReplicaContext context, Disk disk, String folderName, StateMachine machine) {
+    this.context = context;
     this.folder = new ReplicaFolder(disk, folderName);
-    this.rejoin = new Rejoin(context, folder, this::views);
-    this.context = rejoin.context;
     this.machine = machine;
-    this.trust = rejoin.trust;
-    this.progress = new OwnProgress(this.context);
-    this.rereads = new Rereads(this.context, folder.bulk, this::onRead);
+    this.trust = new DiskTrust(folder, context.settings().trustDisk());
+    this.epochs = new EpochFile(context, folder, this::views);
+    this.progress = new OwnProgress(context);
+    this.rereads = new Rereads(context, folder.bulk, this::onRead);
+    this.inquiry = new Inquiry(context, trust, epochs);
     this.directive = Directive.none(context.log());
   }
 
@@ -85,10 +90,6 @@ public final class Replica {
     directive = new Directive(info, version);
   }
 
-  public Pledges pledges() {
-    return rejoin.pledges;
-  }
-
   public boolean mayBeDeleted() {
     int lastTerm = open == null ? 0 : open.tail.last().term();
     return !recovering && directive.allowsDeleting(context.self(), views(), lastTerm);
@@ -106,14 +107,16 @@ public final class Replica {
 
   /** An operator confirms that the disk is not an old copy. */
   public void vouch() {
-    rejoin.vouch(isCaughtUp());
-    advance();
+    if (!isCaughtUp()) {
+      trust.vouch();
+      advance();
+    }
   }
 
   /** Another disk may have voted as this replica, so it takes no part until it inquires anew. */
   public void distrust() {
     var _ = trust.takeVouch();
-    rejoin.inquireAnew();
+    inquiry = new Inquiry(context, trust, epochs);
     if (!recovering) {
       shut(this::recover);
     }
@@ -121,7 +124,7 @@ public final class Replica {
 
   /** What that node's earlier disk has testified says nothing of its new one. */
   public void onDiskReplaced(int node) {
-    rejoin.onDiskReplaced(node);
+    inquiry.forget(node);
   }
 
   public long stalledNanos() {
@@ -130,24 +133,25 @@ public final class Replica {
 
   /** Takes a message that was sent in that epoch of its sender's. */
   public void receive(ReplicaId from, long epoch, LogMessage message) {
-    if (!rejoin.admits(from, epoch, message, hasJoined())) {
+    if (!epochs.admits(from, epoch, message)) {
       return;
     }
     progress.onMessage(from, message, open);
     switch (message) {
       case LogMessage.OfRaft raft when open != null -> open.receive(from, raft);
       case LogMessage.Inquire inquire when !recovering -> {
-        rejoin.testify(from, epoch, inquire.nonce(), open);
-        rejoin.inquiry().askBack(from, inquire.nonce(), directive.info().replicas());
+        testify(from, inquire.nonce());
+        inquiry.askBack(from, inquire.nonce(), directive.info().replicas());
       }
-      case LogMessage.Superseded(long later) -> onRecorded(later);
-      case LogMessage.Release(long nonce) when !recovering ->
-          rejoin.pledges.release(from, nonce, trust.isLost());
-      case LogMessage.OfPledge it when hasJoined() ->
-          rejoin.pledges.receive(from, it, open, isCaughtUp(), directive.version());
+      case LogMessage.Superseded(long later) when !recovering && inquiry.isSupersededBy(later) -> {
+        inquiry.onSuperseded();
+        if (inquiry.isOver()) {
+          distrust();
+        }
+      }
       case LogMessage.Testimony testimony when rereads.isFailing() -> rereads.hear(from, testimony);
       case LogMessage.Testimony testimony -> {
-        rejoin.inquiry().hear(from, testimony);
+        inquiry.hear(from, testimony);
         advance();
       }
       case LogMessage.Fetch fetch when open != null -> open.server.serve(from, fetch);
@@ -163,17 +167,19 @@ public final class Replica {
     }
   }
 
-  /** Another has recorded that epoch for this replica. */
-  private void onRecorded(long epoch) {
-    if (!recovering && rejoin.inquiry().onRecorded(epoch) && rejoin.inquiry().isOver()) {
-      distrust();
-    }
-  }
-
   /** Another node has refused a connection. */
   public void onRefused(int peer) {
     if (open != null) {
       open.onRefused(peer);
+    }
+  }
+
+  private void testify(ReplicaId to, long nonce) {
+    if (open == null) {
+      // It need not wait for its disk, since it will itself hear every epoch before it joins.
+      context.send(to, LogMessage.Testimony.ofEmpty(nonce, termWhileEmpty, context.epochs().all()));
+    } else {
+      open.testify(to, nonce, trust.isLost(), epochs);
     }
   }
 
@@ -182,7 +188,6 @@ public final class Replica {
       return;
     }
     rereads.tick(directive.info().replicas());
-    onRecorded(rejoin.pledges.recordedEpoch());
     advance();
     if (isCaughtUp()) {
       trust.onCaughtUp(open.tail);
@@ -191,7 +196,7 @@ public final class Replica {
       refill.tick();
     }
     if (open != null) {
-      rejoin.tick(open);
+      epochs.save();
       open.tick();
     }
     context.loop().schedule(Ticks.untilNext(context.loop(), isIdle()), this::tick);
@@ -206,7 +211,10 @@ public final class Replica {
     if (closed) {
       return;
     }
-    rejoin.load(recovery);
+    epochs.load(recovery);
+    if (recovery.isDamaged() || recovery.remembersLoss()) {
+      trust.onLoss();
+    }
     if (recovery.isOnlyCopyDamaged()) {
       LOG.error("log {}: its only copy is damaged; leaving the files as they are", context.log());
       recovering = false;
@@ -223,18 +231,21 @@ public final class Replica {
     }
     recovering = false;
     progress.onProgress();
-    rejoin.onRecovered(recovery);
+    termWhileEmpty = recovery.term();
+    if (recovery.isDamaged()) {
+      LOG.warn(
+          "log {}: the disk is damaged; what it lost will come from the other replicas",
+          context.log());
+      context.marks().hit("log.damage_at_recovery");
+      inquiry = new Inquiry(context, trust, epochs);
+    } else if (recovery.isTorn()) {
+      context.marks().hit("log.torn_tail");
+    }
     if (recovery.checkpoint().isPresent()) {
       Tail tail = new Tail(context, folder.live, recovery);
       open =
           new OpenLog(
-              context,
-              tail,
-              folder.bulk,
-              recovery.checkpoint().get(),
-              rejoin.inquiry(),
-              machine,
-              hooks);
+              context, tail, folder.bulk, recovery.checkpoint().get(), inquiry, machine, hooks);
       recovery.broken().forEach(open.scrubber::onAbsent);
       open.replay();
     }
@@ -246,11 +257,11 @@ public final class Replica {
     if (recovering || closed || isCaughtUp()) {
       return;
     }
-    rejoin.inquiry().ask(views(), directive.info().replicas());
+    inquiry.ask(views(), directive.info().replicas());
     if (open == null) {
       fill();
     } else if (open.hasJoined() || (open.applier.isDone() && !awaitsFounders())) {
-      if (rejoin.mayJoin(views(), directive) && !open.hasJoined()) {
+      if (inquiry.tryToConclude(views(), directive) && !open.hasJoined()) {
         open.join();
         progress.onJoined(open);
       }
@@ -258,16 +269,16 @@ public final class Replica {
   }
 
   private boolean awaitsFounders() {
-    return term() == 0 && rejoin.inquiry().awaitsFounders(views(), directive);
+    return term() == 0 && inquiry.awaitsFounders(views(), directive);
   }
 
   /** With no log of its own, it copies a peer's; or founds the log, if nobody has one. */
   private void fill() {
-    List<ReplicaId> sources = rejoin.inquiry().sources();
-    if (!sources.isEmpty() && !rejoin.inquiry().isFounding(directive)) {
+    List<ReplicaId> sources = inquiry.sources();
+    if (!sources.isEmpty() && !inquiry.isFounding(directive)) {
       trust.onLoss();
     }
-    boolean heard = rejoin.inquiry().missing(views(), directive).isEmpty();
+    boolean heard = inquiry.missing(views(), directive).isEmpty();
     if (!sources.isEmpty() && (heard || trust.isLost())) {
       hooks.onGap(sources.get(context.host().random().nextInt(sources.size())));
     } else if (heard && !trust.isLost() && directive.isFounder(context.self())) {
@@ -275,17 +286,23 @@ public final class Replica {
     }
   }
 
-  private boolean hasJoined() {
-    return open != null && open.hasJoined();
-  }
-
   private boolean isCaughtUp() {
-    return hasJoined() && rejoin.inquiry().isCoveredBy(open.tail.last());
+    return open != null && open.hasJoined() && inquiry.isCoveredBy(open.tail.last());
   }
 
   /** The last committed membership, then any that follows it in the log. */
   public List<Members> views() {
     return open == null ? List.of() : open.applier.views();
+  }
+
+  /**
+   * Whether the checkpoint's last entry is missing here. If so, nothing after it here was
+   * committed, and the log may be replaced.
+   */
+  private boolean lacks(Checkpoint checkpoint) {
+    return open == null
+        || (open.applier.applied().index() < checkpoint.point().index()
+            && !open.tail.holds(checkpoint.point()));
   }
 
   private void install(Checkpoint checkpoint) {
@@ -420,12 +437,13 @@ public final class Replica {
       return report(NodeReport.Role.RECOVERING, "");
     } else if (refill != null) {
       return report(NodeReport.Role.CATCHING_UP, refill.describe());
-    } else if (hasJoined()) {
-      return open.report(isCaughtUp() && !trust.isMarked(), rejoin.pledges.describe());
+    } else if (open != null && open.hasJoined()) {
+      return open.report(isCaughtUp() && !trust.isMarked());
     } else if (open != null && awaitsFounders()) {
       return report(NodeReport.Role.WAITING, "has the new log, and waits for its other founders");
     }
-    return report(NodeReport.Role.WAITING, rejoin.describe(views(), directive));
+    String cause = open == null ? "has no log" : trust.isLost() ? "lost data" : "restarted";
+    return report(NodeReport.Role.WAITING, cause + ", " + inquiry.describe(views(), directive));
   }
 
   private NodeReport.OfReplica report(NodeReport.Role role, String detail) {
@@ -459,7 +477,7 @@ public final class Replica {
                 folder,
                 source,
                 Optional.ofNullable(open),
-                checkpoint -> open == null || open.lacks(checkpoint),
+                Replica.this::lacks,
                 checkpoint -> {
                   refill = null;
                   checkpoint.ifPresent(Replica.this::install);

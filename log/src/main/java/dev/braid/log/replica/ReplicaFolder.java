@@ -2,13 +2,11 @@ package dev.braid.log.replica;
 
 import dev.braid.log.DiskSpace;
 import dev.braid.log.Epochs;
-import dev.braid.log.Pledge;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Recovery;
-import dev.braid.log.store.Recovery.SavedBonds;
 import dev.braid.log.store.Recovery.SavedEpochs;
 import dev.braid.log.store.SmallFile;
 import java.util.List;
@@ -42,12 +40,6 @@ final class ReplicaFolder {
   void saveEpochs(List<Epochs.Latest> epochs, Runnable done) {
     SmallFile.replace(
         bulk, SavedEpochs.FILE, SmallFile.encode(SavedEpochs.CODEC, new SavedEpochs(epochs)));
-    bulk.sync(done);
-  }
-
-  void saveBonds(List<Pledge.Bond> bonds, Runnable done) {
-    SmallFile.replace(
-        bulk, SavedBonds.FILE, SmallFile.encode(SavedBonds.CODEC, new SavedBonds(bonds)));
     bulk.sync(done);
   }
 

@@ -1,7 +1,6 @@
 package dev.braid.log.store;
 
 import dev.braid.log.Epochs;
-import dev.braid.log.Pledge;
 import dev.braid.log.Point;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
@@ -43,12 +42,6 @@ public final class Recovery {
     public static final Codec<SavedEpochs> CODEC = Codec.of(SavedEpochs.class);
   }
 
-  /** The pledges that bind a replica. */
-  public record SavedBonds(List<Pledge.Bond> all) {
-    public static final String FILE = "bonds";
-    public static final Codec<SavedBonds> CODEC = Codec.of(SavedBonds.class);
-  }
-
   /** How much of a damaged segment is searched at a time. */
   private static final int SEARCH_BYTES = 256 << 10;
 
@@ -59,7 +52,6 @@ public final class Recovery {
   private final List<Entry> entries = new ArrayList<>();
   private final List<Segment.Part> broken = new ArrayList<>();
   private final Optional<SavedEpochs> epochs;
-  private final Optional<SavedBonds> bonds;
   private int term;
   private int segment;
   private int at;
@@ -76,7 +68,6 @@ public final class Recovery {
     this.checkpoint = readSmall(files, Checkpoint.FILE, Checkpoint::decode);
     this.term = readSmall(files, TERM_FILE, bytes -> SmallFile.decode(TERM, bytes)).orElse(0);
     this.epochs = readSmall(files, SavedEpochs.FILE, it -> SmallFile.decode(SavedEpochs.CODEC, it));
-    this.bonds = readSmall(files, SavedBonds.FILE, it -> SmallFile.decode(SavedBonds.CODEC, it));
     if (checkpoint.isEmpty()) {
       damaged |= names.stream().anyMatch(name -> name.endsWith(".log"));
       return;
@@ -249,7 +240,6 @@ public final class Recovery {
   public void tidy(Folder folder) {
     Set<String> kept =
         new HashSet<>(List.of(Checkpoint.FILE, TERM_FILE, LOSS_FILE, SavedEpochs.FILE));
-    bonds.ifPresent(_ -> kept.add(SavedBonds.FILE));
     Set<String> listed = new HashSet<>();
     checkpoint.ifPresent(it -> it.parts().forEach(part -> listed.add(part.name())));
     checkpoint.ifPresent(
@@ -279,10 +269,6 @@ public final class Recovery {
 
   public Optional<Checkpoint> checkpoint() {
     return checkpoint;
-  }
-
-  public List<Pledge.Bond> bonds() {
-    return bonds.map(SavedBonds::all).orElse(List.of());
   }
 
   public int term() {

@@ -130,11 +130,6 @@ public final class Nemesis {
     return losses.mayBeVouchedFor(node);
   }
 
-  /** Whether no fault is in force, but for lost disks. */
-  public boolean isAllHealed() {
-    return active.isEmpty();
-  }
-
   /** An operator has vouched, truly. No disk is lost until that has been delivered or given up. */
   public void onVouch() {
     losses.spareUntil(world.now() + VOUCH_NANOS);

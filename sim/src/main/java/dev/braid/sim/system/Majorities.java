@@ -1,20 +1,16 @@
 package dev.braid.sim.system;
 
 import dev.braid.protocol.model.ClusterView;
-import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
-import dev.braid.protocol.model.NodeReport.OfReplica;
-import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimNetwork;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Which logs the faults have left with a majority: replicas that run, on sound disks, and that
@@ -24,23 +20,19 @@ final class Majorities {
   private final SimCluster cluster;
   private final Nemesis nemesis;
   private final SimNetwork network;
-  private final PledgedPairs pairs = new PledgedPairs();
-  private ClusterView newest;
 
   Majorities(SimCluster cluster, Nemesis nemesis) {
     this.cluster = cluster;
     this.nemesis = nemesis;
     this.network = cluster.world().network();
-    var _ = view();
   }
 
-  /** The newest directory that a node has been seen with. They may all have lost it since. */
+  /** The newest directory that any node has had. */
   ClusterView view() {
-    for (SimNode node : cluster.nodes()) {
-      ClusterView view = node.broker().view();
-      newest = newest == null || view.version() > newest.version() ? view : newest;
-    }
-    return newest;
+    return cluster.nodes().stream()
+        .map(node -> node.broker().view())
+        .max(Comparator.comparingLong(ClusterView::version))
+        .orElseThrow();
   }
 
   /** While its members change, both the old and the new must have one, and all of them together. */
@@ -90,61 +82,24 @@ final class Majorities {
     return node.isRunning() && !node.machine().isPaused();
   }
 
-  /** To be called often, from before the first fault. */
-  void watchPairs() {
-    for (LogInfo log : view().logs()) {
-      pairs.look(log, nodesOf(log.voters()), this::areUntroubled, cluster.world().now());
-    }
-  }
-
-  /** Either may be down, but nothing else is wrong with them. */
-  private boolean areUntroubled(List<SimNode> pair) {
-    List<Machine> machines = pair.stream().map(SimNode::machine).toList();
-    return machines.stream().allMatch(it -> nemesis.hasSoundDisk(it) && !it.isPaused())
-        && (!machines.stream().allMatch(Machine::isUp)
-            || areLinked(machines.getFirst(), machines.getLast()));
-  }
-
-  /** The open bug that stops this log just now, if any does. */
-  Optional<String> knownStopOf(LogInfo log, Machine client) {
-    boolean rejoining = waitsBesideAnOutage(log, Majorities::hasYetToRejoin);
-    if (rejoining && !pairs.has(log)) {
-      return Optional.of("restart-before-a-pledge or two-restarts-beside-an-outage");
-    } else if (!rejoining && !waitsBesideAnOutage(log, KnownStops::awaitsAHolder)) {
-      return Optional.empty();
-    }
-    LogInfo controller = view().log(Ids.CONTROLLER_LOG).orElseThrow();
-    boolean controllerIsStopped =
-        !hasOneFor(client, controller)
-            || waitsBesideAnOutage(controller, KnownStops::awaitsAHolder)
-            || (!pairs.has(controller)
-                && waitsBesideAnOutage(controller, Majorities::hasYetToRejoin));
-    return controllerIsStopped ? Optional.of("controller-waits-for-a-holder") : Optional.empty();
-  }
-
-  /** One that is catching up with a leader stops nothing for long. */
-  private static boolean hasYetToRejoin(OfReplica replica) {
-    return replica.role() == Role.WAITING
-        || (replica.role() == Role.CATCHING_UP && replica.leader() == Ids.NO_NODE);
-  }
-
-  /** Whether a replica that runs is waiting so, and another of its log is unsound or cut off. */
-  private boolean waitsBesideAnOutage(LogInfo log, Predicate<OfReplica> waits) {
+  /** Whether a replica that runs has yet to rejoin, and another of its log is out of its reach. */
+  boolean hasARestartBesideAnOutage(LogInfo log) {
     List<SimNode> nodes = nodesOf(log.replicas());
     return nodes.stream()
-        .filter(node -> isAwake(node) && replicasOf(node, log).anyMatch(waits))
+        .filter(node -> isAwake(node) && isWaiting(node, log))
         .anyMatch(
             waiting ->
                 nodes.size() < log.replicas().size()
-                    || nodes.stream().anyMatch(other -> isOut(waiting, other)));
+                    || nodes.stream().anyMatch(other -> isOutOfReach(waiting, other)));
   }
 
-  private boolean isOut(SimNode node, SimNode other) {
-    return other != node && !(isSound(other) && areLinked(node.machine(), other.machine()));
+  private boolean isOutOfReach(SimNode node, SimNode other) {
+    return other != node && !(isAwake(other) && areLinked(node.machine(), other.machine()));
   }
 
-  private static Stream<OfReplica> replicasOf(SimNode node, LogInfo log) {
-    return node.broker().report().replicas().stream().filter(it -> it.log() == log.id());
+  private static boolean isWaiting(SimNode node, LogInfo log) {
+    return node.broker().report().replicas().stream()
+        .anyMatch(it -> it.log() == log.id() && it.role() == NodeReport.Role.WAITING);
   }
 
   private List<SimNode> nodesOf(List<ReplicaId> replicas) {

@@ -65,7 +65,7 @@ public final class Operator {
     this.audit = audit;
     this.mix = dice.swarm(List.of(Action.values()), dice.pick(List.of(0.25, 0.6, 1.0)));
     this.refunds = new Refunds(cluster, commands, dice.fork());
-    this.stops = new KnownStops(cluster, nemesis);
+    this.stops = new KnownStops(cluster);
   }
 
   /** Runs the world until the topics that it will work on exist. */
@@ -171,14 +171,12 @@ public final class Operator {
         cluster.addNode();
       }
       cluster.await("the rest are running", () -> left.stream().allMatch(SimNode::isRunning));
-      stops.onAllRunning();
       world.runFor(2 * SECOND);
       for (long end = world.now() + STOPPED_NANOS; world.now() < end && stops.isAnyStopped(); ) {
         world.runFor(100 * MILLISECOND);
       }
     }
     knownBugs = lostOne ? stops.match() : Set.of();
-    stops.endWatch();
     if (!knownBugs.isEmpty()) {
       // The seed is counted apart, and goes on so that its safety is still checked.
       world.say("stopped by " + knownBugs);

@@ -78,14 +78,6 @@ final class WriteProbes {
     }
     unjudged++;
     world.after(nanos + 2 * GAP_NANOS, () -> unjudged--);
-    watchPairs();
-  }
-
-  private void watchPairs() {
-    majorities.watchPairs();
-    if (!isIdle()) {
-      world.after(GAP_NANOS, this::watchPairs);
-    }
   }
 
   private Prober ofSingleLogs() {
@@ -115,7 +107,7 @@ final class WriteProbes {
     private final long beganAt = world.now();
     private Sent sent;
     private boolean excused;
-    private final Set<String> bugs = new TreeSet<>();
+    private boolean besideAnOutage;
 
     Probe(Prober prober, String key) {
       this.prober = prober;
@@ -145,10 +137,7 @@ final class WriteProbes {
         unjudged--;
         return;
       }
-      if (!strict) {
-        logs.forEach(
-            log -> majorities.knownStopOf(log, prober.producer.machine()).ifPresent(bugs::add));
-      }
+      besideAnOutage |= !strict && logs.stream().anyMatch(majorities::hasARestartBesideAnOutage);
       if (world.now() - beganAt < MOST_WAIT_NANOS) {
         if (!strict && sent.answer() != Sent.Answer.PENDING) {
           send();
@@ -156,13 +145,9 @@ final class WriteProbes {
         world.after(GAP_NANOS, this::look);
         return;
       }
-      if (bugs.isEmpty()) {
-        world.say("the late write needs " + logs);
-        cluster.nodes().forEach(it -> world.say(it + " has " + it.broker().report().replicas()));
-      }
       Promise.BRIEF.require(
-          !bugs.isEmpty(), () -> prober.producer.machine() + " has waited 5 s for " + sent);
-      bugs.forEach(bug -> marks.add(KnownStops.MARK + bug + ", for over 5 s"));
+          besideAnOutage, () -> prober.producer.machine() + " has waited 5 s for " + sent);
+      marks.add("known bug restart-beside-an-outage");
       unjudged--;
     }
 
