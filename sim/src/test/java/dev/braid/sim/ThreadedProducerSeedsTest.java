@@ -47,7 +47,9 @@ class ThreadedProducerSeedsTest {
 
   /** Halves the number of each event, as it is turned into text. */
   private static void sendEachEventTwice(CodeBuilder code, CodeElement element) {
-    if (element instanceof InvokeInstruction call && call.name().equalsString("toString")) {
+    if (element instanceof InvokeInstruction call
+        && call.owner().name().equalsString("java/lang/Integer")
+        && call.name().equalsString("toString")) {
       code.iconst_2().idiv();
     }
     code.with(element);
