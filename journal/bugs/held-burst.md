@@ -18,6 +18,8 @@ In an idle cluster one merchant sends a batch of a few hundred messages at once,
 
 Once another key has waited 20 ms behind a key that is suspected but not confirmed, and no seal is under way, all that is held is admitted.
 
+At first this was asked only if the workers had no room. Workers that keep up have room at every step, for a few messages, so the other key still waited up to 70 ms, on 7 seeds of 20. It is now asked first, and the longest wait on 40 seeds is 32 ms.
+
 ## Cost
 
 The burst then lies in the lane ahead of its lane-mates, whose delivery may wait for it, as in a topic that does not split.

@@ -230,19 +230,21 @@ public final class Intake {
     } else if ((lane == null || lane.isFrozen()) && term.nanos() - queue.heldAt > EARLY_NANOS) {
       drain(queue).forEach(arrival -> arrival.refuseUnopened());
     } else if (lane != null
+        && !lane.isSealed()
+        && queue.mateHeldAt <= term.nanos() - MATE_NANOS
+        && !planner.isFlooded(lane)) {
+      // It was one burst, so no split will come to end the wait. This is asked first: workers
+      // that keep up make room at every step, but only for a few more of the burst.
+      List<Arrival> arrivals = drain(queue);
+      arrivals.forEach(arrival -> arrival.excused = true);
+      arrivals.forEach(this::admit);
+    } else if (lane != null
         && (lane.isSealed()
             || !(planner.sealer().isClosing(lane)
                 || planner.isHoldingBack(
                     lane, meters.of(lane), queue.held.peek().position, queue.messages)))) {
       term.mark("intake.released");
       drain(queue).forEach(this::admit);
-    } else if (lane != null
-        && queue.mateHeldAt <= term.nanos() - MATE_NANOS
-        && !planner.isFlooded(lane)) {
-      // It was one burst, so no split will come to end the wait.
-      List<Arrival> arrivals = drain(queue);
-      arrivals.forEach(arrival -> arrival.excused = true);
-      arrivals.forEach(this::admit);
     }
   }
 

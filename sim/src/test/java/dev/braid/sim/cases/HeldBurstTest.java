@@ -3,6 +3,8 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.Tuning;
+import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.cluster.SimProducer;
 import java.util.List;
@@ -22,6 +24,23 @@ class HeldBurstTest {
   @ValueSource(ints = {200, 600})
   void aBatchOfOneKeyDoesNotDelayTheAcknowledgementsOfOtherKeys(int batch) {
     assertThat(longestWaitOfOtherKeys(batch, true)).isLessThan(Shop.QUIET_MILLIS);
+  }
+
+  /** Whether the workers have just made room when the leader looks depends on the moment. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void norOfAKeyThatIsSentRightBehindIt(int seed) {
+    Shop shop = new Shop(seed, 3, 1, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT);
+    List<SimProducer> producer = shop.producers.subList(0, 1);
+    shop.ledger(16, 3 * MILLISECOND);
+    Traffic mates = shop.everyone().from(producer).at(20);
+    shop.run(10);
+
+    shop.merchant("batch").from(producer).ofOrdersAtOnce(100_000).burst(200);
+    mates.burst(1);
+    shop.run(2);
+    shop.close();
+    assertThat(mates.acknowledgements().longest()).isLessThan(Shop.QUIET_MILLIS);
   }
 
   @Test
