@@ -111,6 +111,7 @@ class OverloadTest {
 
   @Test
   void entriesGoOnlyOnceToAFollowerThatIsSlowToAnswer() {
+    shop.run(1); // It must have answered for the entry that made the lane, or no more is due.
     Machine follower = replicas().getLast();
     List<SimNetwork.Frame> frames = framesTo(follower);
     follower.pause();
