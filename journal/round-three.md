@@ -14,15 +14,43 @@ Folders of c79de7e open, as a tester's three soaks showed, but that version cann
 **Not shown.** Most fixes count as having failed their tests before because those were marked, and were not reverted. The testers only read about a third of the fixes.
 Nobody has attacked the fixes of the testers' own later finds. No more than CI's 3,000 seeds have run on all the fixes together.
 
-### Leads that nobody has reproduced
-
-- *Refuted:* that `Recalls.onReturn` must check the group. It acts only for the worker that holds the grant, whose ID `CheckedPass.judgeStatus` has had proved; and it commits nothing.
-- *Refuted:* that `consume --idle` must not end with 0 in an outage. It promises only that nothing came; its help now says so.
-
-Refuted: `Peers.onHeard` takes a `machine` only from the address that it sends to, since cd1378b1 (`ClonedDiskTest.aCopyOnTheLeadersMachine…`).
-
 ### Tests that depend on their seed
 
 These failed on some commit in between, and passed again with no change of their own, because the traces had moved: `LateFixesTest`, `RetiredLanesTest`'s control, `RepeatedSalesTest.smallSales…`,
 `CompactionTest.aFullFollowerCompacts…`, and cases of `SplittingTest` and `SlowNetworkTest`. `CrowdTest` and `SiegeIT` each failed once on starved cores. None was traced.
 [What has been found since](test-changes.md#tests-that-depended-on-their-seed).
+
+## The second session
+
+**The check** ran all 25 timetables, and 6 new ones, on 8ae676e5: 36 runs and 3.6 million messages. Nothing was lost, reordered or stored twice. It broke 6 of 44 promises.
+
+| promise | why |
+| --- | --- |
+| B14 (5 s) | The restart beside an outage; dropped large packets, no new connections and swapped addresses, all fixed since; and starved cores. `stragglers` still took 5.3 s on cores of its own, beside a busy machine |
+| B16, B17 (50 ms) | [others-over-50-ms](bugs/others-over-50-ms.md), in 72 of 989 seconds, by up to 289 ms |
+| O1 (it heals) | [split-by-a-clone](bugs/split-by-a-clone.md), fixed since |
+| B4 (a storm splits again) | The check's premise. Sends that arrived bunched made the first split 20 or 25 lanes wide, and no child then had over 0.4 of its limit. The first session's last run was the same. The rule is unchanged |
+| B6 (one owner) | The check's watcher never listed a lane that was born 0.35 s before its topic was deleted. The rule is unchanged |
+
+**Undone.** The fix of [restart-beside-an-outage](bugs/restart-beside-an-outage.md), since it could lose messages.
+
+**What changed for users.** The protocol is version 3. A message's ID has [a third part](bugs/clones-share-ids.md), which a ledger should store.
+A limit on attempts counts only [`PoisonMessageException`](bugs/partial-outage-dead-letters.md). Folders of 8ae676e5 and c79de7e open with the IDs that they gave, and cannot go back.
+
+**The first session's leads** were all settled. Twelve were bugs, and have pages. Three were refuted by reading:
+`Recalls.onReturn` acts only for the worker that holds the grant; `Peers.onHeard` takes a `machine` only from the address that it sends to; and `consume --idle` promises only that nothing came, as its help now says.
+The last was a gap in the check, which now judges final failures.
+
+### Leads that nobody has reproduced
+
+- With seeds that are names and nodes that advertise addresses, founders log a false "now has its ID", and `Peers.answer` may withhold changes from that peer.
+- A leader that is not serving counts as none, so its stalled learner may never be replaced.
+- Sealed lanes count towards the cluster's capacity, so splits may block new groups and topics.
+- A node that was added after a backup, and runs on through the restore, may stop every leader of the controller.
+- A seek to a true time at which the clocks were 40 days behind skipped 918 later messages. The old code probably did too.
+- With the Javadoc's `untilSaved`, a thread that is descheduled before it attaches its callback may leave a shared sub-key paused.
+- A bad worker that restarts may count as its own second opinion on poison.
+- `Stalled` looks at holes but not at deferred files, and the compactor examines one absent segment in 500 ms.
+- 50 producers of 1 MB each put 162 to 280 MB on the link, on a busy machine.
+- `consume --count` counts redeliveries, and `group seek` prints a stack trace for the year 999999999.
+- `CrowdTest` fails on starved cores, probably since a stranger's 5 s include the node's own queue of handshakes.
