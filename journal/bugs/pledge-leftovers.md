@@ -12,6 +12,7 @@ On three nodes, each case begins with C cut off for 6 s, so that A and B pledge 
 - `holder`: B is cut off, and a copy of it starts elsewhere, with B's address. An old copy of A then meets the original.
 - `pledger`: the same is done to A, and the original is truly vouched for.
 - `both`: A and B are cut off from each other, and each side starts a copy of the other, with its address. No disk is lost.
+- `moved`: a copy of B starts at another address, and A starts twice on one old copy.
 
 ## Cause
 

@@ -14,7 +14,7 @@ The new B released A from a pledge that it had never held, and which lived on in
 
 ## Fix
 
-A first fix (c57f4d2b) tied a release to the holder's process, and made the controller's pledges leases. [Four losses remained](pledge-leftovers.md), so the pledge was undone before it landed.
+A first fix (c57f4d2b) tied a release to the holder's process, and made the controller's pledges leases. [Five losses remained](pledge-leftovers.md), so the pledge was undone before it landed.
 
 ## Cost
 

@@ -15,9 +15,9 @@ Replica A restarts while C is down, and B runs on. A's disk may be an old copy, 
 ## Fix
 
 **Tried, and undone.** The pledge below was built, with three Spin models (82d753ab, 2fb04ffd, c57f4d2b). Such a restart then cost under 3 s on real processes.
-But testers made it lose acknowledged messages in [three ways](replaced-holder.md), and once those were mended, in [four more](pledge-leftovers.md). A loss is worse than this stop.
+But testers made it lose acknowledged messages in [three ways](replaced-holder.md), and once those were mended, in [five more](pledge-leftovers.md). A loss is worse than this stop.
 
-All but one of those needed the controller's own log to reopen on a pledge, where nobody can record an epoch. Left to try: the same commits with no pledges in that log, and so with no lease.
+Nearly all of those needed the controller's own log to reopen on a pledge, where nobody can record an epoch. Left to try: the same commits with no pledges in that log, and so with no lease.
 That would mend most restarts in a large cluster, and none in a cluster of three. Even with pledges everywhere, 121 seeds of 1,000 still stopped, for a restart that came before any pledge.
 
 These were the two designs.

@@ -8,11 +8,13 @@
 #              empty disk. It wakes beside an old copy of node 1. In the control its clock runs on.
 #   holder     Node 2 is cut off, and starts on another machine, with its address and a snapshot of its disk.
 #              Node 1 comes back on an old copy beside the old node 2.
+#   moved      Node 2 is cut off, and starts from a snapshot at another address, while node 1 restarts on an
+#              old copy, which has no bond. Node 1 then starts on that copy again, beside the old node 2.
 #   pledger    Node 1 is cut off along with node 3, and starts beside node 2, with its address and a snapshot.
 #              The original is vouched for, as health advises. No disk is lost.
 #   both       Nodes 1 and 2 are cut off from each other, and each side starts the other's from a snapshot.
 #              No disk is lost, and nobody vouches.
-# The control of the last three leaves out the 6 s.
+# The control of the others leaves out the 6 s.
 #
 # Ends with 0 if every acknowledged message is delivered, 1 if not, and 2 if the set-up failed.
 # It needs root, iproute2, python3 and a C compiler, and runs in namespaces of its own.
@@ -95,6 +97,16 @@ case $case in
     ;;
   holder)
     plug 2 aside && snapshot 2 4 && plug 3 main && boot 4 main 2 && start 4 2 && sleep 3
+    send 3 late && ((saved == 120)) || give_up "no late messages"
+    roll_back_aside && sleep 10
+    send 1 aside
+    ((saved == 0)) || echo "a new group there gets $(ask 1 consume orders --group there --idle 4s | grep -c ^late) of the late ones"
+    crash 2 && plug 1 main
+    ;;
+  moved)
+    plug 2 aside && snapshot 2 4 && crash 1 && plug 3 main
+    rm -rf "${work:?}/1" && cp -a "$work/copy" "$work/1"
+    boot 1 main && start 1 1 && boot 4 main && start 4 2 && sleep 3
     send 3 late && ((saved == 120)) || give_up "no late messages"
     roll_back_aside && sleep 10
     send 1 aside

@@ -23,7 +23,7 @@ class CopiesBesideAnOutageIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"suspended", "holder", "pledger", "both"})
+  @ValueSource(strings = {"suspended", "holder", "pledger", "both", "moved"})
   void norDoesOneThatWasSuspendedOrCopied(String which, @TempDir Path folder) throws Exception {
     Script.passes("pledge-leftovers", which, folder);
   }
