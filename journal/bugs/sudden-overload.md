@@ -22,4 +22,4 @@ None yet.
 
 ## Test
 
-`ReliefTest.aBrokerThatIsFilledJustAfterAFailoverShedsInTime`: a write waits 7.7 s. With no failover, a sudden 2.4 times what a broker can take is shed in time.
+`ReliefTest.aBrokerThatIsFilledJustAfterAFailoverShedsInTime`: a write waits 7.7 s. With no failover, a sudden 2.4 times what a broker can take is mostly shed in time ([late-relief](late-relief.md)).

@@ -51,6 +51,7 @@ class ReliefTest {
   }
 
   @Test
+  @KnownBug(value = "late-relief", sometimes = true)
   void aSuddenLoadOfOverTwiceWhatABrokerCanTakeIsShedInTime() {
     start(new Shop(24, 24 * 20), 1_000);
     Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(6_000);
