@@ -129,6 +129,12 @@ final class Outlet implements Connection.Listener {
       inFlight = new RelayWindow();
       lostAt = node.nanos();
       node.marks().hit(value ? "relay.detoured" : "relay.detour_ended");
+      // With nothing in flight, no answer would ever move the queue, and it would stay full.
+      if (detoured || connection != null) {
+        pump();
+      } else {
+        hangUp();
+      }
     }
   }
 
