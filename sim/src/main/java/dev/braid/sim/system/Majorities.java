@@ -90,7 +90,17 @@ final class Majorities {
         .anyMatch(
             waiting ->
                 nodes.size() < log.replicas().size()
-                    || nodes.stream().anyMatch(other -> isOutOfReach(waiting, other)));
+                    || cluster.nodes().stream()
+                        .filter(other -> nodes.contains(other) || awaits(waiting, other, log))
+                        .anyMatch(other -> isOutOfReach(waiting, other)));
+  }
+
+  /** A directory whose controller has stopped may not list a new replica that must be heard. */
+  private static boolean awaits(SimNode waiting, SimNode other, LogInfo log) {
+    String names = ".*waits to hear from nodes \\[(\\d+, )*" + other.id() + "[,\\]].*";
+    return other.broker().report().replicas().stream().anyMatch(it -> it.log() == log.id())
+        && waiting.broker().report().replicas().stream()
+            .anyMatch(it -> it.log() == log.id() && it.detail().matches(names));
   }
 
   private boolean isOutOfReach(SimNode node, SimNode other) {
