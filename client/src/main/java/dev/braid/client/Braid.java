@@ -161,7 +161,8 @@ public final class Braid implements AutoCloseable {
   /**
    * Closes the workers and then the producers that are still open, and ends the threads. From a
    * handler, it only flushes the producers, and does the rest when the workers have stopped: their
-   * last calls may still send.
+   * last calls may still send. A callback on a worker's loop may not wait, so there the flush comes
+   * later too.
    */
   @Override
   public void close() {
@@ -171,7 +172,9 @@ public final class Braid implements AutoCloseable {
       Thread closer = new Thread(this::close, "braid-close");
       closer.setDaemon(false); // A handler's thread may be one, and the process must not end first.
       closer.start();
-      forEachProducer(Producer::flush);
+      if (!ClientThreads.isCurrentThread()) {
+        forEachProducer(Producer::flush);
+      }
       return;
     }
     closing.forEach(ThreadedWorker::awaitClose);
