@@ -12,6 +12,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | --- | --- | --- |
 | `DeadLetterTest`, `SealedPoisonTest`, `ManyPoisonsTest`, `MassReleaseTest`, `SlowCallRejoinTest`, `ClientLimitsTest`, `PoisonTest`, `PoisonIT`, `Billing`, `check/Driver.java` | Where a limit on attempts meets a poison message, or a worker with old code, the handler throws `PoisonMessageException` (`Crew.rejectOn`). One expected header names that class. Outages throw what they did | [The API changed](bugs/partial-outage-dead-letters.md). Loads, times, seeds and the other assertions are the same |
 | `PoisonTest.aPolicyDeadLettersNothingForATimeout` | As above, but it then passed without the rule for timeouts. `norForATimeoutAfterEnoughRejections` was added, which does not | Found by the tester who checked these changes |
+| `SealedPoisonTest.soIsARunOfThem`, with one worker | **Weaker:** it used to pass, and is now marked as a known bug. Its body is the same, and the case of three workers still must pass | A lone worker that rejects all that it is given is no longer believed, since [one bad worker parked sound messages](bugs/one-bad-worker-parks.md). What that costs is open, as [poison-of-a-lone-worker](bugs/poison-of-a-lone-worker.md) |
 | `PlantedBugsTest`, "an outage counts against a message" | It is planted in `Inbox.blamesMessage` | That now decides what counts |
 ## What became of each eased test, excuse and promise
 
