@@ -18,10 +18,12 @@ In part. A principal now holds the topics and groups that the access rules would
 
 **Still open:** disk space and deduplication are shared by topic, so an owner of several gets several shares. A leader would have to add up a principal's topics, and the rules may give one topic to many principals. Eight ninths of the groups are also enough to slow a leader.
 
+**Also open:** a group counts against every principal whose rules would let it create that group. So once a consumer has taken all that it can, the topic's owner, or an auditor with `consume * group *`, is refused its first group on any topic, though a ninth of the cursors are free. The refusal does not say whose groups fill the share. That stops new groups, as it did before there were shares. Whoever administers `*` can still create them. A fix must record who created each; none was tried.
+
 ## Cost
 
 API: a principal that does not administer `*` is refused as `INVALID` a ninth sooner. On three nodes it can still create 20,000 lanes.
 
 ## Test
 
-`GreedyOwnerTest` passes. `LargerTopicTest.aLargeTopicIsWritableBesideAnOwnerOfSeveral` shows what is left of the disks. Nothing shows the idle groups yet.
+`GreedyOwnerTest` passes but for its marked cases. `LargerTopicTest.aLargeTopicIsWritableBesideAnOwnerOfSeveral` shows what is left of the disks. `GreedyOwnerTest.norUseUpTheShareOfAnotherPrincipal` shows the overlapping rules. Nothing shows the idle groups yet.

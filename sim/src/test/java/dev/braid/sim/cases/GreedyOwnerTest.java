@@ -2,6 +2,7 @@ package dev.braid.sim.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
@@ -88,6 +89,38 @@ class GreedyOwnerTest {
     assertThat(
             shop.admin.call(new Operation.EnsureGroup(Shop.TOPIC, "ledger", GroupSettings.DEFAULT)))
         .isInstanceOf(Result.Done.class);
+  }
+
+  /** The first is the control: the other rules would let it create the consumer's groups too. */
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"consume refunds group ledger", "administer orders", "consume * group *"})
+  @KnownBug(
+      value = "no-quota-by-principal",
+      cases = {"administer orders", "consume * group *"})
+  void norUseUpTheShareOfAnotherPrincipal(String right) {
+    Shop shop = Shop.byHand(1, 400);
+    shop.admin.createTopic("refunds", 400, TopicSettings.DEFAULT);
+    RawClient.enforce(
+        shop.cluster,
+        "allow mallory consume orders group m*",
+        "allow honest consume refunds group ledger",
+        "allow honest " + right);
+    ask(
+        new RawClient(shop.cluster, "mallory", shop.cluster.nodes().getFirst()).greet(),
+        IntStream.range(0, 50)
+            .mapToObj(i -> new Operation.EnsureGroup(Shop.TOPIC, "m" + i, GroupSettings.DEFAULT))
+            .toList());
+    shop.run(3);
+
+    RawClient honest = new RawClient(shop.cluster, "honest", shop.cluster.nodes().getFirst());
+    ask(
+        honest.greet(),
+        List.of(new Operation.EnsureGroup("refunds", "ledger", GroupSettings.DEFAULT)));
+    List<Reply> replies = new ArrayList<>();
+    honest.onReply = honest.onReply.andThen(replies::add);
+    shop.run(1);
+
+    assertThat(((Reply.Answer) replies.getLast()).result()).isInstanceOf(Result.Done.class);
   }
 
   private static RawClient tenant(Shop shop, String rule) {

@@ -3,17 +3,29 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.Trap;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The way to one node drops large packets. Such a frame holds up all behind it, as in TCP. */
 class LargePacketsTest {
@@ -56,6 +68,48 @@ class LargePacketsTest {
     assertThat(next.broker().view().nodes())
         .filteredOn(it -> it.id() != deaf.id())
         .allMatch(NodeStatus::up);
+  }
+
+  /** In the control, it is the way into the zone that drops them. */
+  @ParameterizedTest(name = "on the way out: {0}")
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "healthy-nodes-give-way", cases = "true")
+  void noSoundNodeGivesItsLogToAZoneThatDropsThem(boolean outbound) {
+    World world = World.scripted();
+    SimCluster cluster = SimCluster.found(world, 6, 3, LogSettings.DEFAULT, Tuning.DEFAULT);
+    cluster.awaitWhole();
+    world.runFor(5 * SECOND);
+    cluster.admin().createTopic(Shop.TOPIC, 6, TopicSettings.DEFAULT.withSplitting(false));
+    List<String> keys = Shop.keysIn(Range.ALL, 200);
+    new Traffic(world, List.of(cluster.producer(Shop.TOPIC)), () -> world.dice().pick(keys))
+        .at(100);
+    world.runFor(10 * SECOND);
+    List<SimNode> faulty = cluster.nodes().stream().filter(it -> it.zone().equals("z2")).toList();
+    List<Machine> zone = faulty.stream().map(SimNode::machine).toList();
+    List<Integer> ledElsewhere =
+        cluster.admin().openLanes(Shop.TOPIC).stream()
+            .map(LaneInfo::log)
+            .filter(log -> !faulty.contains(cluster.leaderOf(log)))
+            .toList();
+    cluster
+        .aim()
+        .atFrame(
+            it ->
+                zone.contains(it.from()) == outbound
+                    && zone.contains(it.to()) != outbound
+                    && it.bytes().length > 1_000)
+        .always()
+        .hold(FAULT_SECONDS * SECOND);
+
+    Set<Integer> given = new TreeSet<>();
+    for (int i = 0; i < 10 * FAULT_SECONDS; i++) {
+      world.runFor(SECOND / 10);
+      ledElsewhere.stream()
+          .filter(log -> faulty.stream().anyMatch(it -> it.leads(log)))
+          .forEach(given::add);
+    }
+
+    assertThat(given).as("of the logs %s, those that went to %s", ledElsewhere, faulty).isEmpty();
   }
 
   private static Trap dropOver(int bytes, Shop shop, SimNode node) {
