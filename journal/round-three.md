@@ -44,6 +44,7 @@ The last was a gap in the check, which now judges final failures.
 ### Leads that nobody has reproduced
 
 - With seeds that are names and nodes that advertise addresses, founders log a false "now has its ID", and `Peers.answer` may withhold changes from that peer.
+- A node that cannot send large packets is handed its logs back about every 5 s, and each time stalls them until an election. A tester saw this, and it has no test.
 - A leader that is not serving counts as none, so its stalled learner may never be replaced.
 - Sealed lanes count towards the cluster's capacity, so splits may block new groups and topics.
 - A node that was added after a backup, and runs on through the restore, may stop every leader of the controller.

@@ -1,6 +1,6 @@
 # healthy-nodes-give-way
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a tester who attacked the fix of [large-packets-dropped](large-packets-dropped.md), which caused it
 
@@ -18,14 +18,12 @@ An older fault adds to it: a node that cannot send large packets is handed its o
 
 ## Fix
 
-None yet: it was found at the end of a session. If `missesLargePackets` also asks that every probed peer's large echoes are missing, all of `LargePacketsTest` passes, the marked case too. Nothing else was run with that change, and it would leave the older fault. Asking for missing echoes from two zones was not tried.
-
-The fix that caused it stays, since without it writes to a leader that gets only small packets wait for the whole fault.
+A node blames itself only if the large echoes of every peer that it probes are missing. The older fault is left, as [a lead](../round-three.md). Only the simulator has run this.
 
 ## Cost
 
-None.
+While a probed peer is dead and not yet counted as down, a node does not notice that it gets only small packets.
 
 ## Test
 
-`LargePacketsTest.noSoundNodeGivesItsLogToAZoneThatDropsThem`, whose case of the way out is marked.
+`LargePacketsTest.noSoundNodeGivesItsLogToAZoneThatDropsThem`.

@@ -72,9 +72,13 @@ public final class NetworkProbe {
     suspectedUntil = activeUntil;
   }
 
-  /** Whether only small packets reach this node. If that is so of one peer, it may be its fault. */
+  /**
+   * Whether only small packets reach this node. If any peer's large ones do, the fault is the
+   * others'.
+   */
   public boolean missesLargePackets() {
-    return probes.values().stream().filter(PeerProbe::dropsLargePackets).count() > 1
+    return probes.size() > 1
+        && probes.values().stream().allMatch(PeerProbe::dropsLargePackets)
         && !inboundLoad.isSwamping();
   }
 

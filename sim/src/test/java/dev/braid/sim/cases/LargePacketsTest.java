@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -73,7 +72,6 @@ class LargePacketsTest {
   /** In the control, it is the way into the zone that drops them. */
   @ParameterizedTest(name = "on the way out: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "healthy-nodes-give-way", cases = "true")
   void noSoundNodeGivesItsLogToAZoneThatDropsThem(boolean outbound) {
     World world = World.scripted();
     SimCluster cluster = SimCluster.found(world, 6, 3, LogSettings.DEFAULT, Tuning.DEFAULT);
