@@ -64,7 +64,7 @@ Each row's last cell is the test that plants a violation.
 
 | Checker | What it excused | Now | Test |
 | --- | --- | --- | --- |
-| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart, as [restart-beside-an-outage](bugs/restart-beside-an-outage.md), if a replica that cannot reach a peer is waiting after a restart. That peer is one that the directory lists, or one that has a replica and that the waiting one names (seed 2649). That is wider than the bug: one look at such a replica excuses the whole write | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
+| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart, as [restart-beside-an-outage](bugs/restart-beside-an-outage.md), if a replica is waiting after a restart, while a peer is out of its reach or has an unsound disk (seeds 3478 and 8534). That peer is one that the directory lists, or one that has a replica and that the waiting one names (seed 2649). That is wider than the bug: one look at such a replica excuses the whole write | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
 | The seeds | They judge neither promise 6 nor 9 | **Still so.** Their disks and networks alone can take 50 ms, and they have no hostile client | |
 | The check's G2.1 | A gap before any message that was acknowledged after a failure, if its producer calls `resume` | Only if it was also sent within 0.25 s of that failure or later, and not delivered before it. A tester read the first half of this | `selftest.py` |
 | `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |

@@ -82,7 +82,9 @@ final class Majorities {
     return node.isRunning() && !node.machine().isPaused();
   }
 
-  /** Whether a replica that runs has yet to rejoin, and another of its log is out of its reach. */
+  /**
+   * Whether a replica that runs has yet to rejoin, and another of its log is unsound or cut off.
+   */
   boolean hasARestartBesideAnOutage(LogInfo log) {
     List<SimNode> nodes = nodesOf(log.replicas());
     return nodes.stream()
@@ -104,7 +106,7 @@ final class Majorities {
   }
 
   private boolean isOutOfReach(SimNode node, SimNode other) {
-    return other != node && !(isAwake(other) && areLinked(node.machine(), other.machine()));
+    return other != node && !(isSound(other) && areLinked(node.machine(), other.machine()));
   }
 
   private static boolean isWaiting(SimNode node, LogInfo log) {
