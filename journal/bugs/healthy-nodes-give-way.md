@@ -18,11 +18,11 @@ An older fault adds to it: a node that cannot send large packets is handed its o
 
 ## Fix
 
-A node blames itself only if the large echoes of every peer that it probes are missing. The older fault is left, as [a lead](../round-three.md). Only the simulator has run this.
+A node blames itself only if no peer that it probes has given a large echo in the last second. The older fault is left, as [a lead](../round-three.md). Only the simulator has run this.
 
 ## Cost
 
-While a probed peer is dead and not yet counted as down, a node does not notice that it gets only small packets.
+None.
 
 ## Test
 

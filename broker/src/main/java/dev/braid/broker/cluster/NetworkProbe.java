@@ -77,8 +77,8 @@ public final class NetworkProbe {
    * others'.
    */
   public boolean missesLargePackets() {
-    return probes.size() > 1
-        && probes.values().stream().allMatch(PeerProbe::dropsLargePackets)
+    return probes.values().stream().filter(PeerProbe::dropsLargePackets).count() > 1
+        && probes.values().stream().noneMatch(PeerProbe::hadALargeEchoLately)
         && !inboundLoad.isSwamping();
   }
 

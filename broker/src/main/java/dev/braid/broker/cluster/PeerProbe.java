@@ -137,6 +137,10 @@ final class PeerProbe implements Connection.Listener {
     return dropsLarge;
   }
 
+  boolean hadALargeEchoLately() {
+    return node.nanos() < largeDueAt + LARGE_EVERY_NANOS;
+  }
+
   /** Then it must go on pinging, though the node is idle. */
   boolean doubtsLargePackets() {
     return dropsLarge || (waiting && askedForLarge);
