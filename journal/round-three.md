@@ -41,6 +41,12 @@ A limit on attempts counts only [`PoisonMessageException`](bugs/partial-outage-d
 `Recalls.onReturn` acts only for the worker that holds the grant; `Peers.onHeard` takes a `machine` only from the address that it sends to; and `consume --idle` promises only that nothing came, as its help now says.
 The last was a gap in the check, which now judges final failures.
 
+**After the fixes,** `cloned`, `letters`, `mixups` and `restarts` were safe. They broke only the 50 ms, beside a busy machine, and the 5 s in a restart beside an outage.
+Of 10,000 seeds none broke safety. That stop needed an operator in 1,321, and two more were late for it. `flash-sale` on 32 cores took as much CPU as at 8ae676e5, within 4%, and no write waited over 0.1 s.
+
+**Not shown.** Only a reader has attacked `stuck-relay-queue`, `healthy-nodes-give-way` and the last change to `held-burst`, and nobody `close-from-a-stage` or the limit on a harmless burst.
+A reviewer found that `KnownStops` asks for no restart, so another stop beside a destroyed node could pass as the known one.
+
 ### Leads that nobody has reproduced
 
 - With seeds that are names and nodes that advertise addresses, founders log a false "now has its ID", and `Peers.answer` may withhold changes from that peer.

@@ -43,7 +43,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `SplittingTest.severalSalesAtOnce…` | [slow-ramp-unseen](bugs/slow-ramp-unseen.md) | Fixed. The test is unchanged |
 | `SplittingTest.shortBursts…` | [burst-across-a-step](bugs/burst-across-a-step.md) | Fixed, but for 1 run in 40. The test is unchanged |
 | `RepeatedSalesTest.smallSales…` | [sale-after-a-split](bugs/sale-after-a-split.md) | Fixed. The test is unchanged |
-| `InterruptedMergeTest.aKeyThatIsStillBusy…` | In 1 seed of 12 the key split early, and only five ways. Each part then had 0.12 of a worker, and only lanes under 0.1 merge | **Changed:** such a key is split once more, by hand. The assertions are the same |
+| `InterruptedMergeTest.aKeyThatIsStillBusy…` | In 1 seed of 12 the key split early, and only five ways. Each part then had 0.12 of a worker, and only lanes under 0.1 merge | **Made two.** One has the old workload, and asks for no move. In the other, such a key is split once more by hand, and both assertions stand |
 | `RetiredLanesTest`'s control | Its sale began within milliseconds of the merge. A node that had heard only that the lanes had moved home sent producers there, to be refused again | **Changed:** it waits until every node knows of the merge. The bound is the same |
 | `SlowNetworkTest` (two) | [shed-log-keeps-a-lossy-leader](bugs/shed-log-keeps-a-lossy-leader.md), in 2 seeds of 40. We first took the test for wrong and eased it, which a second reader caught | Fixed, and the test is restored. **A seed in 40 to 75 still fails:** losses come by chance, and noticing can take just over 5 s |
 | `StalledRepairTest.aNodeOfAFullCluster…`, `CompactionTest.aFullFollower…`, `LateFixesTest` | Not traced here. They already passed on seeds 2 to 5 after the first session's fixes | Unchanged |
@@ -64,7 +64,7 @@ Each row's last cell is the test that plants a violation.
 
 | Checker | What it excused | Now | Test |
 | --- | --- | --- | --- |
-| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart, as [restart-beside-an-outage](bugs/restart-beside-an-outage.md), if a replica is waiting after a restart, while a peer is out of its reach or has an unsound disk (seeds 3478 and 8534). That peer is one that the directory lists, or one that has a replica and that the waiting one names (seed 2649). That is wider than the bug: one look at such a replica excuses the whole write | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
+| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart, as [restart-beside-an-outage](bugs/restart-beside-an-outage.md), if a replica is waiting after a restart, while a peer is out of its reach; or if, after the 5 s, it still names a peer whose disk is unsound (seeds 3478 and 8534). That peer is one that the directory lists, or one that has a replica and that the waiting one names (seed 2649). That is wider than the bug: one look at such a replica excuses the whole write | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
 | The seeds | They judge neither promise 6 nor 9 | **Still so.** Their disks and networks alone can take 50 ms, and they have no hostile client | |
 | The check's G2.1 | A gap before any message that was acknowledged after a failure, if its producer calls `resume` | Only if it was also sent within 0.25 s of that failure or later, and not delivered before it. A tester read the first half of this | `selftest.py` |
 | `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |

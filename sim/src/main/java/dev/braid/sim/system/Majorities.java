@@ -82,9 +82,7 @@ final class Majorities {
     return node.isRunning() && !node.machine().isPaused();
   }
 
-  /**
-   * Whether a replica that runs has yet to rejoin, and another of its log is unsound or cut off.
-   */
+  /** Whether a replica that runs has yet to rejoin, and another of its log is out of its reach. */
   boolean hasARestartBesideAnOutage(LogInfo log) {
     List<SimNode> nodes = nodesOf(log.replicas());
     return nodes.stream()
@@ -97,6 +95,14 @@ final class Majorities {
                         .anyMatch(other -> isOutOfReach(waiting, other)));
   }
 
+  /** Whether a replica that runs is waiting just now for one whose disk is unsound. */
+  boolean awaitsAnUnsoundDisk(LogInfo log) {
+    List<SimNode> nodes = nodesOf(log.replicas());
+    return nodes.stream()
+        .filter(other -> !isSound(other))
+        .anyMatch(other -> nodes.stream().anyMatch(it -> isSound(it) && awaits(it, other, log)));
+  }
+
   /** A directory whose controller has stopped may not list a new replica that must be heard. */
   private static boolean awaits(SimNode waiting, SimNode other, LogInfo log) {
     String names = ".*waits to hear from nodes \\[(\\d+, )*" + other.id() + "[,\\]].*";
@@ -106,7 +112,7 @@ final class Majorities {
   }
 
   private boolean isOutOfReach(SimNode node, SimNode other) {
-    return other != node && !(isSound(other) && areLinked(node.machine(), other.machine()));
+    return other != node && !(isAwake(other) && areLinked(node.machine(), other.machine()));
   }
 
   private static boolean isWaiting(SimNode node, LogInfo log) {

@@ -145,6 +145,7 @@ final class WriteProbes {
         world.after(GAP_NANOS, this::look);
         return;
       }
+      besideAnOutage |= !strict && logs.stream().anyMatch(majorities::awaitsAnUnsoundDisk);
       Promise.BRIEF.require(
           besideAnOutage, () -> prober.producer.machine() + " has waited 5 s for " + sent);
       marks.add("known bug restart-beside-an-outage");

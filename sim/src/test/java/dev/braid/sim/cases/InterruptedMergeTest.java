@@ -73,6 +73,16 @@ class InterruptedMergeTest {
   @Test
   void aKeyThatIsStillBusyIsNotGatheredOnOneBroker() {
     holdASale();
+    sale.at(300);
+    shop.run(12);
+    shop.close();
+
+    assertThat(shop.seals(Seal.Kind.MOVE)).isEmpty();
+  }
+
+  @Test
+  void norOnceItsIdleLanesHaveMerged() {
+    holdASale();
     if (shop.lanesOf(HOT).size() < 10) { // Or none of its lanes would be idle enough to merge.
       shop.lanesOf(HOT).forEach(lane -> shop.admin.split(lane.id(), 2));
     }
