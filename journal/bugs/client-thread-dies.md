@@ -1,6 +1,6 @@
 # client-thread-dies
 
-- Status: fixed
+- Status: open
 - Class: Stops
 - Found by: a tester of the second session, attacking the fix of [gap-after-out-of-memory](gap-after-out-of-memory.md)
 
@@ -14,7 +14,9 @@ The error struck Netty's own code, or the logging of a task's failure, and the c
 
 ## Fix
 
-The thread outlives an error. Since it may have lost a task or a timer, every producer and worker of that `Braid` then stops, as after an error in its own task, and every admin's operation fails. New ones can be made.
+In part. The thread usually outlives an error. Since it may have lost a task or a timer, every producer and worker of that `Braid` then stops, as after an error in its own task, and every admin's operation fails. New ones can be made.
+
+With the heap kept full for 3 s, the thread still died, in the third trial of a later run. `abort` then threw `RejectedExecutionException`. The handler of the error probably met a second one, as in resolving a class; that is not traced.
 
 ## Cost
 
@@ -22,4 +24,4 @@ Availability: an error on one of a client's threads stops the producers and work
 
 ## Test
 
-`ClientThreadDiesIT`. It is a race, with twenty trials.
+`ClientThreadDiesIT`. It is a race, with twenty trials. `LostMapFetchIT` shows what is left, in some runs, and is marked.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import java.io.BufferedReader;
@@ -32,6 +33,7 @@ class LostMapFetchIT {
   /** Without the full heap it is the control. */
   @ParameterizedTest(name = "the heap is filled: {0}")
   @ValueSource(booleans = {true, false})
+  @KnownBug(value = "client-thread-dies", cases = "true", sometimes = true)
   void aNewProducerGetsItsMap(boolean fillHeap) throws IOException {
     cluster.start(1, Map.of());
     cluster.admin.createTopic("payments", 1, TopicSettings.DEFAULT);
