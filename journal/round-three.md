@@ -54,7 +54,6 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 - A leader that is not serving counts as none, so its stalled learner may never be replaced.
 - Sealed lanes count towards the cluster's capacity, so splits may block new groups and topics.
 - A node that was added after a backup, and runs on through the restore, may stop every leader of the controller.
-- A seek to a true time at which the clocks were 40 days behind skipped 918 later messages. The old code probably did too.
 - With the Javadoc's `untilSaved`, a thread that is descheduled before it attaches its callback may leave a shared sub-key paused.
 - A bad worker that restarts may count as its own second opinion on poison.
 - `Stalled` looks at holes but not at deferred files, and the compactor examines one absent segment in 500 ms.

@@ -6,6 +6,14 @@ who did not write the change check it.
 **How.** We read every line removed or altered, in any commit, in `system-tests`, `sim`, `log-tests`, `audit` and the bench's
 checker and chaos run. Pure additions, renames and formatting are not listed.
 
+## Round three: starts and bursts
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `ClocksGoBackTest.aStartFromBeforeTheyFellBehind…`, while they are behind | It asserts a refusal. Then it puts the clocks right, and makes the old assertion | [Such a start is now refused](bugs/future-start.md) |
+| `ClocksGoBackTest.aStartInTheFutureStillMeansTheEnd`, marked | It asserts a refusal at two days ahead, and the end at two hours | The same |
+| `NoticingTest.aBurstCausesNoSealWhereverItFallsInAStep` | **caf43c10 eased it after it failed seed 4, and left no row:** bursts of random size, about 48, became exactly 50. That workload is restored. A split is now accepted only after a burst of over 50 messages. The eased form stays beside it, and accepts none | The first form was wrong for a third of its bursts. Over 50 ms of work breaks the lane-mates' promise, and may [rightly split the lane](bugs/burst-across-a-step.md). The first form passes seeds 1 to 8 today, by chance |
+
 ## Round three: poison messages
 
 | Test | Change | Why |

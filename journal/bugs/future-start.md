@@ -1,6 +1,6 @@
 # future-start
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester who attacked the fix of [timestamps-stay-ahead](timestamps-stay-ahead.md), which brought it
 
@@ -10,18 +10,16 @@ In a cluster whose clocks once went back by over 30 days, `group seek` to a time
 
 ## Cause
 
-Nodes cannot tell such a start from a true date that is given while their clocks are far behind. `StartTimes` places it early, since the end would skip messages in that other case.
+Nodes cannot tell such a start from a true date that is given while their clocks are far behind. `StartTimes` placed it early, since the end would skip messages in that other case.
 
 ## Fix
 
-None yet. No one placing suits both cases. Left to try: refusing such a start, which would stop seeks by the true date while the clocks are behind. `--to end` is not affected.
-
-The fix that brought it stays, since its bug was worse: every seek by time was wrong.
+No one placing suits both cases, so the controller refuses such a start, as invalid, and says why. A group that exists is not refused. `--to beginning` and `--to end` always work.
 
 ## Cost
 
-None yet.
+Availability, in a cluster whose clocks once went back by over 30 days: a start that is over a day ahead of them is refused for ever. That includes the true date while they are behind, and a timestamp from while they were ahead.
 
 ## Test
 
-`ClocksGoBackTest.aStartInTheFutureStillMeansTheEnd`.
+`ClocksGoBackTest.aStartFarInTheFutureIsRefused…`.

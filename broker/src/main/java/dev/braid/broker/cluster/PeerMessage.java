@@ -38,7 +38,7 @@ public sealed interface PeerMessage {
    *
    * @param sealsKnown whether the directory has heard of all its seals, and so of their children
    * @param recalled the versions of the departures whose workers have let go of its slices
-   * @param eraAgeMillis the uptime for which the log's time has been in its era
+   * @param eraAgeMillis the uptime for which the log's time has been in its era, without a leap
    */
   record Adopted(
       int log, long version, boolean sealsKnown, List<Long> recalled, int era, long eraAgeMillis) {}

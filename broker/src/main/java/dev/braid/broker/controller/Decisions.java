@@ -308,6 +308,12 @@ final class Decisions {
   }
 
   private Decision withStart(long timeOfDay, LongFunction<Decision> then) {
+    if (starts.isAmbiguous(timeOfDay)) {
+      return Decision.refuse(
+          Problem.Code.INVALID,
+          "that start is over a day ahead of the nodes' clocks, which once went far back:"
+              + " put them right if they are wrong, or start at the beginning or the end");
+    }
     OptionalLong start = starts.inLogs(timeOfDay);
     return start.isPresent()
         ? then.apply(start.getAsLong())

@@ -16,8 +16,8 @@ import java.util.OptionalLong;
  * all of them, or the group could read a parent's last messages and skip its child's first.
  *
  * <p>A start in an {@link Era} skips all earlier eras. So it is chosen only if every log has been
- * in that era since before the start, by elapsed time. Era 0 may be too early, but is never too
- * late.
+ * in that era, without a leap, since before the start, by elapsed time. Era 0 may be too early, but
+ * is never too late.
  */
 final class StartTimes {
   /** A start that is further ahead than this may be right, and the clocks wrong. */
@@ -39,7 +39,15 @@ final class StartTimes {
     clock.onEra(adopted.era());
   }
 
-  /** Empty while it cannot be told, because a log has yet to report. */
+  /**
+   * Whether it may be in the future, and mean the end, or be a true date that clocks which went
+   * back no longer show. No one placing suits both.
+   */
+  boolean isAmbiguous(long startMillis) {
+    return clock.era() > 0 && startMillis - clock.millis() > MOST_AHEAD_MILLIS;
+  }
+
+  /** Empty while it cannot be told, because a log has yet to report. It must not be ambiguous. */
   OptionalLong inLogs(long startMillis) {
     // No node stores the era, so after a restart only a log's report shows that it is still 0.
     if (startMillis <= GroupSettings.BEGINNING || (clock.era() == 0 && !reports.isEmpty())) {
@@ -58,7 +66,7 @@ final class StartTimes {
     }
     long agoMillis = clock.millis() - startMillis;
     // Clocks may differ in speed by a tenth.
-    boolean isInEra = agoMillis >= -MOST_AHEAD_MILLIS && agoMillis <= ageMillis - ageMillis / 10;
+    boolean isInEra = agoMillis <= ageMillis - ageMillis / 10;
     return OptionalLong.of(Era.logMillis(isInEra ? era : 0, startMillis));
   }
 }

@@ -3,9 +3,16 @@ package dev.braid.broker.lane;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.Era;
+import java.time.Duration;
 
-/** The uptime at which a log's time entered its {@link Era}. */
+/**
+ * The uptime at which a log's time entered its {@link Era}, or last leapt within it. Clocks that
+ * leap ahead after they went back may have been wrong in between.
+ */
 public final class EraStart {
+  /** Clocks that differ from a log's time by more than this have leapt. */
+  public static final long LEAP_MILLIS = Duration.ofDays(30).toMillis();
+
   /** The age of a log's first era: it has stored nothing in an earlier one. */
   private static final long FOR_EVER = Long.MAX_VALUE;
 
@@ -23,7 +30,9 @@ public final class EraStart {
   }
 
   void onEntry(LogClock before, LogClock after) {
-    if (before.timeMillis() > 0 && Era.of(after.timeMillis()) > Era.of(before.timeMillis())) {
+    int era = Era.of(after.timeMillis());
+    boolean leapt = era > 0 && after.timeMillis() - before.timeMillis() > LEAP_MILLIS;
+    if (before.timeMillis() > 0 && (leapt || era > Era.of(before.timeMillis()))) {
       uptimeMillis = after.uptimeMillis();
     }
   }

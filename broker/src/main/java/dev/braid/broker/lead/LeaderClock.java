@@ -1,20 +1,17 @@
 package dev.braid.broker.lead;
 
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.lane.EraStart;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lane.LogClock;
 import dev.braid.protocol.model.Era;
 import dev.braid.protocol.port.Clock;
-import java.time.Duration;
 import java.time.Instant;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a log's clock for one term, on from the last entry of the term before. */
 public final class LeaderClock {
-  /** A log that is less far ahead than this waits for the clocks, at half speed. */
-  private static final long FAR_AHEAD_MILLIS = Duration.ofDays(30).toMillis();
-
   /** A machine may boot with any time, until it has asked for the right one. */
   private static final long PATIENCE_NANOS = 120 * Clock.SECOND;
 
@@ -40,11 +37,14 @@ public final class LeaderClock {
     return lanes.clock().advance(node.clock().logMillis(), uptimeMillis());
   }
 
-  /** Begins the next era, once the clocks have stayed far behind the log. */
+  /**
+   * Begins the next era, once the clocks have stayed far behind the log. Otherwise it waits for
+   * them.
+   */
   void tick() {
     long millis = lanes.clock().timeMillis();
     node.clock().onEra(Era.of(millis));
-    if (millis - node.clock().logMillis() <= FAR_AHEAD_MILLIS) {
+    if (millis - node.clock().logMillis() <= EraStart.LEAP_MILLIS) {
       lastNotFarAheadAt = node.nanos();
     } else if (node.nanos() - lastNotFarAheadAt >= PATIENCE_NANOS) {
       lastNotFarAheadAt = node.nanos();
@@ -55,7 +55,7 @@ public final class LeaderClock {
     }
   }
 
-  /** For how long the log's committed time has been in its era. */
+  /** For how long the log's committed time has been in its era, without a leap. */
   public long eraAgeMillis() {
     return lanes.eraStart().ageMillis(uptimeMillis());
   }

@@ -3,8 +3,9 @@ package dev.braid.protocol.model;
 /**
  * Where a group starts, and how it treats lineage.
  *
- * @param startMillis {@link #BEGINNING}, {@link #END}, or the time of the first messages to read. A
- *     time in the future means the end.
+ * @param startMillis {@link #BEGINNING}, {@link #END}, or the timestamp of the first messages to
+ *     read. A time in the future means the end. Once the nodes' clocks have gone back by over 30
+ *     days, one that is over a day ahead of them is refused.
  * @param strict if false, a child waits only for its own range of each parent. In simulation,
  *     lane-mates behind a hot key's backlog then waited 4 ms, and not 4 to 5 s. Relaxing is off
  *     because strict is the stronger promise, and a group that keeps up pays little for it. Turn it

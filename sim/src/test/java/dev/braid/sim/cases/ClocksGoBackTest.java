@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimNode;
 import java.time.Duration;
@@ -75,6 +78,24 @@ class ClocksGoBackTest {
     List<Sent> later = send();
     setClocks(putRight ? 0 : -YEARS);
     later.addAll(send());
+    if (!putRight) {
+      assertIsRefused(start);
+      setClocks(0);
+    }
+
+    assertThat(readFrom(start)).containsAll(later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 7_000, 1})
+  @KnownBug(value = "seek-under-slow-clocks", cases = "1")
+  void aTrueTimeAtWhichTheyWereDaysBehindSkipsNothingLater(int days) {
+    setClocks(-Duration.ofDays(days).toMillis());
+    long start = shop.world.wallMillis();
+    List<Sent> later = send();
+    shop.run(60);
+    setClocks(0);
+    later.addAll(send());
 
     assertThat(readFrom(start)).containsAll(later);
   }
@@ -104,13 +125,40 @@ class ClocksGoBackTest {
   }
 
   @Test
-  @KnownBug("future-start")
-  void aStartInTheFutureStillMeansTheEnd() {
+  void aStartFarInTheFutureIsRefusedAndANearOneMeansTheEnd() {
     setClocks(YEARS);
     setClocks(0);
     send();
 
-    assertThat(readFrom(shop.world.wallMillis() + Duration.ofDays(2).toMillis())).isEmpty();
+    assertIsRefused(shop.world.wallMillis() + Duration.ofDays(2).toMillis());
+    assertIsRefused(Long.MAX_VALUE);
+    assertThat(readFrom(shop.world.wallMillis() + Duration.ofHours(2).toMillis())).isEmpty();
+  }
+
+  @Test
+  void aGroupThatExistsIsNotRefusedForItsStart() {
+    var settings = new GroupSettings(shop.world.wallMillis(), true);
+    Crew crew = shop.crew("ledger", settings);
+    setClocks(-YEARS);
+    List<Sent> later = send();
+    crew.hire(2, 20_000);
+    shop.run(10);
+
+    assertThat(crew.group.handled()).containsAll(later);
+  }
+
+  /** Both for a new group and in a seek, and the group that was sought stays as it was. */
+  private void assertIsRefused(long startMillis) {
+    shop.crew("audit", new GroupSettings(GroupSettings.END, true));
+    var before = shop.admin.view().groups();
+    List.of(
+            new Operation.EnsureGroup(Shop.TOPIC, "new", new GroupSettings(startMillis, true)),
+            new Operation.SeekGroup(Shop.TOPIC, "audit", startMillis))
+        .forEach(
+            operation ->
+                assertThat(shop.admin.call(operation, Result.Failed.class).problem().code())
+                    .isEqualTo(Problem.Code.INVALID));
+    assertThat(shop.admin.view().groups()).isEqualTo(before);
   }
 
   private void setClocks(long skewMillis) {
