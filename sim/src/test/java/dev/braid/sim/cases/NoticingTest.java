@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.Seal;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -45,9 +46,36 @@ class NoticingTest {
     assertThat(shop.seals(Seal.Kind.SPLIT)).isNotEmpty();
   }
 
-  /** Each comes half a millisecond later in the meter's step than the last. */
+  /**
+   * Each comes half a millisecond later in the meter's step than the last, and has about 48 ms of
+   * work.
+   */
   @Test
   void aBurstCausesNoSealWhereverItFallsInAStep() {
+    Shop shop = new Shop(3, 3);
+    shop.ledger(6, MILLISECOND);
+    shop.matesOf("hot").at(20);
+    Traffic bursts = shop.merchant("hot");
+    TreeMap<Long, Integer> sizes = new TreeMap<>();
+    for (int i = 0; i < 20; i++) {
+      shop.run(3.0085);
+      long began = shop.world.wallMillis();
+      int before = bursts.sends().size();
+      bursts.at(24_000);
+      shop.run(0.002);
+      bursts.stop();
+      sizes.put(began, bursts.sends().size() - before);
+    }
+    shop.close();
+
+    assertThat(shop.seals(Seal.Kind.SPLIT))
+        .as("only a burst that holds its lane-mates for over 50 ms may split the lane")
+        .allMatch(seal -> sizes.floorEntry(seal.timeMillis()).getValue() > QUIET_MILLIS);
+    assertThat(shop.seals(Seal.Kind.MOVE)).isEmpty();
+  }
+
+  @Test
+  void norDoesOneOfExactly50Milliseconds() {
     Shop shop = new Shop(3, 3);
     shop.ledger(6, MILLISECOND);
     shop.matesOf("hot").at(20);
