@@ -55,6 +55,6 @@ A resting log does not simply decline, as it does a move: a decline is silence, 
   that may not split, three logs changed leader in 10 s. All were idle logs on busy relays, so an idle log now keeps its leader; a relay's log that has work would still move.
   Excusing a log whose saves are late changed nothing. Excusing a crowd that came with the trouble also passed, but adds a third threshold to `InboundLoad`.
 - Relief took the catching up after an outage for overload, and made 16 needless seals in a second; `FaultsIT` failed on one. A leader now sheds nothing in its first 5 s,
-  so a broker that is really full just after a failover waits that long.
+  so a broker that is really full just after a failover waited that long. It is [now 2 s](bugs/sudden-overload.md).
 - None of this has run at full size. At a tenth, no broker was strained.
 - A log that takes over 32,000 a second takes in no moves, only splits. What was too much is forgotten with a change of leader.

@@ -13,6 +13,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `ClocksGoBackTest.aStartFromBeforeTheyFellBehind…`, while they are behind | It asserts a refusal. Then it puts the clocks right, and makes the old assertion | [Such a start is now refused](bugs/future-start.md) |
 | `ClocksGoBackTest.aStartInTheFutureStillMeansTheEnd`, marked | It asserts a refusal at two days ahead, and the end at two hours | The same |
 | `NoticingTest.aBurstCausesNoSealWhereverItFallsInAStep` | **caf43c10 eased it after it failed seed 4, and left no row:** bursts of random size, about 48, became exactly 50. That workload is restored. A split is now accepted only after a burst of over 50 messages. The eased form stays beside it, and accepts none | The first form was wrong for a third of its bursts. Over 50 ms of work breaks the lane-mates' promise, and may [rightly split the lane](bugs/burst-across-a-step.md). The first form passes seeds 1 to 8 today, by chance |
+| `SheddingTest.aNewLeaderShedsOnlyIf…` | It expects no shedding for 2 s, and not 4; and then within 0.1 s, and not 2 | [That wait was the bug](bugs/sudden-overload.md) |
 
 ## Round three: poison messages
 
@@ -60,7 +61,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `RepeatedSalesTest.smallSales…` | A second sale in a lane that the first had just left was split half a second late | Unchanged. See 2462a35e, and the test beside it |
 | `HeldBurstTest.aBatchOfOneKey…` | [held-burst](bugs/held-burst.md) was only partly fixed: 7 seeds of 20 failed | Fixed. The test is unchanged, and has a new one beside it |
 | `OverloadTest.entriesGoOnlyOnce…` | It paused the follower at once after the topic was made. On 4 seeds of 20 it then counted no frame: in the one that we traced, the follower had yet to answer for the entry before, so the leader rightly sent it no more | **Changed:** the log settles for a second first. It still wants exactly one frame, passes on 40 seeds, and counts seven on each of 20 without the guard in `Followers`. Not yet checked by someone else |
-| `ReliefTest.aSplitForRelief…` | [needless-relief](bugs/needless-relief.md) | **Open.** It runs on seed 2 too, marked |
+| `ReliefTest.aSplitForRelief…` | [needless-relief](bugs/needless-relief.md) | Fixed. It runs on seed 2 too |
 | `ReliefTest.aSuddenLoadOfOverTwice…` | [late-relief](bugs/late-relief.md) | **Open, and marked.** It fails on its own seed, and passes on seeds 2 to 9. Its body is unchanged |
 | `RelayTest.whenEveryRelayIsLate…` | With six relays, 165 to 402 sends went twice in 12 seeds, against a bound of 376. Hedges are rationed, but not how many sends each repeats | **Unchanged, and fails on 1 seed in 6.** No promise names that figure |
 

@@ -12,7 +12,7 @@ A broker was suddenly given 2.4 times what it can take, and a write waited 5.2 s
 
 Only partly traced. `TopicDelay` judges a period only if sends were saved in it, so the longer a commit takes, the later it finds an overload. The moves began after 0.9 s and were sealed after 1.6 s, against 0.5 s and 0.9 s in the best seed. By then 6,500 sends were waiting. They took over 5 s to clear, and 12,000 duplicates arrived in the run.
 
-It is not the 5 s in which a new leader sheds nothing ([sudden-overload](sudden-overload.md)): this one had led for 6 s.
+It is not the time in which a new leader sheds nothing ([sudden-overload](sudden-overload.md)): this one had led for 6 s.
 
 ## Fix
 

@@ -1,6 +1,6 @@
 # needless-relief
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: running `ReliefTest` on other seeds
 
@@ -10,16 +10,16 @@ With the controller down and every disk slow, a lane was split to relieve its lo
 
 ## Cause
 
-Not traced. A log answered the reservation as much quicker (`LoadShedder.isQuicker`). Within half a second of the seal it was trying to shed those children itself.
+One log had saved no send yet. It answered with a delay of 0, which means unknown, and was taken for the quickest.
 
 ## Fix
 
-None was tried.
+Such a log now answers by how long it took to commit the reservation itself.
 
 ## Cost
 
-None yet.
+One slow sync keeps an idle log out of one split for relief.
 
 ## Test
 
-`ReliefTest.aSplitForReliefIsCalledOffIfEveryLogThatAnswersIsLate`, marked on seed 2.
+`ReliefTest.aSplitForReliefIsCalledOffIfEveryLogThatAnswersIsLate`, seed 2.

@@ -1,6 +1,6 @@
 # sudden-overload
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: an independent review of c79de7e
 
@@ -10,16 +10,18 @@ A new leader sheds nothing for 5 s.
 
 ## Cause
 
-See [the earlier record](../relief.md).
+So that [the catch-up after an outage](../relief.md) was not taken for overload, a leader shed nothing in its first 5 s.
 
 ## Fix
 
-None yet.
+A new leader now has 2 s to catch up, and not 5. That wait alone used up all the time that a write may take. A log that has taken in a lane still waits 5 s, so that lanes do not bounce.
+
+The leader cannot see the backlog, which is in the producers, so it cannot tell whether that is shrinking. A time is all that it has.
 
 ## Cost
 
-None yet.
+A catch-up that takes over 2 s, after an election, may now move lanes that would have caught up by themselves.
 
 ## Test
 
-`ReliefTest.aBrokerThatIsFilledJustAfterAFailoverShedsInTime`: a write waits 7.7 s. With no failover, a sudden 2.4 times what a broker can take is mostly shed in time ([late-relief](late-relief.md)).
+`ReliefTest.aBrokerThatIsFilledJustAfterAFailoverShedsInTime`. The longest write took 7.7 s, and now 3.1 to 3.6 s on three seeds.

@@ -19,12 +19,15 @@ public final class LogDelay {
 
   /**
    * How long a peak is remembered: of logs that were all full, the first to catch up has no more
-   * room than the rest. A log that has inherited a backlog sheds nothing for as long.
+   * room than the rest. A log that has taken in a lane sheds nothing for as long.
    */
   private static final long MEMORY_NANOS = 5 * Clock.SECOND;
 
+  /** A new leader has this long to catch up. The election and shedding need the rest of 5 s. */
+  private static final long CATCH_UP_NANOS = 2 * Clock.SECOND;
+
   private final Clock clock;
-  private long backlogAt;
+  private long shedsAfter;
   private final Int2ObjectHashMap<TopicDelay> topics = new Int2ObjectHashMap<>();
   private int queueingMillis;
   private int latestMillis;
@@ -34,7 +37,7 @@ public final class LogDelay {
 
   LogDelay(Clock clock) {
     this.clock = clock;
-    this.backlogAt = clock.nanos();
+    this.shedsAfter = clock.nanos() + CATCH_UP_NANOS;
   }
 
   /** A send is saved. If it is a retry, its first attempt was lost or refused on the way. */
@@ -75,7 +78,7 @@ public final class LogDelay {
   List<Integer> overloadedTopics() {
     long now = clock.nanos();
     return topics.keySet().stream()
-        .filter(topic -> now - backlogAt > MEMORY_NANOS)
+        .filter(topic -> now > shedsAfter)
         .filter(topic -> topics.get(topic).judgedAt() > now - PERIOD_NANOS)
         .filter(topic -> topics.get(topic).isOverloaded())
         .sorted()
@@ -97,7 +100,7 @@ public final class LogDelay {
 
   /** A lane that moves in may bring a backlog, as an outage does for a new leader. */
   void onLaneMovingIn() {
-    backlogAt = clock.nanos();
+    shedsAfter = clock.nanos() + MEMORY_NANOS;
   }
 
   void onShed() {

@@ -52,20 +52,33 @@ public final class Reservations {
         && room.admits(reserve.kind())
         && command.freeze().stream().allMatch(merges::mayFreeze)
         && (!optional || moveAdmission.admit(reserve.messagesPerSecond()))) {
-      term.proposals().hurry(command, reservation -> onReserved(command, reservation));
+      long askedAt = term.nanos();
+      term.proposals().hurry(command, id -> onReserved(command, id, term.nanos() - askedAt));
     } else if (reserve.kind() == Seal.Kind.MERGE) {
       decline(command.claim());
     }
   }
 
-  private void onReserved(Command.Reserve command, long reservation) {
+  private void onReserved(Command.Reserve command, long reservation, long commitNanos) {
     if (reservation == 0 && isHeldFor(command.claim())) {
       term.mark("seal.reserve_repeated");
     } else if (reservation == 0) {
       decline(command.claim());
     } else {
-      tellClaimant(command.claim(), reservation, command.freeze());
+      tellClaimant(command.claim(), reservation, command.freeze(), loadAfter(commitNanos));
     }
+  }
+
+  /**
+   * A log that has had too few sends to know its delay goes by the commit that it has just made. A
+   * send may have to wait for the commit before its own, too.
+   */
+  private PeerMessage.Load loadAfter(long commitNanos) {
+    PeerMessage.Load known = load.get();
+    int millis = (int) Math.min(2 * commitNanos / Clock.MILLISECOND, TopicDelay.MAX_MILLIS);
+    return known.delayMillis() > 0
+        ? known
+        : new PeerMessage.Load(known.log(), known.messagesPerSecond(), millis);
   }
 
   /** A request may arrive twice, and the second must not call off what the first has frozen. */
@@ -89,14 +102,15 @@ public final class Reservations {
                         new PeerMessage.Opened(open.fromLog(), open.command().reservation())));
   }
 
-  private void tellClaimant(Command.Claim claim, long reservation, List<Long> frozen) {
+  private void tellClaimant(
+      Command.Claim claim, long reservation, List<Long> frozen, PeerMessage.Load ownLoad) {
     double heat =
         merges.heatNow(frozen.stream().flatMap(id -> term.lanes().find(id).stream()).toList());
     term.node()
         .peers()
         .sendToLeader(
             new PeerMessage.Reserved(
-                claim.log(), claim, reservation, load.get(), term.lanes().frozen(frozen), heat));
+                claim.log(), claim, reservation, ownLoad, term.lanes().frozen(frozen), heat));
   }
 
   void tick(long now) {
@@ -106,7 +120,7 @@ public final class Reservations {
       remindedAt = now;
     } else if (now - remindedAt >= (anyFrozen ? REMIND_FROZEN_NANOS : REMIND_NANOS)) {
       remindedAt = now;
-      reservations.forEach(it -> tellClaimant(it.claim(), it.id(), it.frozen()));
+      reservations.forEach(it -> tellClaimant(it.claim(), it.id(), it.frozen(), load.get()));
     }
   }
 }

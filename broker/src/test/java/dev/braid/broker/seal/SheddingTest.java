@@ -53,10 +53,10 @@ class SheddingTest {
   }
 
   @Test
-  void aNewLeaderShedsOnlyIfItNeverCatchesUp() {
-    save(40, 200, 0);
-    assertThat(delay.overloadedTopics()).isEmpty();
+  void aNewLeaderShedsOnlyIfItIsSlowToCatchUp() {
     save(20, 200, 0);
+    assertThat(delay.overloadedTopics()).isEmpty();
+    save(1, 200, 0);
     assertThat(delay.overloadedTopics()).containsExactly(1, 2);
   }
 

@@ -61,7 +61,6 @@ class ReliefTest {
   }
 
   @Test
-  @KnownBug("sudden-overload")
   void aBrokerThatIsFilledJustAfterAFailoverShedsInTime() {
     start(new Shop(24, 24 * 20), 1_000);
     Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(4_000);
@@ -175,7 +174,6 @@ class ReliefTest {
   /** With the controller down, no hint says so. */
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2})
-  @KnownBug(value = "needless-relief", cases = "2", sometimes = true)
   void aSplitForReliefIsCalledOffIfEveryLogThatAnswersIsLate(long seed) {
     start(new Shop(seed, 7, 7, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT), 10);
     ClusterView view = shop.admin.view();
