@@ -55,6 +55,7 @@ PROMISES = {
 }
 NEVER = math.inf
 REPORT_SECONDS = 0.25  # the most that a producer takes to report its failures, but for stalls
+HOT_SHARE = 0.9  # of its limit. A lane with less may take 5 s to split, which is longer than a storm stays at its peak
 
 
 class Message:
@@ -354,14 +355,28 @@ class Judge:
 
     def sales(self):
         by_key = grouped(self.messages.values(), lambda it: it.send.key[1:])
+        surges = {it.key: it for it in self.rows["surge"]}
+        hot = HOT_SHARE * min((it.rate for it in self.rows["limit"]), default=0)
+
+        def lanes_of(key, begin, end):
+            """How many of the messages that were sent for it in that time each lane took."""
+            return Counter(lane for it in by_key[key] if begin <= it.send.at < end for lane, _ in it.copies if lane in self.lanes)
+
+        def levels(lanes):
+            depths = [self.lanes[it].depth for it in lanes] or [0]
+            return max(depths) - min(depths)
+
         for sale in self.rows["sale"]:
-            if not any(overlap(it, sale.at, sale.end) for it in self.rows["fault"]):
-                lanes = [self.lanes[lane] for lane in {lane for it in by_key[sale.key] for lane, _ in it.copies}
-                         if lane in self.lanes]
-                self.case("B1", any(it.high - it.low < 2**24 for it in lanes), sale.at, sale)
-                depths = [it.depth for it in lanes] or [0]
-                if sale.storm:
-                    self.case("B4", max(depths) - min(depths) >= 2, sale.at, sale, "depths", set(depths))
+            if any(overlap(it, sale.at, sale.end) for it in self.rows["fault"]):
+                continue
+            lanes, surge = lanes_of(sale.key, 0, sale.end), surges.get(sale.key)
+            self.case("B1", any(self.lanes[it].high - self.lanes[it].low < 2**24 for it in lanes), sale.at, sale)
+            busiest = max(lanes_of(sale.key, sale.end - 2, sale.end).values(), default=NEVER) / 2
+            if sale.storm and (levels(lanes) >= 2 or busiest >= hot):
+                self.case("B4", levels(lanes) >= 2, sale.at, sale, "left a lane with", busiest, "a second")
+            if surge and not any(overlap(it, surge.at, surge.end) for it in self.rows["fault"]):
+                total, own = levels(lanes_of(sale.key, 0, surge.end)), levels(lanes_of(sale.key, surge.at, surge.end))
+                self.case("B4", total >= 2 and own >= 1, surge.at, surge, f"added {own} levels, for {total} in all")
         for it in self.rows["maps"]:
             if it.redirects and not self.rows["fault"]:
                 self.case("B2", it.fetches == 0, it.at, it)
