@@ -116,6 +116,8 @@ class Judge:
         self.groups = grouped(self.calls, lambda it: (it.topic, it.group))
         self.stalls = sorted(rows["stall"])
         self.lanes = {it.lane: it for it in reversed(rows["lane"])}
+        self.parents = {lane: it.parents for it in rows["sealed"] for lane in it.lanes}
+        self.parents |= {it.lane: it.parents for it in self.lanes.values()}
 
     def case(self, promise, holds, at, *evidence):
         self.judged[promise] += 1
@@ -265,9 +267,37 @@ class Judge:
         """For each lane, the highest of the values that its ancestors have."""
         @cache
         def highest(lane):
-            parents = self.lanes[lane].parents if lane in self.lanes else []
-            return max((max(values.get(it, 0), highest(it)) for it in parents), default=0)
+            return max((max(values.get(it, 0), highest(it)) for it in self.parents.get(lane, [])), default=0)
         return highest
+
+    def unlisted_owners(self, position):
+        """The lanes that were born too late for the watcher to list them, and can be the owners of all that they hold.
+
+        Such a lane is first used in the last second before its topic's delete is asked for, or later. A node has logged its seal.
+        Its messages lie within its parents' range, and among them lies no position of a lane that is outside its line.
+        """
+        calls = grouped(self.live_calls, lambda it: it.lane)
+        ranges = {it.lane: (it.low, it.high) for it in self.lanes.values()}
+        for lane in calls.keys() - self.lanes.keys():
+            held = [position(*self.messages[it.n].sub_key[1:]) for it in calls[lane]]
+            ranges[lane] = min(held), max(held) + 1
+
+        @cache
+        def ancestors(lane):
+            return {it for parent in self.parents.get(lane, []) for it in {parent} | ancestors(parent)}
+
+        def listed(lane):
+            return [lane] if lane in self.lanes else [it for parent in self.parents.get(lane, []) for it in listed(parent)]
+
+        def is_owner(lane):
+            topic, (low, high) = calls[lane][0].topic, ranges[lane]
+            first_used = min(min(it.at, self.messages[it.n].acked) for it in calls[lane])
+            strangers = [ranges[it] for it in calls if calls[it][0].topic == topic
+                         and it != lane and it not in ancestors(lane) and lane not in ancestors(it)]
+            return (any(it.topic == topic and it.at - 1 < first_used for it in self.rows["deleting"])
+                    and all(any(ranges[it][0] <= end < ranges[it][1] for it in listed(lane)) for end in (low, high - 1))
+                    and not any(begin < high and low < end for begin, end in strangers))
+        return set(filter(is_owner, calls.keys() - self.lanes.keys()))
 
     def lineage(self):
         for it in self.rows["open"]:
@@ -275,10 +305,11 @@ class Judge:
             self.case("B6", [low for low, _ in ranges] + [2**62] == [0] + [high for _, high in ranges], it.at, it)
         position = cache(record.position)
         places = {(it.lane, it.offset): it for it in self.live_calls}
-        last_stamp = {}
+        last_stamp, unlisted = {}, self.unlisted_owners(position)
         for _, it in sorted(places.items()):
             send, lane = self.messages[it.n].send, self.lanes.get(it.lane)
-            self.case("B6", lane and lane.low <= position(send.key, send.sub_key) < lane.high, send.at, it, lane)
+            owns = lane.low <= position(send.key, send.sub_key) < lane.high if lane else it.lane in unlisted
+            self.case("B6", owns, send.at, it, lane)
             self.case("G1.11", it.stamp >= last_stamp.get(it.lane, 0), send.at, it)
             last_stamp[it.lane] = it.stamp
         inherited = self.over_ancestors(last_stamp)
