@@ -1,0 +1,170 @@
+"""Clients and operators ask for odd things, and fail. Clocks jump."""
+from time import sleep
+
+from sandbox import CLIENTS, LANES, within
+from timetables import timetable
+
+
+@timetable(nodes=3)
+def requests(s):
+    """Odd messages, seeks, a topic that is created again, and producers that start in an outage."""
+    s.command("topic create odd --lanes 3")
+    s.work("odd", "ledger", "concurrent", "async")
+    s.owe("odd", "ledger")
+    s.produce("odd", "odd", 20)
+    for generation in 1, 2, 3:
+        topic = f"again#{generation}"
+        with s.fault(f"a topic is used and deleted while node {generation} is paused"):
+            s.command("topic create again --lanes 3")
+            s.pause(generation)
+            s.produce(topic, "plain", 50)
+            sleep(2)
+            s.resume(generation)
+            s.work(topic, "ledger", "single")
+            s.owe(topic, "ledger", until=s.now())
+            s.drain(topic=topic)
+            s.delete(topic)
+    for node, to in enumerate(["beginning", "end", "10s"], 1):
+        group = f"sought-to-{to}"
+        s.work("pay", group, "batch", "batch")
+        sleep(3)
+        with s.fault(f"a group is sought to {to}, just after node {node} is killed"):
+            s.kill(node)
+            asked = s.now()
+            if s.command(f"group seek pay {group} --to {to}"):
+                s.owe("pay", group, "G1.10", asked, {"beginning": 0, "end": s.now(), "10s": s.now() - 9}[to])
+    with s.fault("a producer with a deadline of 2 s starts while every node is paused"), s.outage():
+        s.pause(1, 2, 3)
+        s.produce("pay", "impatient", 10)
+        sleep(4)
+        s.resume(1, 2, 3)
+
+
+@timetable(nodes=3)
+def workers(s):
+    """Workers and producers are paused and killed."""
+    for name, seconds in ("workers0", 1), ("workers1", 3), ("workers0", 8):
+        with s.fault(f"{name} is paused for {seconds} s"):
+            s.pause_client(name, seconds)
+    with s.fault("the producers are paused for 6 s"), s.outage():
+        s.pause_client("producers", 6)
+    for name in "workers0", "workers1":
+        s.await_seal("SPLIT")
+        with s.fault(f"{name} is killed in a split"):
+            s.kill_workers([name], 2)
+    with s.fault("every worker is away for a whole sale"):
+        s.kill_workers(["workers0", "workers1"], 12)
+    with s.fault("workers0 is paused while a leader is killed"):
+        s.kill(s.leader(1))
+        s.pause_client("workers0", 4)
+
+
+@timetable(nodes=3, fake_clocks=True)
+def clocks(s):
+    """Wall clocks jump, while a group is away from a topic that keeps its messages for 5 s."""
+    s.command("topic create brief --lanes 3 --retention 5s")
+    s.command("consume brief --group away --idle 1s")
+    s.produce("brief", "plain", 50)
+    s.work("pay", "sought", "batch")
+    day = 90_000
+    for hosts, seconds in ([1], day), ([2], -day), ([3], 200), ([CLIENTS], day), ([1, 2, 3], day), ([1, 2, 3], -day):
+        with s.fault(f"the clocks of {hosts} jump by {seconds} s, and a leader is killed"):
+            for host in hosts:
+                s.set_clock(host, seconds)
+            sleep(3)
+            s.kill(s.leader(1))
+            s.restore()
+            sleep(2)
+            if (hosts, seconds) == ([1, 2, 3], day) and s.command("group seek pay sought --to end"):
+                s.owe("pay", "sought", "G1.10", since=s.now())
+            for host in hosts:
+                s.set_clock(host, 0)
+    s.work("brief", "away", "batch")
+    s.owe("brief", "away")
+
+
+@timetable(nodes=5)
+def deletes(s):
+    """Topics are split, merged and deleted in the middle of a flood, while nodes fail."""
+    ways = [None, s.kill, s.pause, s.isolate, s.power_off, s.terminate]
+    for generation, way in enumerate(ways, 1):
+        topic, node = f"doomed#{generation}", s.leader(generation % 6)
+        s.command("topic create doomed --lanes 3 --retention 2s")
+        s.work(topic, "ledger", "concurrent", "batch")
+        s.owe(topic, "ledger", until=0)
+        sleep(1)
+        s.produce(topic, "flooding", 700)
+        s.produce(topic, "plain", 50)
+        s.tell("watcher", "reshape", "doomed")
+        sleep(4)
+        with s.fault("a flooded topic is deleted" + (f", after {way.__name__} node {node}" if way else "")):
+            if way:
+                way(node)
+            s.delete(topic)
+            sleep(1)
+            s.tell("producers", "stop", topic)
+            s.tell("watcher", "cease", "doomed")
+    def holders():
+        return [host for host in s.nodes if s.holds(host, "flooding-key")]
+    s.fact("G8.1", within(75, lambda: not holders(), 2), f"nodes {holders()} still hold its messages")
+
+
+@timetable(nodes=5)
+def letters(s):
+    """Poison messages are dead-lettered and released, while lanes are split and merged by hand, and nodes and workers fail."""
+    s.work("pay", "poisoned", "concurrent", "batch", "async")
+    s.owe("pay", "poisoned")
+    sleep(1)
+    s.command("group alter pay poisoned --dead-letter-topic dead --attempts 2")
+    s.tell("watcher", "release")
+    sleep(15)
+    s.tell("watcher", "reshape", "pay")
+    for log, way in enumerate([s.kill, s.power_off, s.pause, s.isolate, s.terminate]):
+        node = s.leader(log + 1)
+        with s.fault(f"{way.__name__} node {node}, as lanes are reshaped"):
+            way(node)
+            sleep(4)
+    s.tell("watcher", "cease", "pay")
+    with s.fault("workers0 is killed"):
+        s.kill_workers(["workers0"], 2)
+    sleep(10)
+
+
+@timetable(nodes=3)
+def retries(s):
+    """Failed sends are resent in their callbacks or given up, and workers are redeployed, while nodes fail."""
+    for kind in "retrying", "resuming":
+        s.produce("pay", kind, 60)
+    s.tell("workers0", "deploy", "pay", "rough", "concurrent")
+    s.tell("workers1", "deploy", "pay", "rough", "async")
+    for turn, way in enumerate([s.pause, s.isolate, s.power_off]):
+        s.await_seal("SPLIT")
+        with s.fault(f"{way.__name__} node {turn + 1} in a sale"):
+            way(turn + 1)
+            sleep(3)
+    for kind in "SPLIT", "MERGE":
+        s.await_seal(kind)
+        with s.fault(f"no answer reaches the clients, from a {kind.lower()} on"):
+            with s.outage(), s.silent("workers0"), s.silent("workers1"):
+                s.drop(s.nodes, [CLIENTS])
+                sleep(4)
+                s.mend()
+    for name in "workers0", "workers1":
+        s.tell(name, "cease", "deploy")
+    s.command("topic create gone --lanes 3")
+    s.owe("gone", "ledger", until=0)
+    for kind in "retrying", "resending":
+        s.produce("gone", kind, 20)
+    sleep(2)
+    with s.fault("a topic is deleted under producers that retry"):
+        s.delete("gone")
+        sleep(3)
+        s.tell("producers", "stop", "gone")
+
+
+@timetable(nodes=5, stale_producers=60)
+def calm(s):
+    """Sales and storms with no fault, and 60 producers with old maps."""
+    sleep(62)
+    s.end_sales()
+    s.fact("B5", within(60, lambda: len(s.open_lanes()) <= LANES, 1), f"{len(s.open_lanes())} lanes stay open")

@@ -1,0 +1,202 @@
+"""Disks fail, and are mixed up."""
+from time import sleep
+
+from sandbox import addresses, sh, within
+from timetables import timetable
+
+
+@timetable(nodes=3)
+def disks(s):
+    """Disks are wiped, rolled back, unmounted, damaged, broken, hung and filled."""
+    with s.fault("node 1 is wiped", 1):
+        s.kill(1)
+        s.wipe(1)
+    with s.fault("node 2 is rolled back, and the only other node with the newest messages is paused"):
+        s.pause(2)
+        s.copy_disk(2)
+        s.resume(2)
+        sleep(1)
+        s.pause(3)
+        sleep(3)
+        with s.outage():
+            s.pause(1)
+            s.kill(2)
+            s.put_copy_back(2)
+            s.start(2)
+            s.resume(3)
+            sleep(5)
+            s.resume(1)
+    with s.fault("nodes 1 and 3 start without their volumes, and are vouched for"):
+        s.pause(2)
+        sleep(2)
+        with s.outage():
+            s.kill(1, 3)
+            for node in 1, 3:
+                s.copy_disk(node)
+                s.wipe(node)
+            s.start(1, 3)
+            s.resume(2)
+            sleep(2)
+            s.cli(f"node vouch {addresses([3])} --reason mistaken")
+            sleep(3)
+            s.kill(1, 3)
+            for node in 1, 3:
+                s.put_copy_back(node)
+            s.start(1, 3)
+    for turn, (files, how) in enumerate([("*.log", "overwrite"), ("*.log", "cut"), ("*.log", "delete"),
+                                         ("*.index", "overwrite"), ("checkpoint", "overwrite"), ("term*", "cut")]):
+        node = turn % 3 + 1
+        with s.fault(f"node {node} is damaged: {how} {files}", node):
+            s.kill(node)
+            s.damage(node, files, how)
+    node = s.leader(1)
+    with s.fault(f"the disk of node {node} fails", node):
+        s.break_disk(node)
+        sleep(4)
+        s.kill(node, may_have_ended=True)
+        s.remount(node)
+    node = s.leader(2)
+    with s.fault(f"the disk of node {node} hangs", node):
+        s.hang_disk(node, 8)
+    node = s.leader(3)
+    with s.fault(f"the disk of node {node} is full, and it restarts", node):
+        s.fill(node, 0)
+        sleep(7)
+        s.kill(node)
+        s.start(node)
+        sleep(3)
+        s.free(node)
+    with s.fault("two disks are down to their reserve"), s.outage():
+        for node in 1, 2:
+            s.fill(node, 200 << 20)
+        sleep(6)
+        for node in 1, 2:
+            s.free(node)
+
+
+@timetable(nodes=3, settings={"segment-bytes": "256KiB", "cache-bytes": "64KiB"})
+def compaction(s):
+    """Segments are rewritten and merged all the time, while bytes go bad under running nodes, and nodes fall behind."""
+    s.command("topic create brief --lanes 6 --retention 1s")
+    s.work("brief", "ledger", "batch")
+    s.owe("brief", "ledger")
+    s.produce("brief", "bulky", 150)
+    sleep(8)
+    for turn, (files, how) in enumerate([("*.log", "overwrite"), ("*.index", "overwrite"), ("*.log", "cut")]):
+        node = turn + 1
+        with s.fault(f"{how} {files} under node {node}, which runs" + (", as a new group reads" if turn == 1 else "")):
+            s.damage(node, files, how)
+            if turn == 1:
+                s.reread("early")
+            sleep(12)  # A pass of the scrubber, after which no two copies are damaged at once.
+            s.kill(node)
+    with s.fault("node 1 has damaged segments, while its peers are paused"), s.outage():
+        s.pause(2, 3)
+        s.damage(1, "*.index", "overwrite")
+        sleep(12)
+        s.resume(2, 3)
+    for node, way in (2, s.power_off), (3, s.pause):
+        with s.fault(f"{way.__name__} node {node} until it needs a refill, and cut its power in that"):
+            way(node)
+            sleep(10)
+            s.restore()
+            sleep(0.7)
+            s.power_off(node)
+    with s.fault("node 1 is wiped, and loses its power as it refills"):
+        s.kill(1)
+        s.wipe(1)
+        s.start(1)
+        sleep(1.5)
+        s.power_off(1)
+
+
+@timetable(nodes=3, bad_disks=True, settings={"segment-bytes": "1MiB", "cache-bytes": "64KiB"})
+def media(s):
+    """Reads and syncs fail, the directory's copy is damaged, and other processes start on a node's folder."""
+    for turn, files in enumerate(["log-*/*.log", "log-*/checkpoint*", "log-*/*.index", "node/*"]):
+        node = turn % 3 + 1
+        with s.fault(f"node {node} cannot sync {files}"):
+            with s.failing(node, "sync", files):
+                within(30, lambda: s.nodes[node].poll() is not None)
+            s.fact("G1.1", s.nodes[node].poll() == 70, f"node {node} has the status {s.nodes[node].poll()}")
+            s.kill(node, may_have_ended=True)
+            s.break_disk(node)  # What the failed sync did not save is gone.
+            s.remount(node)
+    for turn, files in enumerate(["log-*/*.log", "log-*/*.index"]):
+        node = turn + 1
+        with s.fault(f"node {node} cannot read {files}, as a new group reads"), s.failing(node, "read", files):
+            s.reread(f"early{turn}")
+            sleep(8)
+    for node, files in (3, "log-*/*.log"), (1, "log-*/checkpoint"), (2, "node/*"):
+        with s.fault(f"node {node} cannot read {files} as it restarts", node):
+            s.kill(node)
+            with s.failing(node, "read", files):
+                s.start(node)
+                sleep(4)
+            s.kill(node, may_have_ended=True)
+    with s.fault("node 3 has a damaged copy of the directory", 3):
+        s.kill(3)
+        s.damage(3, "directory", "overwrite", folders="node")
+    with s.fault("other processes start on the folder of node 1"):
+        status = s.intrude(1, as_node=1)
+        s.fact("O11", status == 2, f"a second process on a folder has the status {status}")
+        s.kill(1)
+        status = s.intrude(1, as_node=2)
+        s.fact("O11", status == 2, f"node 2 on the folder of node 1 has the status {status}")
+
+
+@timetable(nodes=3, settings={"copy-bytes-per-second": "1MiB"})
+def turns(s):
+    """Every disk is replaced in turn, each as soon as health ends with 0."""
+    s.produce("pay", "bulky", 100)
+    sleep(20)
+    with s.fault("each disk is replaced in turn"):
+        for node in 1, 2, 3:
+            s.terminate(node)
+            s.wipe(node)
+            s.start(node)
+            s.heals()
+
+
+@timetable(nodes=3, settings={"copy-bytes-per-second": "256KiB"})
+def mounts(s):
+    """Two nodes start without their volumes, which are mounted under them before they restart."""
+    s.produce("pay", "bulky", 100)
+    sleep(20)
+    s.kill(1)
+    with s.fault("node 1 is behind, and the volumes of nodes 2 and 3 are mounted late"):
+        sleep(3)
+        with s.outage():
+            s.kill(2, 3)
+            for node in 2, 3:
+                s.copy_disk(node)
+                s.wipe(node)
+            s.start(1, 2, 3)
+            sleep(5)
+            for node in 2, 3:
+                sh(f"mount --bind /run/copy{node} {s.data(node)}")
+            sleep(15)
+            s.kill(2, 3, may_have_ended=True)
+            for node in 2, 3:
+                sh(f"umount {s.data(node)}")
+                s.put_copy_back(node)
+            s.start(2, 3)
+            s.heals()  # a cold start of every node is no failover
+
+
+@timetable(nodes=3, stale_producers=6, settings={"segment-bytes": "256KiB"})
+def mixups(s):
+    """Sectors land in the wrong log, and nodes come back at each other's addresses."""
+    sleep(20)
+    with s.fault("node 1 has sectors of one log's indexes in another's"):
+        s.kill(1)
+        s.misdirect(1)
+        s.start(1)
+        s.reread("early")
+        sleep(12)
+    for _ in range(3):
+        with s.fault("every node comes back at another's address"), s.outage():
+            s.kill(1, 2, 3)
+            s.swap_addresses()
+            s.restore()
+            s.heals()  # a cold start of every node is no failover
