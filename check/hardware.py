@@ -113,8 +113,11 @@ class Disks:
     def put_copy_back(self, host, of=None):
         sh(f"rm -rf {self.data(host)} && cp -a /run/copy{of or host} {self.data(host)} && sync -f /run/disk{host}")
 
+    def room(self, host):
+        return shutil.disk_usage(self.data(host)).free
+
     def fill(self, host, leave):
-        sh(f"fallocate -l {shutil.disk_usage(self.data(host)).free - leave} /run/disk{host}/filler || true")
+        sh(f"fallocate -l {self.room(host) - leave} /run/disk{host}/filler || true")
 
     def free(self, host):
         os.remove(f"/run/disk{host}/filler")

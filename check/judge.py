@@ -31,6 +31,7 @@ PROMISES = {
     "D5": "every send is answered, with an outcome",
     "D8": "no node ends by itself",
     "G1.1": "a failed sync stops the node",
+    "G1.7": "messages leave a disk's reserve",
     "G1.9": "no worker is stopped without cause",
     "G1.10": "a seek or a new group gets what it is owed",
     "G1.11": "timestamps never go back",
@@ -39,6 +40,7 @@ PROMISES = {
     "G5.1": "'not written' is true",
     "G5.3": "producers work again after the faults",
     "G8.1": "a deleted topic leaves the disks",
+    "G9.2": "one bad worker dead-letters nothing",
     "G9.4": "a released message has its original ID",
     "O1": "the cluster heals",
     "O2": "health tells of nodes that are down",
@@ -163,7 +165,7 @@ class Judge:
 
     def retries(self):
         """No timetable stops a producer, denies it, or keeps it from a lane for 2 minutes. So only a delete is a cause."""
-        doomed = {it.topic: it.at for it in self.rows["deleting"]}
+        doomed = {it.topic: it.at for it in reversed(self.rows["deleting"])}
         finals = {it.n: it for it in self.rows["final"]}
         for n, it in self.messages.items():
             if any(answer.outcome in ("unknown", "not-written") for answer in it.answers):

@@ -1,5 +1,5 @@
 """Clients and operators ask for odd things, and fail. Clocks jump."""
-from time import sleep
+from time import gmtime, sleep, strftime, time
 
 from sandbox import CLIENTS, LANES, within
 from timetables import timetable
@@ -168,3 +168,65 @@ def calm(s):
     sleep(62)
     s.end_sales()
     s.fact("B5", within(60, lambda: len(s.open_lanes()) <= LANES, 1), f"{len(s.open_lanes())} lanes stay open")
+
+
+@timetable(nodes=5)
+def rejects(s):
+    """A worker calls every message poison, alone and beside sound ones. A delete is repeated while a log is cut off."""
+    s.work("pay", "guarded", "rejecting")
+    s.owe("pay", "guarded", "G9.2")
+    sleep(1)
+    s.command("group alter pay guarded --dead-letter-topic dead --attempts 2")
+    sleep(6)
+    with s.fault("the only worker of a group, which rejects everything, is restarted"):
+        s.kill_workers(["workers0"], 1)
+        sleep(4)
+    s.work("pay", "guarded", "batch", "concurrent")
+    sleep(10)
+    with s.fault("a leader is killed, and one of the sound workers is paused"):
+        s.kill(s.leader(1))
+        s.pause_client("workers1", 4)
+    s.command("topic create gone --lanes 10")
+    s.owe("gone", "ledger", until=0)
+    s.produce("gone", "plain", 50)
+    sleep(2)
+    controllers = s.logs()[0].voters
+    others = [it for it in s.nodes if it not in controllers]
+    with s.fault(f"a topic is deleted twice, while nodes {others} are cut from the controller's"):
+        s.cut(others, controllers)
+        for _ in range(2):
+            s.try_to_delete("gone")
+        sleep(2)
+        s.mend()
+        s.fact("O3", within(20, lambda: s.try_to_delete("gone")), "the delete is never answered")
+        sleep(1)
+        s.tell("producers", "stop", "gone")
+
+
+@timetable(nodes=3, fake_clocks=True)
+def eras(s):
+    """Every clock is two months ahead, and is put right. Groups are sought while the logs follow, and after a cold start."""
+    for group in "during", "after":
+        s.work("pay", group, "batch")
+
+    def seek(group):
+        start, since = strftime("%FT%TZ", gmtime(time() - 5)), s.now() - 4
+        asked = s.now()
+        if s.command(f"group seek pay {group} --to {start}"):
+            s.owe("pay", group, "G1.10", asked, since)
+    with s.fault("every clock is 60 days ahead for 5 s"):
+        for seconds in 60 * 86_400, 0:
+            for host in s.nodes:
+                s.set_clock(host, seconds)
+            sleep(5)
+    sleep(108)  # The logs follow two minutes after the clocks.
+    with s.fault("a leader is paused as the logs follow the clocks"):
+        s.pause(s.leader(1))
+        sleep(10)
+        seek("during")
+    sleep(10)
+    with s.fault("every node is killed"), s.outage():
+        s.kill(*s.nodes)
+        s.restore()
+        s.heals()  # a cold start of every node is no failover
+    seek("after")

@@ -119,3 +119,30 @@ def narrow(s):
         node = s.leader(log)
         with s.fault(f"node {node} can send only {rate} a second", node), s.narrow(node, rate):
             sleep(15)
+
+
+@timetable(nodes=6, zones=3)
+def zones(s):
+    """The way out of a zone or a node drops large packets. Zones are parted, and a node moves as another takes no connections."""
+    s.produce("pay", "bulky", 10)
+    zone, rest = [1, 4], [2, 3, 5, 6]
+    with s.fault("large packets out of a zone are dropped"):
+        s.drop(zone, rest + [CLIENTS], "meta length gt 1000")
+        sleep(15)
+    node = s.leader(2)
+    with s.fault(f"large packets from node {node} are dropped", node):
+        s.drop([node], s.peers(node) + [CLIENTS], "meta length gt 1000")
+        sleep(15)
+    for zone in [2, 5], [3, 6]:
+        with s.fault(f"the zone of nodes {zone} is cut from the others, and clients reach all"):
+            s.cut(zone, [it for it in s.nodes if it not in zone])
+            sleep(10)
+    with s.fault("node 6 comes back at another address, while node 5 takes no new connections from clients"):
+        s.drop([CLIENTS], [5], "tcp dport 7400 tcp flags syn")
+        s.add_host(7)
+        s.retire(6)
+        s.copy_disk(6)
+        s.put_copy_back(7, of=6)
+        s.ids[7], s.machines[7] = 6, s.machines[6]
+        s.start(7)
+        sleep(10)

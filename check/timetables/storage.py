@@ -200,3 +200,46 @@ def mixups(s):
             s.swap_addresses()
             s.restore()
             s.heals()  # a cold start of every node is no failover
+
+
+@timetable(nodes=3, bad_disks=True,
+           settings={"segment-bytes": "1MiB", "cache-bytes": "64KiB", "disk-reserve-bytes": "8MiB"})
+def tight(s):
+    """Read errors strike several replicas, and pass. Nearly full disks fall behind, hang and are damaged."""
+    reserve = 8 << 20
+    s.produce("pay", "bulky", 150)
+    with s.fault("nodes 1 and 2 cannot read their logs for 3 s, as a new group reads"):
+        with s.outage(), s.failing(1, "read", "log-*/*.log"), s.failing(2, "read", "log-*/*.log"):
+            s.reread("early")
+            sleep(3)
+    with s.fault("no node can read its logs for 3 s, as all restart"), s.outage():
+        s.kill(1, 2, 3)
+        with s.failing(1, "read", "log-*/*"), s.failing(2, "read", "log-*/*"), s.failing(3, "read", "log-*/*"):
+            s.start(1, 2, 3)
+            sleep(3)
+        s.heals()  # a cold start of every node is no failover
+
+    def frees(node, share):
+        """Those in flight may take a little of the reserve, and repairs half of it."""
+        s.fact("G1.7", within(3, lambda: s.room(node) >= share * reserve), f"node {node} has {s.room(node)} bytes free")
+        s.free(node)
+    with s.fault("node 1 falls behind, and comes back nearly full", 1):
+        s.kill(1)
+        sleep(10)
+        s.fill(1, reserve + (1 << 20))
+        s.start(1)
+        sleep(8)
+        frees(1, 0.75)
+    with s.fault("the disk of node 2 is nearly full, and hangs again and again", 2):
+        s.fill(2, reserve + (1 << 20))
+        for _ in range(4):
+            s.hang_disk(2, 2)
+            sleep(0.5)
+        frees(2, 0.75)
+    with s.fault("node 3 lacks segments, and is down to its reserve", 3):
+        s.kill(3)
+        s.damage(3, "*.log", "delete")
+        s.fill(3, reserve)
+        s.start(3)
+        sleep(10)
+        frees(3, 0.5)
