@@ -15,6 +15,14 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `NoticingTest.aBurstCausesNoSealWhereverItFallsInAStep` | **caf43c10 eased it after it failed seed 4, and left no row:** bursts of random size, about 48, became exactly 50. That workload is restored. A split is now accepted only after a burst of over 50 messages. The eased form stays beside it, and accepts none | The first form was wrong for a third of its bursts. Over 50 ms of work breaks the lane-mates' promise, and may [rightly split the lane](bugs/burst-across-a-step.md). The first form passes seeds 1 to 8 today, by chance |
 | `SheddingTest.aNewLeaderShedsOnlyIf…` | It expects no shedding for 2 s, and not 4; and then within 0.1 s, and not 2 | [That wait was the bug](bugs/sudden-overload.md) |
 
+## Round three: the check's B4 and B6 (not yet checked)
+
+| Test | Change | Why |
+| --- | --- | --- |
+| The check's B4 | **Replaced.** The storm's 8 s are the same, and are followed by 2 s of 1,400 a second on one 256th of the key's sub-keys. That surge must add a level, and leave the key two deep, in every storm. The old rule still judges the first 8 s, unless no lane took 90% of its limit in the last two. Later sales start 2 s later for each storm | The promise is about a key that stays hot. After a first split of 25 lanes, the busiest took 148 a second of its 400, and was rightly left alone. Now a lane is hot in every storm. `selftest.py` has five damages and two controls |
+| The check's B6 | **Replaced**, only for a lane that the watcher never listed, and that was first used under 1 s before its topic's delete was asked for, or later. A node must have logged its seal. Its messages must lie within its parents' range, and no lane outside its line may own or hold a position among them. B11 and G1.11 now follow its parents too | The watcher asks four times a second, and a deleted topic's lanes leave the directory at once. The old rule failed such a lane whatever it held. Only its exact bounds are unknown, so its neighbours' stand in for them. `selftest.py` has seven damages and a control |
+| The check's G2.1 (9fe999c7) | Stricter. Read by someone who did not write it, who added five damages and a control | They fail if either the acknowledgement or the delivery is left out of the rule, or if its 0.25 s is doubled |
+
 ## Round three: poison messages
 
 | Test | Change | Why |
