@@ -56,7 +56,10 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 - A node that was added after a backup, and runs on through the restore, may stop every leader of the controller.
 - With the Javadoc's `untilSaved`, a thread that is descheduled before it attaches its callback may leave a shared sub-key paused.
 - A bad worker that restarts may count as its own second opinion on poison.
-- `Stalled` looks at holes but not at deferred files, and the compactor examines one absent segment in 500 ms.
 - 50 producers of 1 MB each put 162 to 280 MB on the link, on a busy machine.
 - `consume --count` counts redeliveries, and `group seek` prints a stack trace for the year 999999999.
 - `CrowdTest` fails on starved cores, probably since a stranger's 5 s include the node's own queue of handshakes.
+
+### Leads that were refuted
+
+- `Stalled` ignores deferred files, and must: a leader that has deferred some may be the only one, and each is whole on the voter that it invites (`DeferredSegmentsTest.bothFollowersMayDeferInTurn`).

@@ -18,6 +18,7 @@ import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,7 +102,53 @@ class DeferredSegmentsTest {
     assertThat(cluster.admin().read(lane.id())).hasSize(300);
   }
 
+  /** The first to defer must lead, and invites the second. Each segment is then on one of them. */
+  @Test
+  void bothFollowersMayDeferInTurn() {
+    fallBehind(300);
+    cluster.group("clicks", "ledger");
+    failed.start();
+    world.runFor(10 * SECOND);
+    failed.machine().disk().leaveFree(RESERVE - 1);
+    SimProducer producer = cluster.producer("clicks");
+    for (int i = 0; i < 200; i++) {
+      full.machine().disk().leaveFree(RESERVE + SEGMENT / 8); // Too little to fetch a segment.
+      producer.send("merchant", "later" + i, 10_000);
+      world.runFor(100 * MILLISECOND);
+    }
+    world.runFor(5 * SECOND);
+    assertThat(cluster.history().sends()).allMatch(Sent::isSaved);
+    long deferrals = cluster.marks().get("log.segments_deferred");
+    leader.destroy();
+    world.runFor(20 * SECOND);
+    assertThat(cluster.marks().get("log.segments_deferred")).isGreaterThan(deferrals);
+
+    Stream.of(full, failed).forEach(it -> it.machine().disk().leaveFree(SimDisk.PLENTY));
+    world.runFor(30 * SECOND);
+    assertThat(cluster.admin().read(lane.id())).hasSize(500);
+    new Copies(cluster).requireOnEveryVoter();
+  }
+
+  /** The segments that it has must be rewritten, and it cannot read over a hundred others. */
+  @Test
+  void aDeleteFreesItPromptlyHoweverManySegmentsItLacks() {
+    cluster.admin().createTopic("payments", 3, FIXED);
+    SimProducer payments = cluster.producer("payments");
+    fallBehind(3_000, () -> payments.send("merchant" + world.now(), ""));
+    cluster.group("clicks", "ledger");
+    assertThat(cluster.marks()).containsKey("log.segments_deferred");
+    SimDisk disk = full.machine().disk();
+    long used = disk.usedBytes();
+    cluster.admin().call(new Operation.DeleteTopic("clicks"));
+
+    assertThat(world.runUntil(() -> disk.usedBytes() < used - SEGMENT, 10 * SECOND)).isTrue();
+  }
+
   private void fallBehind(int messages) {
+    fallBehind(messages, () -> {});
+  }
+
+  private void fallBehind(int messages, Runnable afterEach) {
     cluster.admin().createTopic("clicks", 1, FIXED);
     world.runFor(10 * SECOND);
     lane = cluster.admin().openLanes("clicks").getFirst();
@@ -113,6 +160,7 @@ class DeferredSegmentsTest {
     SimProducer producer = cluster.producer("clicks");
     for (int i = 0; i < messages; i++) {
       producer.send("merchant", "order" + i, 10_000);
+      afterEach.run();
       world.runFor(20 * MILLISECOND);
     }
     assertThat(cluster.history().sends()).allMatch(Sent::isSaved);

@@ -13,9 +13,11 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 
 /**
  * Takes trimmed and deleted messages off one replica's disk. Each replica does so by itself, from
@@ -85,6 +87,10 @@ public final class Compactor {
   private final long graceNanos;
   private final Map<Segment, Usage> usages = new LinkedHashMap<>();
   private final ArrayDeque<Segment> toExamine = new ArrayDeque<>();
+
+  /** They wait apart, since a refill may have deferred thousands. Each review tries one again. */
+  private final SequencedSet<Segment> unreadable = new LinkedHashSet<>();
+
   private List<Segment> segments = List.of();
   private RetainedRuns ofPeer = RetainedRuns.UNKNOWN;
   private long reviewAt;
@@ -128,6 +134,9 @@ public final class Compactor {
     lanes
         .freed()
         .drain((from, end) -> Segment.overlapping(segments, from, end).forEach(this::markStale));
+    if (!unreadable.isEmpty()) {
+      toExamine.add(unreadable.removeFirst());
+    }
     examineNext();
     deleteEmpty();
     compactNext();
@@ -152,6 +161,7 @@ public final class Compactor {
     if (loop.nanos() >= auditAt
         && !examining
         && toExamine.isEmpty()
+        && unreadable.isEmpty()
         && lanes.freed().isEmpty()
         && archive.durable().nextSegment() == archive.latest().nextSegment()
         && segments.equals(archive.latest().segments())) {
@@ -171,6 +181,7 @@ public final class Compactor {
     }
     segments = written;
     usages.keySet().retainAll(new HashSet<>(segments));
+    unreadable.retainAll(usages.keySet());
     for (Segment segment : segments) {
       if (usages.putIfAbsent(segment, new Usage(loop.nanos())) == null) {
         toExamine.add(segment);
@@ -180,7 +191,7 @@ public final class Compactor {
 
   private void markStale(Segment segment) {
     Usage usage = usages.get(segment);
-    if (!usage.stale) {
+    if (!usage.stale || unreadable.remove(segment)) {
       usage.stale = true;
       toExamine.add(segment);
     }
@@ -200,7 +211,6 @@ public final class Compactor {
           Usage usage = usages.get(segment);
           if (usage != null && rows.isEmpty()) {
             onUnreadable(segment, usage);
-            return;
           } else if (usage != null) {
             measure(segment, usage, rows.get());
           }
@@ -211,7 +221,7 @@ public final class Compactor {
   /** It may never be repaired, but is known to be empty once every lane has moved past it. */
   private void onUnreadable(Segment segment, Usage usage) {
     if (lanes.all().stream().anyMatch(lane -> retains(lane, segment.end() - 1))) {
-      toExamine.add(segment);
+      unreadable.add(segment);
     } else {
       measure(segment, usage, List.of());
     }
