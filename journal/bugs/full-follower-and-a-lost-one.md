@@ -18,14 +18,18 @@ In part. Once a leader has been unable to commit for 3 s, it says so with its ch
 
 No copy is lost: each deferred entry was committed by the two other replicas, and neither can defer it. A replica that has lost data never defers, and nor does a learner, so a replacement is always whole. The checkpoint still names the deferred files, so health reports them and the scrubber fetches them once there is room outside the reserve. Until then the replica declines the lead, and hands it over.
 
-**Still open:** each log that rejoins keeps up to two segments of the reserve, and the default allows a node two and a half. On three real nodes with default settings, a tester saw two logs of three rejoin. The third waits until a delete or a trim frees space in the others, or a node or space is added. Not tried: a reserve sized by the node's replicas; or keeping only the part of its own open segment that the follower had.
+Each log that rejoins keeps those two segments, and the default reserve allowed a node two and a half, so only two logs of three came back. A leader now closes its segments early while a voter is full, or is behind and has little room (`Leadership.mostOpenBytes`): at a quarter of their size, by default. All of that node's replicas then fit together.
+
+**Still open:** a leader must have heard in time. If a disk is filled while its node is down, or every leader has changed since a nearly full node went down, the segments that it had open grow to their full size, and three of those do not fit. The last log waits until a delete or a trim frees space, or a node or space is added. Two fixes were rejected. To defer the open segment too would destroy a copy just when only one other is left. To close a segment whenever a voter goes silent would put a checkpoint into every failover.
 
 ## Cost
 
 Protocol: a new message between replicas. A replica that finds a file missing at a restart does not lead until it has fetched it, if another can. What a deferring replica replaces is checked against the peer's files only as far as the fetched indexes lead, so a peer that has found a hole of its own does not invite it.
 
+While a follower is full, its logs write four times as many segments and checkpoints; up to sixteen times with more logs on a node, or a smaller reserve. Not timed.
+
 If another program has taken most of the reserve, an operator must still add some.
 
 ## Test
 
-`MajorityAliveTest.aDeleteFreesAFullFollowerAfterTheOtherIsLost`, `DeferredSegmentsTest`, and the seeds with small disks, whose operator no longer enlarges them. `FewSegmentsFreeTest` shows what is left.
+`MajorityAliveTest.aDeleteFreesAFullFollowerAfterTheOtherIsLost`, `DeferredSegmentsTest`, and the seeds with small disks, whose operator no longer enlarges them. `FewSegmentsFreeTest`, whose marked case shows what is left.

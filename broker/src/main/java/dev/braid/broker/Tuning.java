@@ -33,6 +33,11 @@ public record Tuning(
   public static final Tuning DEFAULT =
       new Tuning(1, 4_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, 256 << 20);
 
+  /** Of logs of lanes, while no node is missing. */
+  public int replicasPerNode() {
+    return 3 * logsPerNode;
+  }
+
   /**
    * With at least the reserve that a full disk needs in order to rewrite a segment of this size.
    */

@@ -13,6 +13,7 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,6 @@ class FewSegmentsFreeTest {
   private SimCluster cluster;
 
   /** Each log that rejoins keeps up to two segments of the reserve. */
-  @KnownBug(value = "full-follower-and-a-lost-one", cases = "18")
   @ParameterizedTest(name = "{0} lanes")
   @ValueSource(ints = {1, 18})
   void everyLogOfAFullNodeCommitsAgainAfterAnotherIsLost(int lanes) {
@@ -36,6 +36,27 @@ class FewSegmentsFreeTest {
     cluster.admin().createTopic("payments", lanes, FIXED);
     cluster.nodes().getLast().machine().disk().leaveFree(RESERVE + 4L * SEGMENT);
     assertThat(write("payments", 1_500)).allMatch(Sent::isSaved);
+    cluster.nodes().get(1).machine().kill();
+    cluster.world().runFor(60 * SECOND);
+
+    Operation group = new Operation.EnsureGroup("payments", "ledger", GroupSettings.DEFAULT);
+    assertThat(cluster.admin().call(group)).isInstanceOf(Result.Done.class);
+  }
+
+  /** With three logs, as by default. The second disk is filled while its node is down. */
+  @KnownBug(value = "full-follower-and-a-lost-one", cases = "0")
+  @ParameterizedTest(name = "for {0} s")
+  @ValueSource(ints = {1, 0})
+  void soDoThoseOfANodeThatWasNearlyFullBeforeItWentDown(int seconds) {
+    start(1);
+    cluster.admin().createTopic("payments", 6, FIXED);
+    SimNode full = cluster.nodes().getLast();
+    full.machine().disk().leaveFree(RESERVE + SEGMENT / 8);
+    cluster.world().runFor(seconds * SECOND);
+    full.machine().kill();
+    assertThat(write("payments", 340)).allMatch(Sent::isSaved);
+    full.start();
+    cluster.world().runFor(10 * SECOND);
     cluster.nodes().get(1).machine().kill();
     cluster.world().runFor(60 * SECOND);
 

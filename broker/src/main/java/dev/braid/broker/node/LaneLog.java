@@ -127,6 +127,11 @@ final class LaneLog implements StateMachine {
   }
 
   @Override
+  public int replicasPerNode() {
+    return node.tuning().replicasPerNode();
+  }
+
+  @Override
   public long bufferBytes(long fullBytes) {
     return node.buffers().of(fullBytes);
   }

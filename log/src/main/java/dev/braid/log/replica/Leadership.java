@@ -15,6 +15,12 @@ import java.util.function.Predicate;
  * a better replica, or changes the log's members. It begins no change during a hand-over.
  */
 final class Leadership {
+  /**
+   * Each segment costs a checkpoint, so none is closed early at less than this part of its size.
+   */
+  private static final int LEAST_SEGMENT_DIVISOR = 16;
+
+  private final long segmentBytes;
   private final Raft raft;
   private final Tail tail;
   private final FollowerProgress followers;
@@ -24,7 +30,11 @@ final class Leadership {
   private boolean quorumHasRoom = true;
   private long availableBytes = Long.MAX_VALUE;
 
+  /** The least that any voter which is full or behind could borrow in order to catch up. */
+  private long borrowableBytes = Long.MAX_VALUE;
+
   Leadership(ReplicaContext context, Raft raft, Tail tail) {
+    this.segmentBytes = context.settings().segmentBytes();
     this.raft = raft;
     this.tail = tail;
     this.lastIndexAtTick = tail.last().index();
@@ -70,6 +80,24 @@ final class Leadership {
             .max()
             .orElse(Long.MAX_VALUE);
     availableBytes = Math.min(own.availableBytes(), roomiestFollower);
+    borrowableBytes =
+        voters.stream()
+            .filter(peer -> enough && (isFull.test(peer) || !followers.inSync().contains(peer)))
+            .map(peer -> raft.follower(peer).space())
+            .filter(space -> !space.equals(DiskSpace.UNKNOWN))
+            .mapToLong(DiskSpace::borrowableBytes)
+            .min()
+            .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * How large the open segment may grow, so that all of a full node's replicas can catch up at once
+   * if another node is lost. Each then keeps the rest of the segment that it had open, and the
+   * leader's open one. One at a time, they also need room for a copy of the first.
+   */
+  long mostOpenBytes(int replicasPerNode) {
+    long share = (borrowableBytes - segmentBytes) / (2 * replicasPerNode);
+    return Math.max(segmentBytes / LEAST_SEGMENT_DIVISOR, share);
   }
 
   /** The commit index or a follower's progress may have changed. */

@@ -225,7 +225,7 @@ final class OpenLog implements Raft.Owner {
     if (leadership != null) {
       leadership.tick(applier.members(), owner.wanted(), ownStanding(), isDiskSlow());
       leadership.reviewSpace(applier.members(), space());
-      closeIfOld();
+      closeIfDue();
       onChange();
     }
   }
@@ -234,11 +234,16 @@ final class OpenLog implements Raft.Owner {
    * Only closed segments are scrubbed, and only a new checkpoint replaces a damaged one. On a quiet
    * log, damage would otherwise gather unseen on every replica until they restart.
    */
-  private void closeIfOld() {
-    if (tail.openNanos() > MOST_OPEN_NANOS && canPropose() && availableBytes() > 0) {
+  private void closeIfDue() {
+    boolean due = tail.openNanos() > MOST_OPEN_NANOS || wouldBeTooLarge(0);
+    if (due && canPropose() && availableBytes() > 0) {
       tail.closeSoon();
       raft.propose(Entry.Kind.TERM, new byte[0]);
     }
+  }
+
+  private boolean wouldBeTooLarge(int addedBytes) {
+    return tail.openBytes() + addedBytes > leadership.mostOpenBytes(machine.replicasPerNode());
   }
 
   /** Once it has joined. */
@@ -290,6 +295,9 @@ final class OpenLog implements Raft.Owner {
 
   void propose(byte[] body) {
     check(canPropose(), "only a serving leader at rest proposes");
+    if (wouldBeTooLarge(body.length)) {
+      tail.closeSoon();
+    }
     raft.propose(Entry.Kind.DATA, body);
   }
 

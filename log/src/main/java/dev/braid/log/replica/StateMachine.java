@@ -33,6 +33,11 @@ public interface StateMachine extends Archive.Guard {
     return new RewriteBudget();
   }
 
+  /** How many replicas of such logs share a node's disk, and so its reserve. */
+  default int replicasPerNode() {
+    return 1;
+  }
+
   /** What its node's heap now leaves of a limit on a buffer. */
   default long bufferBytes(long fullBytes) {
     return fullBytes;
