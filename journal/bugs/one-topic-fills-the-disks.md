@@ -1,6 +1,6 @@
 # one-topic-fills-the-disks
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -14,16 +14,16 @@ There is no quota by default (promise 9).
 
 ## Fix
 
-In part. Unless it is the cluster's only topic, a topic is *large* in a log where it holds eight times the free space. The log then commits its size as a baseline (`Baselines`), and it may outgrow that by an eighth of the free space. So one that fills the disks stops short of the end, smaller topics go on, and so does a larger one that has stopped growing. The baseline follows a topic down, and ends when it is no longer large. A new leader grants nothing afresh.
+Unless it is the cluster's only topic, a topic is *large* in a log where it holds eight times the free space. The log then commits its size as a baseline (`Baselines`), and it may outgrow that by an eighth of the free space. So one that fills the disks stops short of the end, smaller topics go on, and so does a larger one that has stopped growing. The baseline follows a topic down, and ends when it is no longer large. A new leader grants nothing afresh.
 
-**Still open:** retention trims whole runs, so a steady topic's size is a sawtooth one segment high. If the culprit leaves under eight segments free, as it does of less than about 4.5 GiB, that is more than the allowance, and the steady topic is refused until it is trimmed by age. A tester showed it on real nodes. Not tried: a baseline at the top of the tooth, with the culprit stopped early enough to leave a segment for each such topic.
+Retention trims whole runs, so a steady topic's size is a sawtooth one segment high, which on small disks was more than that eighth. So a topic that has been trimmed may also grow back by a segment. To leave room for that, a topic of over one segment is large at eight times what is free beyond three segments for each of a node's replicas.
 
 An owner of several topics can still take most of the rest with each: that is [no-quota-by-principal](no-quota-by-principal.md).
 
 ## Cost
 
-Defaults: beside other topics, one topic can use 97% of the disks and not all, or 90% if it has lanes in only one of a node's three logs. Format: a new command, and a list at the end of a checkpoint, both written only once a topic is large.
+Defaults: beside other topics, one topic can use 97% of the disks and not all, or 90% if it has lanes in only one of a node's three logs. It also leaves up to 576 MiB more, so a topic whose retention only just fitted a disk may now be refused before it reaches that size. Format: a new command, and a list at the end of a checkpoint, both written only once a topic is large.
 
 ## Test
 
-`MajorityAliveTest.oneTopicsProducerStopsNoOtherTopic`, `LargerTopicTest`. `FewSegmentsFreeTest` shows what is left.
+`MajorityAliveTest.oneTopicsProducerStopsNoOtherTopic`, `LargerTopicTest`, `FewSegmentsFreeTest`.

@@ -15,12 +15,14 @@ import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The reserve is four segments, as it is by default. In each test the first case is a control. */
+/** The reserve is four segments, as it is by default. */
 class FewSegmentsFreeTest {
   private static final int SEGMENT = 256 << 10;
   private static final long RESERVE = 4L * SEGMENT;
@@ -65,7 +67,6 @@ class FewSegmentsFreeTest {
   }
 
   /** Its size is a sawtooth one segment high, which is more than an eighth of what stays free. */
-  @KnownBug(value = "one-topic-fills-the-disks", cases = "400")
   @ParameterizedTest(name = "{0} clicks")
   @ValueSource(ints = {10, 400})
   void aTopicThatOnlyReplacesWhatItTrimsIsNotRefused(int clicks) {
@@ -77,6 +78,37 @@ class FewSegmentsFreeTest {
     write("clicks", clicks);
 
     assertThat(write("payments", 100)).allMatch(Sent::isSaved);
+  }
+
+  /** The topics are in one log each, or in all three. Nine segments are kept for regrowth. */
+  @ParameterizedTest(name = "{0} lanes, {1} segments left, by age: {2}")
+  @CsvSource({"1, 9, false", "3, 9, false", "3, 9, true", "3, 20, true"})
+  void norWhileTheOtherKeepsTrying(int lanes, int segmentsLeft, boolean byAge) {
+    start(1);
+    long steadyBytes = 6L * SEGMENT;
+    long free = RESERVE + lanes * steadyBytes + (long) segmentsLeft * SEGMENT;
+    cluster.nodes().forEach(node -> node.machine().disk().leaveFree(free));
+    TopicSettings steady =
+        byAge
+            ? FIXED.withRetention(Duration.ofMillis(lanes * 6_000))
+            : FIXED.withRetentionBytes(steadyBytes);
+    cluster.admin().createTopic("payments", lanes, steady);
+    cluster.admin().createTopic("clicks", lanes, FIXED);
+    SimProducer payments = cluster.producer("payments");
+    SimProducer clicks = cluster.producer("clicks");
+    List<Sent> sends = new ArrayList<>();
+    int messagesPerSegment = 26;
+    for (int i = 0; i < (20 * lanes + segmentsLeft) * messagesPerSegment; i++) {
+      sends.add(payments.send("merchant" + i, "", 10_000));
+      if (i > 10 * lanes * messagesPerSegment && clicks.pending() < 20 && !clicks.isStopped()) {
+        clicks.send("user" + i, "", 10_000);
+      }
+      cluster.world().runFor(50 * MILLISECOND);
+      assertThat(payments.pending()).as("at payment %d", i).isLessThan(40);
+    }
+    cluster.world().runFor(SECOND);
+
+    assertThat(sends).allMatch(Sent::isSaved);
   }
 
   private void start(int logsPerNode) {

@@ -38,6 +38,13 @@ final class TopicQuotas {
   private static final int BYTES_PER_FREE_BYTE = 8;
 
   /**
+   * Past its first segment, a topic must also leave this many segments for each of a node's
+   * replicas. A trim drops a segment's runs at once, so a steady topic needs one to grow back into,
+   * and one while the last is being deleted. The topic that fills the disks may take the third.
+   */
+  private static final int SEGMENTS_FOR_REGROWTH = 3;
+
+  /**
    * A large topic may outgrow the size at which it became so by this part of the free space. So one
    * that fills the disks stops, and a larger one that only replaces what it trims goes on.
    */
@@ -50,6 +57,7 @@ final class TopicQuotas {
     long baselineBytes;
     long lagMillis;
     long quotaBytes;
+    boolean trimmed;
 
     /** How many older topics have lanes in the log. */
     int rank;
@@ -92,19 +100,25 @@ final class TopicQuotas {
   /** It follows the free space at once. If there is none, the intake says that instead. */
   private long quotaNow(Usage usage) {
     long free = term.replica().availableBytes();
+    long regrowth = usage.trimmed ? Math.min(segmentBytes(), free) : 0;
+    long grown = usage.baselineBytes + free / GROWTH_DIVISOR + regrowth;
     return free == 0 || isAlone()
         ? usage.quotaBytes
-        : Math.min(
-            usage.quotaBytes,
-            Math.max(largeBytes(free), usage.baselineBytes + free / GROWTH_DIVISOR));
+        : Math.min(usage.quotaBytes, Math.max(largeBytes(free), grown));
   }
 
   private boolean isAlone() {
     return term.lanes().catalog().topics().size() < 2;
   }
 
-  private static long largeBytes(long free) {
-    return (long) ((double) BYTES_PER_FREE_BYTE * free);
+  private long largeBytes(long free) {
+    long kept = segmentBytes() * SEGMENTS_FOR_REGROWTH * term.node().tuning().replicasPerNode();
+    double firstSegment = Math.min((double) segmentBytes(), (double) BYTES_PER_FREE_BYTE * free);
+    return (long) Math.max(firstSegment, (double) BYTES_PER_FREE_BYTE * (free - kept));
+  }
+
+  private long segmentBytes() {
+    return term.node().settings().log().segmentBytes();
   }
 
   /**
@@ -230,6 +244,7 @@ final class TopicQuotas {
     Usage usage = byTopic.get(id);
     if (usage != null) {
       usage.storedBytes += lane.index().bytes();
+      usage.trimmed |= lane.index().start() > 0;
       usage.lagMillis = Math.max(usage.lagMillis, lane.lagMillis(lane.readByAll(), now));
     }
   }
