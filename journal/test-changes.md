@@ -39,11 +39,11 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 
 | Test | What had been eased | Now |
 | --- | --- | --- |
-| `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | The operator vouches only for a stop that `KnownStops` matches to an open bug; while the controller is stopped, only its log is matched. **The founding is still spared**: see [disk-lost-at-founding](bugs/disk-lost-at-founding.md) |
+| `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | The operator vouches only for a stop that `KnownStops` matches to an open bug (see Excuses). **The founding is still spared**: see [disk-lost-at-founding](bugs/disk-lost-at-founding.md) |
 | `Clicks` | Disks grew after a loss, and more of the reserve could be used | Restored, with the reserve of 2 MiB: see [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) |
 | `DiskLosses.review` | It waited a second after "whole" | Restored in the first session |
 | `Workers.settle` | It replaced a worker that had not joined | That worker must join, if it has 5 s of its minute left once the cluster is whole |
-| `Refunds.settle` | It sped up the slow worker | The worker keeps its cost. The minute for recovery starts after the handler's own time for what it has yet to handle, which alone can be 50 s |
+| `Refunds.settle` | It sped up the slow worker | The worker keeps its cost. Recovery has a minute, and the handler's own time for each message as it is handled, which alone can be 50 s. An idle handler gets no more |
 | `CrowdingTest.aHeavyLane…` | Its disks lost their slow fsyncs | **Replaced.** They are back, and waits are counted in entries: 7 and 12, which are the steady case's 300 and 500 ms. The old 600 ms could not be met: one fsync takes up to 420 ms, and the other three entries 190. A wait of 669 ms was 4 entries, as on steady disks. A second reader showed that counting misses a pause after a slow fsync, so no two commits may be 500 ms apart |
 | `SplittingTest.aKeyThatKeepsGrowing…`, `aCrowdOfWarmKeysIsCut…` | Lower limits for a lane | **Still so** |
 | `HandlerCallsTest.aBacklogStays…` | It allowed two messages over | The old bound, which fails on seed 5: [buffer-overrun](bugs/buffer-overrun.md). Marked, with a larger case. The looser bound is a test of its own |
@@ -81,7 +81,8 @@ Each row's last cell is the test that plants a violation.
 
 | Checker | What it excused | Now | Test |
 | --- | --- | --- | --- |
-| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. A wait is counted apart, as [restart-beside-an-outage](bugs/restart-beside-an-outage.md), if a replica is waiting after a restart, while a peer is out of its reach; or if, after the 5 s, it still names a peer whose disk is unsound (seeds 3478 and 8534). That peer is one that the directory lists, or one that has a replica and that the waiting one names (seed 2649). That is wider than the bug: one look at such a replica excuses the whole write | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
+| `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. The time for which [restart-beside-an-outage](bugs/restart-beside-an-outage.md) leaves one of its logs with no majority is taken off its wait, as `Restarts` says (next row) | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
+| `KnownStops`, `WriteProbes` | Any stop beside a destroyed node; a whole write, for one look at a waiting replica | `Restarts` matches a replica only if its process has restarted, has not had its peers in reach for 2 s on end since, and waits for one that is out of reach now. So is a peer whose disk is slow or full, or is lost while no controller can admit its successor (seed 3478). Every stopped log must match, but for one that waits for a stopped controller to found it (seed 1382). Only the matched nodes are vouched for | `PlantedBugsTest.aReplicaThatInquiresAgain…`, whose seeds pass under the old rules |
 | The seeds | They judge neither promise 6 nor 9 | **Still so.** Their disks and networks alone can take 50 ms, and they have no hostile client | |
 | The check's G2.1 | A gap before any message that was acknowledged after a failure, if its producer calls `resume` | Only if it was also sent within 0.25 s of that failure or later, and not delivered before it. A tester read the first half of this | `selftest.py` |
 | `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |

@@ -4,14 +4,17 @@ import static dev.braid.sim.Mutant.YES;
 import static java.lang.constant.ConstantDescs.CD_List;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.MTD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.sim.fault.Fault;
 import dev.braid.sim.fault.FaultPlan;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -26,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The simulator is only worth what it catches. Each test plants a bug, and runs ordinary seeds. */
 class PlantedBugsTest {
   private static final int MOST_SEEDS = 3_000;
+  private static final ClassDesc REPLICA = ClassDesc.of("dev.braid.log.replica.Replica");
 
   @Test
   void anAcknowledgementBeforeTheSync() throws ReflectiveOperationException {
@@ -148,13 +152,48 @@ class PlantedBugsTest {
           code.with(element);
         };
     Mutant patient = new Mutant().change("log.raft.Timekeeper", "config", tenTimesAsLong);
+
+    assertCaughtUnder(style, fault, patient, "BRIEF");
+  }
+
+  /** It looks like restart-beside-an-outage, but the replica that waits has not just restarted. */
+  @Test
+  void aReplicaThatInquiresAgainWheneverAPeerGoesDown() throws ReflectiveOperationException {
+    Mutant doubting =
+        inquiringOnARefusal(
+            Opcode.IFNE,
+            code -> code.invokevirtual(REPLICA, "isCaughtUp", MethodTypeDesc.of(CD_boolean)));
+    assertCaughtUnder(FaultPlan.Style.LONG, Fault.KILL, doubting, "BRIEF");
+  }
+
+  /** Only once, so that a vouch would end the stop: reading its folder again sets that field. */
+  @Test
+  void aReplicaThatInquiresAgainBesideADestroyedNode() throws ReflectiveOperationException {
+    Mutant doubting =
+        inquiringOnARefusal(Opcode.IFEQ, code -> code.getfield(REPLICA, "termWhileEmpty", CD_int));
+    assertCaughtUnder(FaultPlan.Style.BURST, Fault.DESTROY, doubting, "RECOVERS");
+  }
+
+  private static Mutant inquiringOnARefusal(Opcode test, Consumer<CodeBuilder> ofReplica) {
+    Consumer<CodeBuilder> distrust =
+        code -> {
+          ofReplica.accept(code.aload(0));
+          code.ifThen(test, then -> then.aload(0).invokevirtual(REPLICA, "distrust", MTD_void));
+        };
+    return new Mutant().prepend("log.replica.Replica", "onRefused", distrust);
+  }
+
+  private static void assertCaughtUnder(
+      FaultPlan.Style style, Fault fault, Mutant mutant, String invariant)
+      throws ReflectiveOperationException {
     LongPredicate hasOnlyThatFault =
         seed -> {
           FaultPlan plan = FaultPlan.of(seed);
           return plan.style() == style && plan.mix().stream().allMatch(fault::equals);
         };
 
-    Optional<String> found = new Hunt(patient, false, "BRIEF:").search(400_000, hasOnlyThatFault);
+    Optional<String> found =
+        new Hunt(mutant, false, invariant + ":").search(400_000, hasOnlyThatFault);
 
     System.out.println(found);
     assertThat(found).isPresent();

@@ -48,7 +48,8 @@ import java.util.function.Supplier;
  * Time passes only in {@link #await}, {@link #finish}, the world's own methods and the admin's.
  */
 public final class SimCluster {
-  private static final long PATIENCE_NANOS = 60 * SECOND;
+  public static final long PATIENCE_NANOS = 60 * SECOND;
+
   private static final int UNLISTED_ID = 99;
   private static final long POLL_NANOS = MILLISECOND;
   private static final long SLOWEST_POLL_NANOS = 50 * MILLISECOND;
@@ -234,12 +235,17 @@ public final class SimCluster {
     long start = world.now();
     while (!condition.getAsBoolean()) {
       long waited = world.now() - start;
-      if (waited >= PATIENCE_NANOS) {
-        nodes.forEach(node -> world.say(node + " knows " + node.broker().view().logs()));
-        nodes.forEach(node -> world.say(node + " reports " + node.broker().report()));
-        promise.require(false, evidence);
-      }
+      require(promise, waited < PATIENCE_NANOS, evidence);
       world.runFor(Math.clamp(waited / 20, POLL_NANOS, SLOWEST_POLL_NANOS));
+    }
+  }
+
+  /** Before it fails, it tells a replay what each node knows. */
+  public void require(Promise promise, boolean holds, Supplier<String> evidence) {
+    if (!holds) {
+      nodes.forEach(node -> world.say(node + " knows " + node.broker().view().logs()));
+      nodes.forEach(node -> world.say(node + " reports " + node.broker().report()));
+      promise.require(false, evidence);
     }
   }
 

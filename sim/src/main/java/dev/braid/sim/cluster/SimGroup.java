@@ -83,7 +83,7 @@ public final class SimGroup {
     return handled.hasHandled(sent);
   }
 
-  String debt() {
+  public String debt() {
     return name + " never got " + handled.firstOwed(history).orElseThrow();
   }
 

@@ -17,6 +17,7 @@ public final class SimNode {
   private final Map<String, Long> earlierMarks = new TreeMap<>();
   private Host host;
   private Broker broker;
+  private boolean restarted;
   private boolean stopping;
   private boolean destroyed;
 
@@ -43,6 +44,7 @@ public final class SimNode {
   private void start(int formatNodes, LogSettings log) {
     if (broker != null) {
       addMarks(earlierMarks);
+      restarted = true;
     }
     stopping = false;
     host = machine.boot();
@@ -75,6 +77,10 @@ public final class SimNode {
     destroyed = true;
     machine.kill();
     machine.disk().wipe();
+  }
+
+  public boolean hasRestarted() {
+    return restarted;
   }
 
   public boolean isDestroyed() {

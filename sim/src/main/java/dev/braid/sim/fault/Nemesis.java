@@ -140,6 +140,10 @@ public final class Nemesis {
     return losses.isIntact(node) && !disks.isSlowOrFull(node);
   }
 
+  public boolean hasSlowOrFullDisk(Machine node) {
+    return disks.isSlowOrFull(node);
+  }
+
   /** Whether at most one node or link has been at fault since then. */
   public boolean isOneAtFaultSince(long nanos) {
     return isSingle() && wideAt < nanos;

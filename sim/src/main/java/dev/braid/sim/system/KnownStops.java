@@ -7,6 +7,7 @@ import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Matches the logs that have stopped beside a destroyed node to the open bug that explains it. */
@@ -15,8 +16,10 @@ public final class KnownStops {
   public static final String MARK = "stopped by ";
 
   private final SimCluster cluster;
+  private final Restarts restarts;
 
-  KnownStops(SimCluster cluster) {
+  KnownStops(SimCluster cluster, Restarts restarts) {
+    this.restarts = restarts;
     this.cluster = cluster;
   }
 
@@ -31,30 +34,28 @@ public final class KnownStops {
         .filter(it -> it.role() == Role.WAITING || it.role() == Role.CATCHING_UP)
         .map(OfReplica::log)
         .filter(log -> running().stream().noneMatch(node -> node.leads(log)))
-        .collect(Collectors.toSet());
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /**
-   * Names the bug; or none, unless it explains every stop. While the controller's log is stopped,
-   * only that is judged, since others may be waiting for it.
-   */
-  Set<String> match() {
+  /** The nodes whose replicas the bug holds back; or none, unless it explains every stop. */
+  List<SimNode> match() {
     Set<Integer> logs = stopped();
-    Set<Integer> judged = logs.contains(Ids.CONTROLLER_LOG) ? Set.of(Ids.CONTROLLER_LOG) : logs;
-    return !judged.isEmpty() && judged.stream().allMatch(this::hasADestroyedReplica)
-        ? Set.of("restart-beside-an-outage")
-        : Set.of();
+    if (logs.contains(Ids.CONTROLLER_LOG)) {
+      // A log that has never had an election waits for the controller to found it afresh.
+      logs.removeIf(log -> log != Ids.CONTROLLER_LOG && !hasHadAnElection(log));
+    }
+    return logs.stream()
+            .allMatch(log -> running().stream().anyMatch(it -> restarts.holdsBack(it, log)))
+        ? running().stream()
+            .filter(it -> logs.stream().anyMatch(log -> restarts.holdsBack(it, log)))
+            .toList()
+        : List.of();
   }
 
-  /** By any node's directory, since a replica goes by its own until it has rejoined. */
-  private boolean hasADestroyedReplica(int log) {
-    return cluster.nodes().stream()
-        .flatMap(node -> node.broker().view().log(log).stream())
-        .flatMap(info -> info.replicas().stream())
-        .anyMatch(
-            replica ->
-                cluster.nodes().stream()
-                    .anyMatch(node -> node.id() == replica.node() && node.isDestroyed()));
+  private boolean hasHadAnElection(int log) {
+    return running().stream()
+        .flatMap(node -> node.broker().report().replicas().stream())
+        .anyMatch(it -> it.log() == log && it.term() > 0);
   }
 
   private List<SimNode> running() {

@@ -2,7 +2,6 @@ package dev.braid.sim.system;
 
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.LogInfo;
-import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -11,6 +10,7 @@ import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimNetwork;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /**
  * Which logs the faults have left with a majority: replicas that run, on sound disks, and that
@@ -20,8 +20,11 @@ final class Majorities {
   private final SimCluster cluster;
   private final Nemesis nemesis;
   private final SimNetwork network;
+  private final BiPredicate<SimNode, Integer> leftOut;
 
-  Majorities(SimCluster cluster, Nemesis nemesis) {
+  /** The test says which nodes are to count as down for a log, whatever their state. */
+  Majorities(SimCluster cluster, Nemesis nemesis, BiPredicate<SimNode, Integer> leftOut) {
+    this.leftOut = leftOut;
     this.cluster = cluster;
     this.nemesis = nemesis;
     this.network = cluster.world().network();
@@ -38,15 +41,15 @@ final class Majorities {
   /** While its members change, both the old and the new must have one, and all of them together. */
   boolean hasOneFor(Machine client, LogInfo log) {
     return !client.isPaused()
-        && hasOneFor(client, log.voters())
-        && hasOneFor(client, log.wanted())
-        && hasOneFor(client, log.replicas());
+        && hasOneFor(client, log.id(), log.voters())
+        && hasOneFor(client, log.id(), log.wanted())
+        && hasOneFor(client, log.id(), log.replicas());
   }
 
-  private boolean hasOneFor(Machine client, List<ReplicaId> replicas) {
+  private boolean hasOneFor(Machine client, int log, List<ReplicaId> replicas) {
     List<Machine> sound =
         nodesOf(replicas).stream()
-            .filter(this::isSound)
+            .filter(node -> isSound(node) && !leftOut.test(node, log))
             .map(SimNode::machine)
             .filter(node -> node == client || network.isClear(client, node))
             .toList();
@@ -80,44 +83,6 @@ final class Majorities {
 
   private static boolean isAwake(SimNode node) {
     return node.isRunning() && !node.machine().isPaused();
-  }
-
-  /** Whether a replica that runs has yet to rejoin, and another of its log is out of its reach. */
-  boolean hasARestartBesideAnOutage(LogInfo log) {
-    List<SimNode> nodes = nodesOf(log.replicas());
-    return nodes.stream()
-        .filter(node -> isAwake(node) && isWaiting(node, log))
-        .anyMatch(
-            waiting ->
-                nodes.size() < log.replicas().size()
-                    || cluster.nodes().stream()
-                        .filter(other -> nodes.contains(other) || awaits(waiting, other, log))
-                        .anyMatch(other -> isOutOfReach(waiting, other)));
-  }
-
-  /** Whether a replica that runs is waiting just now for one whose disk is unsound. */
-  boolean awaitsAnUnsoundDisk(LogInfo log) {
-    List<SimNode> nodes = nodesOf(log.replicas());
-    return nodes.stream()
-        .filter(other -> !isSound(other))
-        .anyMatch(other -> nodes.stream().anyMatch(it -> isSound(it) && awaits(it, other, log)));
-  }
-
-  /** A directory whose controller has stopped may not list a new replica that must be heard. */
-  private static boolean awaits(SimNode waiting, SimNode other, LogInfo log) {
-    String names = ".*waits to hear from nodes \\[(\\d+, )*" + other.id() + "[,\\]].*";
-    return other.broker().report().replicas().stream().anyMatch(it -> it.log() == log.id())
-        && waiting.broker().report().replicas().stream()
-            .anyMatch(it -> it.log() == log.id() && it.detail().matches(names));
-  }
-
-  private boolean isOutOfReach(SimNode node, SimNode other) {
-    return other != node && !(isAwake(other) && areLinked(node.machine(), other.machine()));
-  }
-
-  private static boolean isWaiting(SimNode node, LogInfo log) {
-    return node.broker().report().replicas().stream()
-        .anyMatch(it -> it.log() == log.id() && it.role() == NodeReport.Role.WAITING);
   }
 
   private List<SimNode> nodesOf(List<ReplicaId> replicas) {

@@ -55,7 +55,13 @@ public final class Operator {
   private final KnownStops stops;
   private Set<String> knownBugs = Set.of();
 
-  Operator(SimCluster cluster, Nemesis nemesis, Commands commands, Orders orders, LateGroup audit) {
+  Operator(
+      SimCluster cluster,
+      Nemesis nemesis,
+      Restarts restarts,
+      Commands commands,
+      Orders orders,
+      LateGroup audit) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.dice = world.dice().fork();
@@ -65,7 +71,7 @@ public final class Operator {
     this.audit = audit;
     this.mix = dice.swarm(List.of(Action.values()), dice.pick(List.of(0.25, 0.6, 1.0)));
     this.refunds = new Refunds(cluster, commands, dice.fork());
-    this.stops = new KnownStops(cluster);
+    this.stops = new KnownStops(cluster, restarts);
   }
 
   /** Runs the world until the topics that it will work on exist. */
@@ -176,11 +182,12 @@ public final class Operator {
         world.runFor(100 * MILLISECOND);
       }
     }
-    knownBugs = lostOne ? stops.match() : Set.of();
-    if (!knownBugs.isEmpty()) {
+    List<SimNode> heldBack = lostOne ? stops.match() : List.of();
+    if (!heldBack.isEmpty()) {
+      knownBugs = Set.of(Restarts.BUG);
       // The seed is counted apart, and goes on so that its safety is still checked.
       world.say("stopped by " + knownBugs);
-      left.forEach(this::vouchAndRepeatIfFenced);
+      heldBack.forEach(this::vouchAndRepeatIfFenced);
     }
     commands.awaitAnswers();
     if (lostOne) {

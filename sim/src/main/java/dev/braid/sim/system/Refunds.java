@@ -6,6 +6,7 @@ import dev.braid.client.ProducerOptions;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
+import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.RetentionHistory;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
@@ -134,14 +135,21 @@ final class Refunds {
     }
   }
 
-  /** The minute that recovery may take is Braid's. Its slow handler may need as long again. */
-  void allowHandlerTime() {
-    if (group != null) {
-      long end =
-          world.now() + costNanos * sends.stream().filter(it -> !group.hasHandled(it)).count();
-      while (world.now() < end && !group.hasCaughtUp()) {
-        world.runFor(100 * MILLISECOND);
-      }
+  /** Recovery may take a minute, and the slow handler's own time for each message that it gets. */
+  void awaitHandled() {
+    long start = world.now();
+    long handledBefore = handled();
+    while (group != null && !group.hasCaughtUp()) {
+      long handlerNanos = costNanos * (handled() - handledBefore);
+      cluster.require(
+          Promise.SAVED,
+          world.now() - start - handlerNanos < SimCluster.PATIENCE_NANOS,
+          group::debt);
+      world.runFor(100 * MILLISECOND);
     }
+  }
+
+  private long handled() {
+    return group == null ? 0 : sends.stream().filter(group::hasHandled).count();
   }
 }

@@ -47,6 +47,7 @@ public final class SystemScenario implements Target {
   private final boolean smallDisks;
   private final SimCluster cluster;
   private final Nemesis nemesis;
+  private final Restarts restarts;
   private boolean founded;
   private boolean hasSpareNode;
 
@@ -62,6 +63,7 @@ public final class SystemScenario implements Target {
     world.say(size + " nodes in " + zones + " zones, " + tuning + ", " + log);
     this.cluster = SimCluster.found(world, size, zones, log, tuning);
     this.nemesis = new Nemesis(world, this, plan);
+    this.restarts = new Restarts(cluster, nemesis);
   }
 
   public static Map<String, Long> play(World world) {
@@ -93,7 +95,7 @@ public final class SystemScenario implements Target {
     Orders orders = new Orders(cluster, commands, dice.fork());
     Workers workers = new Workers(cluster, dice.fork());
     LateGroup audit = new LateGroup(cluster, commands, orders, workers, dice.fork());
-    Operator operator = new Operator(cluster, nemesis, commands, orders, audit);
+    Operator operator = new Operator(cluster, nemesis, restarts, commands, orders, audit);
     operator.prepare();
     Optional<Billing> billing =
         dice.chance(0.3)
@@ -102,7 +104,7 @@ public final class SystemScenario implements Target {
     Optional<Clicks> clicks =
         smallDisks ? Optional.of(new Clicks(cluster, dice.fork())) : Optional.empty();
 
-    WriteProbes probes = new WriteProbes(cluster, nemesis, dice.fork());
+    WriteProbes probes = new WriteProbes(cluster, nemesis, restarts, dice.fork());
     if (!smallDisks) { // A full cluster refuses writes.
       probes.sendFor(plan.spanNanos(), plan.stretch());
     }
@@ -128,7 +130,7 @@ public final class SystemScenario implements Target {
     audit.settle();
     requireWritable();
     billing.ifPresent(Billing::releaseAll);
-    operator.refunds().allowHandlerTime();
+    operator.refunds().awaitHandled();
     cluster.await("every probe is judged", probes::isIdle);
     cluster.finish();
     audit.awaitHistory();

@@ -39,6 +39,10 @@ final class WriteProbes {
   private final World world;
   private final Nemesis nemesis;
   private final Majorities majorities;
+
+  /** The majorities that are left without the replicas that the known bug holds back. */
+  private final Majorities rejoined;
+
   private final Dice dice;
   private final Set<String> marks = new TreeSet<>();
   private int unjudged;
@@ -46,11 +50,12 @@ final class WriteProbes {
   /** A producer, and which logs its write of a key needs. */
   private record Prober(SimProducer producer, BiPredicate<String, LogInfo> needs) {}
 
-  WriteProbes(SimCluster cluster, Nemesis nemesis, Dice dice) {
+  WriteProbes(SimCluster cluster, Nemesis nemesis, Restarts restarts, Dice dice) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.nemesis = nemesis;
-    this.majorities = new Majorities(cluster, nemesis);
+    this.majorities = new Majorities(cluster, nemesis, (_, _) -> false);
+    this.rejoined = new Majorities(cluster, nemesis, restarts::holdsBack);
     this.dice = dice;
   }
 
@@ -107,7 +112,9 @@ final class WriteProbes {
     private final long beganAt = world.now();
     private Sent sent;
     private boolean excused;
-    private boolean besideAnOutage;
+
+    /** For how much of its wait the known bug had stopped one of its logs. */
+    private long stoppedNanos;
 
     Probe(Prober prober, String key) {
       this.prober = prober;
@@ -117,7 +124,7 @@ final class WriteProbes {
     void begin() {
       unjudged++;
       send();
-      excused = !haveMajorities(logs());
+      excused = !hasAll(majorities, logs());
       world.after(GAP_NANOS, this::look);
     }
 
@@ -132,33 +139,37 @@ final class WriteProbes {
       }
       boolean strict = nemesis.isOneAtFaultSince(beganAt) && cluster.nodes().size() > 1;
       List<LogInfo> logs = logs();
-      excused |= !haveMajorities(logs) || nemesis.hasAddedAFaultSince(beganAt);
+      excused |= !hasAll(majorities, logs) || nemesis.hasAddedAFaultSince(beganAt);
       if (excused && !strict) {
         unjudged--;
         return;
       }
-      besideAnOutage |= !strict && logs.stream().anyMatch(majorities::hasARestartBesideAnOutage);
-      if (world.now() - beganAt < MOST_WAIT_NANOS) {
-        if (!strict && sent.answer() != Sent.Answer.PENDING) {
-          send();
-        }
-        world.after(GAP_NANOS, this::look);
+      stoppedNanos += strict || hasAll(rejoined, logs) ? 0 : GAP_NANOS;
+      long waited = world.now() - beganAt;
+      cluster.require(
+          Promise.BRIEF,
+          waited - stoppedNanos < MOST_WAIT_NANOS,
+          () -> prober.producer.machine() + " has waited 5 s for " + sent);
+      if (waited >= MOST_WAIT_NANOS) {
+        marks.add("known bug " + Restarts.BUG);
+      }
+      if (stoppedNanos >= MOST_WAIT_NANOS) {
+        unjudged--; // The stop may last until an operator comes. Later writes are timed.
         return;
       }
-      besideAnOutage |= !strict && logs.stream().anyMatch(majorities::awaitsAnUnsoundDisk);
-      Promise.BRIEF.require(
-          besideAnOutage, () -> prober.producer.machine() + " has waited 5 s for " + sent);
-      marks.add("known bug restart-beside-an-outage");
-      unjudged--;
+      if (!strict && sent.answer() != Sent.Answer.PENDING) {
+        send();
+      }
+      world.after(GAP_NANOS, this::look);
     }
 
     private List<LogInfo> logs() {
       return majorities.view().logs().stream().filter(it -> prober.needs.test(key, it)).toList();
     }
 
-    private boolean haveMajorities(List<LogInfo> logs) {
-      return logs.stream().allMatch(log -> majorities.hasOneFor(prober.producer.machine(), log))
-          && majorities.haveAWayBetween(logs);
+    private boolean hasAll(Majorities left, List<LogInfo> logs) {
+      return logs.stream().allMatch(log -> left.hasOneFor(prober.producer.machine(), log))
+          && left.haveAWayBetween(logs);
     }
   }
 }

@@ -1,0 +1,107 @@
+package dev.braid.sim.system;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+
+import dev.braid.broker.node.Broker;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeReport.OfReplica;
+import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.fault.Nemesis;
+import dev.braid.sim.world.SimNetwork;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Recognises the open bug restart-beside-an-outage, and nothing else: a node has restarted, has had
+ * no chance since to hear from all of a log's replicas, and waits for one that is out of its reach.
+ */
+final class Restarts {
+  static final String BUG = "restart-beside-an-outage";
+
+  private static final long LOOK_NANOS = 100 * MILLISECOND;
+
+  /** A replica that has had all the others in reach for this many looks must have rejoined. */
+  private static final int LOOKS_TO_REJOIN = 20;
+
+  private static final Pattern AWAITED = Pattern.compile("waits to hear from nodes \\[(.+)]");
+
+  private final SimCluster cluster;
+  private final Nemesis nemesis;
+  private final SimNetwork network;
+
+  /** For each process that began with a restart, the nodes that it could hear at each look. */
+  private final Map<Broker, List<Set<Integer>>> looks = new IdentityHashMap<>();
+
+  Restarts(SimCluster cluster, Nemesis nemesis) {
+    this.cluster = cluster;
+    this.nemesis = nemesis;
+    this.network = cluster.world().network();
+    look();
+  }
+
+  private void look() {
+    looks.keySet().retainAll(cluster.nodes().stream().map(SimNode::broker).toList());
+    for (SimNode node : cluster.nodes()) {
+      if (node.hasRestarted()) {
+        looks.computeIfAbsent(node.broker(), _ -> new ArrayList<>()).add(inReachOf(node));
+      }
+    }
+    cluster.world().after(LOOK_NANOS, this::look);
+  }
+
+  /** Whether the bug keeps this node's replica from taking part just now. */
+  boolean holdsBack(SimNode node, int log) {
+    Set<Integer> awaited = new HashSet<>();
+    for (OfReplica replica : node.broker().report().replicas()) {
+      Matcher names = AWAITED.matcher(replica.detail());
+      if (replica.log() == log && replica.role() == Role.WAITING && names.find()) {
+        List.of(names.group(1).split(", ")).forEach(id -> awaited.add(Integer.valueOf(id)));
+      }
+    }
+    if (!node.hasRestarted() || inReachOf(node).containsAll(awaited)) {
+      return false;
+    }
+    // A directory whose controller has stopped may not list a new replica that must be heard.
+    node.broker().view().log(log).stream()
+        .flatMap(info -> info.replicas().stream())
+        .forEach(replica -> awaited.add(replica.node()));
+    return !hasHadInReach(node, awaited);
+  }
+
+  private boolean hasHadInReach(SimNode node, Set<Integer> replicas) {
+    int inARow = 0;
+    for (Set<Integer> inReach : looks.getOrDefault(node.broker(), List.of())) {
+      inARow = inReach.containsAll(replicas) ? inARow + 1 : 0;
+      if (inARow >= LOOKS_TO_REJOIN) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Set<Integer> inReachOf(SimNode node) {
+    return cluster.nodes().stream()
+        .filter(it -> it.isRunning() && !it.machine().isPaused())
+        .filter(this::canTestify)
+        .filter(it -> it == node || network.isClear(node.machine(), it.machine()))
+        .filter(it -> it == node || network.isClear(it.machine(), node.machine()))
+        .map(SimNode::id)
+        .collect(Collectors.toSet());
+  }
+
+  /** A witness writes before it answers, and a new disk must be admitted by the controller. */
+  private boolean canTestify(SimNode witness) {
+    return nemesis.hasSoundDisk(witness.machine())
+        || (!nemesis.hasSlowOrFullDisk(witness.machine())
+            && cluster.nodes().stream().anyMatch(it -> it.leads(Ids.CONTROLLER_LOG)));
+  }
+}
