@@ -53,7 +53,6 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 - A node that cannot send large packets is handed its logs back about every 5 s, and each time stalls them until an election. A tester saw this, and it has no test.
 - A leader that is not serving counts as none, so its stalled learner may never be replaced.
 - Sealed lanes count towards the cluster's capacity, so splits may block new groups and topics.
-- A node that was added after a backup, and runs on through the restore, may stop every leader of the controller.
 - With the Javadoc's `untilSaved`, a thread that is descheduled before it attaches its callback may leave a shared sub-key paused.
 - A bad worker that restarts may count as its own second opinion on poison.
 - 50 producers of 1 MB each put 162 to 280 MB on the link, on a busy machine.

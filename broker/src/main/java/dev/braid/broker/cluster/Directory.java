@@ -45,7 +45,8 @@ public final class Directory {
   /**
    * The disk that may act as a node, since this version.
    *
-   * @param version {@link #RETIRED} once the node has been drained, and is no longer listed
+   * @param version {@link #RETIRED} once the node is no longer listed
+   * @param incarnation 0 if it was removed without a drain, so that any disk may join as it
    */
   public record Admission(int node, long incarnation, long version) {
     static final long RETIRED = 0;
@@ -139,7 +140,7 @@ public final class Directory {
     return switch (change) {
       case Change.LogLed led -> log(led.log()).filter(log -> isNews(led, log)).isPresent();
       case Change.NodeAdmitted it ->
-          admissions.containsKey(it.node()) && it.incarnation() > incarnationOf(it.node());
+          incarnationOf(it.node()) != 0 && it.incarnation() > incarnationOf(it.node());
       case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(lineage::isOpen);
       case Change.LaneRetired retired -> lineage.sealOf(retired.lane()).isPresent();
       case Change.GroupOvertaken(int id, long limit) ->
@@ -175,8 +176,8 @@ public final class Directory {
       }
       case Change.NodeAdmitted(int node, long incarnation) -> {
         if (incarnation > incarnationOf(node)) {
-          Admission replaced = admissions.put(node, new Admission(node, incarnation, version));
-          fenceVersion = replaced == null ? fenceVersion : version;
+          fenceVersion = incarnationOf(node) == 0 ? fenceVersion : version;
+          admissions.put(node, new Admission(node, incarnation, version));
         }
       }
       case Change.NodeRemoved removed -> remove(removed.node());
@@ -205,7 +206,7 @@ public final class Directory {
   private void remove(int node) {
     boolean drained = node(node).filter(NodeStatus::draining).isPresent();
     admissions.computeIfPresent(
-        node, (_, it) -> drained ? new Admission(node, it.incarnation, Admission.RETIRED) : null);
+        node, (_, it) -> new Admission(node, drained ? it.incarnation : 0, Admission.RETIRED));
     nodes.remove(node);
     nodesVersion = version;
   }
@@ -304,6 +305,10 @@ public final class Directory {
   public long incarnationOf(int node) {
     Admission admission = admissions.get(node);
     return admission == null ? 0 : admission.incarnation;
+  }
+
+  public boolean hasEverAdmitted(int node) {
+    return admissions.containsKey(node);
   }
 
   /** The nodes whose disks were admitted after that version. */

@@ -3,6 +3,7 @@ package dev.braid.broker.cluster;
 import dev.braid.log.LogMessage;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,10 @@ import java.util.random.RandomGenerator;
  * until the log's other replicas have testified, and they testify only once they have durably
  * fenced the earlier incarnation. So two disks never act as one replica at the same time.
  *
+ * <p><b>Strangers.</b> A node that says that it is a member, and of which this one has never heard,
+ * is either ahead of it, or was added after the backup that the cluster has been restored from. It
+ * is ignored until the directory names it, and the controller tells it if that will never be.
+ *
  * <p>The controller's own log may need a disk before it can admit one. So while the controller is
  * silent, a replica of that log promises the incarnation by itself, as a Paxos acceptor would a
  * ballot, and the controller later commits the promise.
@@ -31,6 +36,7 @@ public final class Fence {
   private long incarnation;
   private long savedFenceVersion;
   private boolean controllerAnswers;
+  private boolean controllerLost;
 
   /** Incarnations that this node has admitted ahead of the controller, by node. */
   private final Map<Integer, Change.NodeAdmitted> promises = new TreeMap<>();
@@ -55,6 +61,12 @@ public final class Fence {
   /** Whether both that cluster ID and this node's are known, and they differ. */
   public boolean isForeign(long clusterId) {
     return clusterId != 0 && clusterId() != 0 && clusterId != clusterId();
+  }
+
+  PeerMessage.Introduce introduce(NodeInfo self) {
+    boolean member = directory.hasEverAdmitted(self.id());
+    return new PeerMessage.Introduce(
+        self, clusterId(), incarnation, directory.fenceVersion(), member);
   }
 
   public void onIntroduced(PeerMessage.Introduce sender) {
@@ -102,9 +114,27 @@ public final class Fence {
     controllerAnswers = answers;
   }
 
+  /** While it is, a stranger may be the only node left to learn the directory from. */
+  public void setControllerLost(boolean lost) {
+    controllerLost = lost;
+  }
+
+  /** The controller's founders are known before they are admitted. */
+  public boolean isStranger(PeerMessage.Introduce sender) {
+    int node = sender.node().id();
+    return sender.member()
+        && sender.clusterId() == clusterId()
+        && !directory.hasEverAdmitted(node)
+        && directory
+            .log(Ids.CONTROLLER_LOG)
+            .filter(log -> log.replicas().stream().noneMatch(it -> it.node() == node))
+            .isPresent();
+  }
+
   /** Whether the message is from a new disk that the controller's log may need in order to open. */
   boolean asksForPromise(PeerMessage.Introduce sender, PeerMessage message) {
     return !controllerAnswers
+        && !isStranger(sender)
         && message instanceof PeerMessage.OfLog it
         && it.log() == Ids.CONTROLLER_LOG
         && (it.message() instanceof LogMessage.Inquire
@@ -121,6 +151,9 @@ public final class Fence {
   public boolean accepts(PeerMessage.Introduce sender, PeerMessage message) {
     if (!isSameCluster(sender)) {
       return sender.clusterId() == 0 && isJoining(message);
+    } else if (isStranger(sender)) {
+      return controllerLost
+          && (message instanceof PeerMessage.Introduce || message instanceof PeerMessage.Update);
     }
     if (message instanceof PeerMessage.OfLog it && it.message() instanceof LogMessage.Testimony) {
       return mayTestify(sender, it.log());
@@ -131,7 +164,8 @@ public final class Fence {
     return isAdmitted(sender)
         || isJoining(message)
         || message instanceof PeerMessage.Update
-        || message instanceof PeerMessage.Fenced;
+        || message instanceof PeerMessage.Fenced
+        || message instanceof PeerMessage.NeverAdmitted;
   }
 
   /** A disk that waits for admission may be the stale twin of one that has acknowledged entries. */

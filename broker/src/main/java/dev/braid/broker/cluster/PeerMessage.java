@@ -48,9 +48,11 @@ public sealed interface PeerMessage {
    * {@link Fence} judges all that follows by it.
    *
    * @param fenceVersion the sender has fenced the disks that were replaced up to this version
+   * @param member whether the sender's own directory has ever admitted it
    */
   @Tag(1)
-  record Introduce(NodeInfo node, long clusterId, long incarnation, long fenceVersion)
+  record Introduce(
+      NodeInfo node, long clusterId, long incarnation, long fenceVersion, boolean member)
       implements PeerMessage {}
 
   /** From one replica of a log, in that epoch of its own, to another. */
@@ -135,6 +137,10 @@ public sealed interface PeerMessage {
   /** Answers the heartbeat of a disk that this later incarnation has replaced. */
   @Tag(77)
   record Fenced(long incarnation) implements PeerMessage {}
+
+  /** From the controller, to a disk that remembers an admission which it never committed. */
+  @Tag(78)
+  record NeverAdmitted(int node, long incarnation) implements PeerMessage {}
 
   /**
    * Asks a replica of the controller how new a copy of the directory must be to reflect every

@@ -430,9 +430,7 @@ public final class Peers {
     }
 
     private void introduce() {
-      introducedAs =
-          new PeerMessage.Introduce(
-              self, fence.clusterId(), fence.incarnation(), directory.fenceVersion());
+      introducedAs = fence.introduce(self);
       connection.send(PeerMessage.CODEC.encode(introducedAs));
     }
 

@@ -73,6 +73,11 @@ public final class Controller implements StateMachine {
   }
 
   /** Only while it leads. */
+  public void onStranger(PeerMessage.Introduce stranger) {
+    leader.onStranger(stranger);
+  }
+
+  /** Only while it leads. */
   public void perform(
       Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> done) {
     leader.perform(operation, ticket, tenant, done);

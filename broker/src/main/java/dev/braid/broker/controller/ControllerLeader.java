@@ -11,6 +11,7 @@ import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
@@ -64,6 +65,7 @@ final class ControllerLeader {
   private final StalledRepairs stalled = new StalledRepairs();
   private final CommandOrder order = new CommandOrder();
   private final Set<Change> news = new LinkedHashSet<>();
+  private final Set<PeerMessage.Introduce> strangers = new LinkedHashSet<>();
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
   private final List<Runnable> answers = new ArrayList<>();
   private final List<Held> held = new ArrayList<>();
@@ -124,6 +126,20 @@ final class ControllerLeader {
     propose();
   }
 
+  /** It is answered after a commit, since a deposed leader may just not have heard of it. */
+  void onStranger(PeerMessage.Introduce stranger) {
+    strangers.add(stranger);
+    propose();
+  }
+
+  private void refuse(PeerMessage.Introduce stranger) {
+    NodeInfo it = stranger.node();
+    if (!deposed && !directory.hasEverAdmitted(it.id())) {
+      var notice = new PeerMessage.NeverAdmitted(it.id(), stranger.incarnation());
+      node.peers().sendToAddress(it.address(), notice);
+    }
+  }
+
   void perform(Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> done) {
     if (directory.clusterId() == 0) {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the cluster is being founded"));
@@ -181,6 +197,8 @@ final class ControllerLeader {
       changes.addAll(adoptions.confirmations());
     }
     takeNews(changes);
+    strangers.forEach(stranger -> answers.add(() -> refuse(stranger)));
+    strangers.clear();
     if (!changes.isEmpty() || !answers.isEmpty()) {
       replica.propose(Controller.encode(changes, outcomes));
     }

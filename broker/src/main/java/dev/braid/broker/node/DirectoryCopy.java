@@ -33,6 +33,10 @@ public final class DirectoryCopy {
 
   private static final long BEAT_NANOS = 250 * Clock.MILLISECOND;
   private static final long LOST_NANOS = 600 * Clock.MILLISECOND;
+
+  /** Longer than it takes to elect the controller, even as a whole cluster starts. */
+  private static final long LONG_LOST_NANOS = 10 * Clock.SECOND;
+
   private static final long SAVE_NANOS = Clock.SECOND;
   private static final long SETTLE_NANOS = 500 * Clock.MILLISECOND;
   private static final long TURN_NANOS = 100 * Clock.MILLISECOND;
@@ -47,6 +51,7 @@ public final class DirectoryCopy {
   private Replicas replicas;
   private List<PeerMessage.Load> quietest = List.of();
   private int controller = Ids.NO_NODE;
+  private final long startedAt;
   private long answeredAt;
   private long beatAt;
   private boolean beatQueued;
@@ -63,6 +68,7 @@ public final class DirectoryCopy {
     this.directory = node.directory();
     this.fence = node.peers().fence();
     this.folder = node.disk().open("node");
+    this.startedAt = node.nanos();
   }
 
   public void start(Replicas hosted, Runnable started) {
@@ -73,7 +79,8 @@ public final class DirectoryCopy {
           saved.ifPresent(
               it -> {
                 if (it.node != node.id()) {
-                  throw new WrongFolderException(it.node, node.id());
+                  throw new WrongFolderException(
+                      "the data folder belongs to node " + it.node + ", not to node " + node.id());
                 }
                 directory.restore(it.image);
                 incarnation = it.incarnation;
@@ -114,6 +121,7 @@ public final class DirectoryCopy {
   public void tick() {
     long now = node.nanos();
     fence.setControllerAnswers(isAnswered());
+    fence.setControllerLost(now - (answeredAt == 0 ? startedAt : answeredAt) > LONG_LOST_NANOS);
     replicas
         .controller()
         .map(Controller::directory)
@@ -264,7 +272,8 @@ public final class DirectoryCopy {
             .node(sender.id())
             .filter(it -> !it.info().address().equals(sender.address()))
             .isPresent()) {
-      var moved = new PeerMessage.Introduce(sender, fence.clusterId(), heartbeat.incarnation(), 0);
+      var moved =
+          new PeerMessage.Introduce(sender, fence.clusterId(), heartbeat.incarnation(), 0, true);
       node.peers().sendToAll(holders, new PeerMessage.Moved(moved));
     }
   }
@@ -306,6 +315,14 @@ public final class DirectoryCopy {
       }
     }
     onReplacedBy(directory.incarnationOf(node.id()));
+  }
+
+  void onNeverAdmitted(PeerMessage.NeverAdmitted notice) {
+    if (notice.equals(new PeerMessage.NeverAdmitted(node.id(), fence.incarnation()))) {
+      throw new WrongFolderException(
+          "this folder is newer than the backup that the cluster was restored from:"
+              + " move it aside, and start the node on an empty one");
+    }
   }
 
   /** Does nothing unless that incarnation is later than this disk's. */

@@ -6,6 +6,7 @@ import dev.braid.broker.cluster.InboundLoad;
 import dev.braid.broker.cluster.NetworkProbe;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.controller.Controller;
 import dev.braid.broker.group.Feeds;
 import dev.braid.broker.group.Roster;
 import dev.braid.broker.relay.Relays;
@@ -177,6 +178,7 @@ public final class Dispatcher {
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);
       case PeerMessage.Fenced fenced -> directoryCopy.onReplacedBy(fenced.incarnation());
+      case PeerMessage.NeverAdmitted notice -> directoryCopy.onNeverAdmitted(notice);
       case PeerMessage.QuorumRead question ->
           replicas.controller().ifPresent(it -> it.onQuorumRead(from, question));
       case PeerMessage.QuorumReply reply -> reads.onReply(from, reply);
@@ -184,6 +186,10 @@ public final class Dispatcher {
       case PeerMessage.Detoured detoured -> relays.onDetoured(from, detoured, this::onRelayable);
       case PeerMessage.OfRelay _ -> throw new MalformedException("only a relay hears that");
     }
+  }
+
+  void onStranger(PeerMessage.Introduce stranger) {
+    replicas.controller().filter(Controller::isLeading).ifPresent(it -> it.onStranger(stranger));
   }
 
   private void onForward(int from, PeerMessage.Forward forward) {

@@ -150,6 +150,9 @@ public final class Session implements Client {
     node.peers().promiseIfAsked(introduced, message);
     if (!fence.accepts(introduced, message)) {
       node.marks().hit("node.message_fenced");
+      if (message instanceof PeerMessage.Heartbeat && fence.isStranger(introduced)) {
+        dispatcher.onStranger(introduced);
+      }
       return;
     }
     if (first) {

@@ -1,0 +1,71 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.WrongFolderException;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.world.SimDisk;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node is added after a backup. The others are restored, and its folder is left as it was. */
+class NewerThanTheBackupTest {
+  private final SimCluster cluster = SimCluster.start(3);
+  private final List<SimNode> founders = List.copyOf(cluster.nodes());
+  private final List<Throwable> panics = new ArrayList<>();
+
+  enum Starts {
+    WITH_THE_OTHERS,
+    SOON,
+    ONCE_THEIR_DIRECTORY_HAS_PASSED_ITS_OWN
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itStopsAndTheOthersGoOn(Starts starts) {
+    SimNode added = addANodeAndRestoreTheOthers();
+    added.machine().onPanic(panics::add);
+    founders.forEach(SimNode::start);
+    if (starts != Starts.WITH_THE_OTHERS) {
+      cluster.world().runFor(5 * SECOND);
+    }
+    while (starts == Starts.ONCE_THEIR_DIRECTORY_HAS_PASSED_ITS_OWN
+        && cluster.admin().view().version() <= added.broker().view().version()) {
+      cluster.admin().call(new Operation.DrainNode(1, false)); // It changes only the version.
+    }
+    added.start();
+    cluster.world().runFor(15 * SECOND);
+
+    assertThat(panics).singleElement().isInstanceOf(WrongFolderException.class);
+    assertThat(founders).allMatch(SimNode::isReady);
+    assertThat(cluster.admin().view().topics()).map(TopicInfo::name).doesNotContain("abandoned");
+
+    added.machine().disk().wipe();
+    added.start();
+    cluster.awaitWhole();
+  }
+
+  private SimNode addANodeAndRestoreTheOthers() {
+    founders.forEach(node -> node.machine().kill());
+    List<SimDisk.Backup> backups =
+        founders.stream().map(it -> it.machine().disk().backUp()).toList();
+    founders.forEach(SimNode::start);
+    cluster.awaitWhole();
+    cluster.admin().createTopic("abandoned", 3, TopicSettings.DEFAULT);
+    SimNode added = cluster.addNode();
+    cluster.world().runFor(15 * SECOND);
+    cluster.awaitWhole();
+    cluster.nodes().forEach(node -> node.machine().kill());
+    for (int i = 0; i < founders.size(); i++) {
+      founders.get(i).machine().disk().restore(backups.get(i));
+    }
+    return added;
+  }
+}
