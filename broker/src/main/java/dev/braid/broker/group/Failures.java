@@ -54,7 +54,10 @@ final class Failures {
     final long position;
     final long sinceNanos;
 
-    /** The workers that have rejected it as poison. */
+    /**
+     * The workers that have rejected it as poison, and still take work. One that is leaving may be
+     * the reporter itself, before a restart.
+     */
     final Set<Long> rejecters = new HashSet<>();
 
     /** The workers on which a call with it has timed out. */
@@ -82,7 +85,7 @@ final class Failures {
         grant = flow.grant;
       }
       failure = latest;
-      rejecters.removeIf(worker -> !isConnected(flow.feed.team().member(worker), now));
+      rejecters.removeIf(worker -> !isLive(flow.feed.team().member(worker), now));
       if (wasLastRejected()) {
         rejecters.add(flow.worker);
       }
@@ -176,6 +179,10 @@ final class Failures {
             .filter(it -> isConnected(it, term.nanos()) && !it.status().taking())
             .count();
     return hung >= Math.max(2, feed.team().live().size());
+  }
+
+  private static boolean isLive(Member member, long now) {
+    return member != null && member.isLive(now);
   }
 
   private static boolean isConnected(Member member, long now) {
