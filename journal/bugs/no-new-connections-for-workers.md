@@ -1,6 +1,6 @@
 # no-new-connections-for-workers
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: the developer who fixed [no-new-connections](no-new-connections.md)
 
@@ -14,12 +14,14 @@ A worker or a command goes round a node by a `Tunnel`, which needs a new connect
 
 ## Fix
 
-None yet. Pages are too large to share a connection with Raft, as relayed writes do. Left to try: the node hands over its logs once two peers say that their dials go unanswered.
+Pages are too large to share a connection with Raft, as relayed writes do. So the node gives up its logs instead (`MissedDials`).
+A peer whose dial for a tunnel goes unanswered for 500 ms tells the node so by an old connection, its own or that of a replica which shares a log with the node.
+Once two peers have, with no new connection between, the node hands over its logs and declines them. Any new connection ends that, and so does a minute without such news.
 
 ## Cost
 
-None yet.
+A new worker waits some seconds for two tunnels to fail. The node's logs change leader. One more message between nodes, which a node of an earlier version answers by closing the connection.
 
 ## Test
 
-`NoNewConnectionsTest.aNewWorkerIsServed`, marked.
+`NoNewConnectionsTest`.

@@ -18,7 +18,7 @@ Once its dial has failed, or gone unanswered for 300 ms, an `Outlet` sends its w
 
 A first fix kept a spare connection open to each leader. It was undone because two cases of `SplittingTest` then failed. This one sends nothing until a dial has failed.
 
-It is for writes. A worker that has no connection to that node [still gets nothing](no-new-connections-for-workers.md) from it until the fault ends.
+It is for writes. For workers and commands, [the node hands over its logs](no-new-connections-for-workers.md).
 
 ## Cost
 

@@ -79,6 +79,10 @@ public sealed interface PeerMessage {
   @Tag(5)
   record Unanswered() implements PeerMessage {}
 
+  /** One node could not dial another for a tunnel. Any third node passes this on to that one. */
+  @Tag(8)
+  record DialMissed(int by, int to) implements PeerMessage {}
+
   /** What the sender's own wall clock shows, and the latest era that it has heard of. */
   @Tag(9)
   record WallClock(long millis, int era) implements PeerMessage {}

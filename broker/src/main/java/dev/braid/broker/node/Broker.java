@@ -6,6 +6,7 @@ import dev.braid.broker.access.Rules;
 import dev.braid.broker.cluster.ClusterClock;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.InboundLoad;
+import dev.braid.broker.cluster.MissedDials;
 import dev.braid.broker.cluster.NetworkProbe;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -55,6 +56,7 @@ public final class Broker implements Connection.Listener {
   private final AccessControl access;
   private final InboundLoad inboundLoad = new InboundLoad();
   private final NetworkProbe networkProbe;
+  private final MissedDials missedDials;
   private final Roster roster;
   private final DirectoryCopy directoryCopy;
   private final Replicas replicas;
@@ -96,11 +98,14 @@ public final class Broker implements Connection.Listener {
             new Stalls(host.loop()),
             buffers);
     networkProbe = new NetworkProbe(node, inboundLoad);
+    missedDials = new MissedDials(node);
     access = new AccessControl(node);
     roster = new Roster(node);
     directoryCopy = new DirectoryCopy(node);
     replicas = new Replicas(node, roster, directoryCopy);
-    dispatcher = new Dispatcher(node, replicas, roster, directoryCopy, inboundLoad, networkProbe);
+    dispatcher =
+        new Dispatcher(
+            node, replicas, roster, directoryCopy, inboundLoad, networkProbe, missedDials);
   }
 
   /**
@@ -192,7 +197,11 @@ public final class Broker implements Connection.Listener {
             replicas.all().mapToLong(Replica::appliedIndex).sum(),
             replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
     boolean cold = (warmingUp || node.nanos() < warmAt) && reach == Standing.Reach.CLEAR;
-    boolean willing = !stopping && !listedAsDown && !networkProbe.missesLargePackets();
+    boolean willing =
+        !stopping
+            && !listedAsDown
+            && !networkProbe.missesLargePackets()
+            && !missedDials.takesNoConnections();
     Standing standing =
         new Standing(willing, !node.isDiskFull(), cold ? Standing.Reach.DOUBTFUL : reach);
     replicas.all().forEach(replica -> replica.setStanding(standing));
@@ -266,7 +275,11 @@ public final class Broker implements Connection.Listener {
   }
 
   private Session sessionOf(Connection connection) {
-    return sessions.computeIfAbsent(
-        connection, it -> new Session(node, dispatcher, it, access.passFor(it), ++lastSession));
+    return sessions.computeIfAbsent(connection, this::accept);
+  }
+
+  private Session accept(Connection connection) {
+    missedDials.onAccepted();
+    return new Session(node, dispatcher, connection, access.passFor(connection), ++lastSession);
   }
 }

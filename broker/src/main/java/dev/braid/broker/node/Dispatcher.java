@@ -3,6 +3,7 @@ package dev.braid.broker.node;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.InboundLoad;
+import dev.braid.broker.cluster.MissedDials;
 import dev.braid.broker.cluster.NetworkProbe;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -35,6 +36,7 @@ public final class Dispatcher {
   private final Operations operations;
   private final InboundLoad inboundLoad;
   private final NetworkProbe networkProbe;
+  private final MissedDials missedDials;
   private final AppendRouter appendRouter;
   private final LeaderLocator leaderLocator;
   private final Relays relays;
@@ -45,7 +47,9 @@ public final class Dispatcher {
       Roster roster,
       DirectoryCopy directoryCopy,
       InboundLoad inboundLoad,
-      NetworkProbe networkProbe) {
+      NetworkProbe networkProbe,
+      MissedDials missedDials) {
+    this.missedDials = missedDials;
     this.networkProbe = networkProbe;
     this.inboundLoad = inboundLoad;
     this.node = node;
@@ -174,6 +178,7 @@ public final class Dispatcher {
       case PeerMessage.Moved moved -> node.peers().learn(moved.node());
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
       case PeerMessage.Unanswered _ -> networkProbe.wake();
+      case PeerMessage.DialMissed news -> missedDials.onNews(news);
       case PeerMessage.WallClock reading -> node.clock().onReading(from, reading);
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);

@@ -184,7 +184,7 @@ public final class Session implements Client {
   void openTunnel(Relays relays, int to) {
     Optional<NodeStatus> target = node.directory().node(to).filter(_ -> to != node.id());
     if (target.isPresent()) {
-      tunnel = relays.openTunnel(connection, pass.principal(), target.get().info().address());
+      tunnel = relays.openTunnel(connection, pass.principal(), target.get().info());
     } else {
       end(Problem.Code.UNAVAILABLE, "this node has no route to node " + to);
     }

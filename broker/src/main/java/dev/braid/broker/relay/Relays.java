@@ -5,7 +5,7 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
-import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
@@ -39,7 +39,7 @@ public final class Relays {
         new ForwardingRoom(() -> node.buffers().of(node.settings().heap().forwardingBytes()));
   }
 
-  public Tunnel openTunnel(Connection client, String principal, Address to) {
+  public Tunnel openTunnel(Connection client, String principal, NodeInfo to) {
     return new Tunnel(node, client, principal, to, room.chargeTo(principal));
   }
 

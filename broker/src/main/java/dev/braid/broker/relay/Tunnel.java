@@ -1,9 +1,11 @@
 package dev.braid.broker.relay;
 
+import dev.braid.broker.cluster.MissedDials;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.codec.MalformedException;
-import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -16,9 +18,15 @@ public final class Tunnel implements Connection.Listener {
   /** A worker that has stopped reading may be sent this much more before it is disconnected. */
   private static final int MAX_EXCESS_BYTES = 8 << 20;
 
+  /** A dial that is unanswered by then is reported. A worker waits at least twice as long. */
+  private static final long DIAL_NANOS = 500 * Clock.MILLISECOND;
+
+  private final NodeContext node;
+  private final int to;
   private final Connection client;
   private final Connection target;
   private final ForwardingRoom.Charge charge;
+  private boolean dialling = true;
   private boolean welcomed;
   private long excessBytes;
 
@@ -26,13 +34,23 @@ public final class Tunnel implements Connection.Listener {
       NodeContext node,
       Connection client,
       String principal,
-      Address address,
+      NodeInfo to,
       ForwardingRoom.Charge charge) {
+    this.node = node;
+    this.to = to.id();
     this.charge = charge;
     this.client = client;
-    this.target = node.peers().connect(address, this);
+    this.target = node.peers().connect(to.address(), this);
     target.send(PeerMessage.CODEC.encode(new PeerMessage.Tunnelled(principal)));
     node.marks().hit("relay.tunnel_opened");
+    node.loop().schedule(DIAL_NANOS, this::reportIfDialling);
+  }
+
+  private void reportIfDialling() {
+    if (dialling) {
+      dialling = false;
+      MissedDials.report(node, to);
+    }
   }
 
   /** This node must have checked the worker's rights, since the target trusts it. */
@@ -48,12 +66,14 @@ public final class Tunnel implements Connection.Listener {
   }
 
   public void close() {
+    dialling = false;
     target.close();
     client.close();
   }
 
   @Override
   public void onFrame(Connection from, byte[] frame) {
+    dialling = false;
     excessBytes = client.isWritable() ? 0 : excessBytes + frame.length;
     // If the target refuses this node, that says nothing of the worker's rights.
     welcomed = welcomed || isWelcome(frame);
@@ -75,6 +95,7 @@ public final class Tunnel implements Connection.Listener {
   /** Only now is what was queued for the target let go. */
   @Override
   public void onClosed(Connection closed) {
+    reportIfDialling();
     charge.set(0);
     close();
   }

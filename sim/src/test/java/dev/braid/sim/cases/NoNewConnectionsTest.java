@@ -3,10 +3,12 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader takes no new connections. Its old ones work, so it keeps its log. */
 class NoNewConnectionsTest {
@@ -38,7 +41,6 @@ class NoNewConnectionsTest {
   }
 
   @Test
-  @KnownBug("no-new-connections-for-workers")
   void aNewWorkerIsServed() {
     Shop shop = Shop.byHand(3, 1);
     Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
@@ -51,6 +53,63 @@ class NoNewConnectionsTest {
     shop.run(15);
 
     assertThat(ledger.hasHandled(sent)).isTrue();
+  }
+
+  /** In a larger cluster, the node that a worker asks for a tunnel may have no old connection. */
+  @ParameterizedTest(name = "{0} nodes")
+  @ValueSource(ints = {3, 12})
+  void theNodeLeadsNothingUntilItTakesConnectionsAgain(int nodes) {
+    Shop shop = Shop.byHand(nodes, 1);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+    Traffic traffic = shop.everyone().at(20);
+    shop.run(10);
+    int log = shop.startingLanes.getFirst().log();
+    SimNode deaf = shop.cluster.leaderOf(log);
+    Runnable mend =
+        shop.world.network().blockDials("no new connections", (_, to) -> to == deaf.machine());
+
+    ledger.hire(1, 20_000);
+    shop.run(15);
+    assertThat(ledger.hasHandled(traffic.sends().getFirst())).isTrue();
+    for (int second = 0; second < 90; second++) {
+      assertThat(shop.cluster.leaderOf(log)).isNotSameAs(deaf);
+      shop.run(1);
+    }
+
+    mend.run();
+    shop.cluster.await("it leads again", () -> shop.cluster.leaderOf(log) == deaf);
+    shop.close();
+  }
+
+  @Test
+  void aCommandIsAnswered() {
+    Shop shop = Shop.byHand(3, 1);
+    shop.run(10);
+    Machine leader = shop.cluster.leaderOf(Ids.CONTROLLER_LOG).machine();
+    shop.world.network().blockDials("no new connections", (_, to) -> to == leader);
+
+    shop.admin.call(
+        new Operation.EnsureGroup(Shop.TOPIC, "ledger", GroupSettings.DEFAULT), Result.Done.class);
+  }
+
+  @Test
+  void onePeerThatCannotDialItMovesNoLog() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+    shop.run(10);
+    int log = shop.startingLanes.getFirst().log();
+    SimNode leader = shop.cluster.leaderOf(log);
+    Machine sound =
+        shop.cluster.nodes().stream().filter(it -> it != leader).findFirst().get().machine();
+    shop.world
+        .network()
+        .blockDials("few new connections", (from, to) -> to == leader.machine() && from != sound);
+
+    ledger.hire(4, 20_000);
+    for (int second = 0; second < 30; second++) {
+      shop.run(1);
+      assertThat(shop.cluster.leaderOf(log)).isSameAs(leader);
+    }
   }
 
   @Test

@@ -1,0 +1,73 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds out whether this node takes no new connections. Its old ones would keep it in the lead,
+ * where no new worker or command could reach it, even through a tunnel.
+ *
+ * <p>A peer whose dial for a tunnel goes unanswered says so, by an old connection. One peer may be
+ * at fault itself, so two must have; and any new connection refutes them.
+ */
+public final class MissedDials {
+  /** News that comes sooner after a new connection may be of a dial that was before it. */
+  private static final long STALE_NANOS = 2 * Clock.SECOND;
+
+  /** A client that needs a tunnel asks again far more often. */
+  private static final long MEMORY_NANOS = 60 * Clock.SECOND;
+
+  private final NodeContext node;
+
+  /** When each peer last said so, since the last new connection. */
+  private final Map<Integer, Long> missedAt = new HashMap<>();
+
+  private long acceptedAt;
+
+  public MissedDials(NodeContext node) {
+    this.node = node;
+    this.acceptedAt = node.nanos();
+  }
+
+  /** Without a connection of its own to that node, it asks those that share a log with it. */
+  public static void report(NodeContext node, int to) {
+    var news = new PeerMessage.DialMissed(node.id(), to);
+    if (node.directory().node(to).filter(NodeStatus::up).isEmpty()) {
+      return;
+    } else if (node.peers().isOpenTo(to)) {
+      node.peers().send(to, news);
+      return;
+    }
+    node.directory().logs().stream()
+        .map(log -> log.voters().stream().map(ReplicaId::node).toList())
+        .filter(voters -> voters.contains(to))
+        .flatMap(List::stream)
+        .filter(voter -> voter != to && voter != node.id())
+        .distinct()
+        .forEach(voter -> node.peers().send(voter, news));
+  }
+
+  public void onNews(PeerMessage.DialMissed news) {
+    if (news.to() != node.id()) {
+      if (node.peers().isOpenTo(news.to())) {
+        node.peers().send(news.to(), news);
+      }
+    } else if (node.nanos() - acceptedAt > STALE_NANOS) {
+      missedAt.put(news.by(), node.nanos());
+    }
+  }
+
+  public void onAccepted() {
+    acceptedAt = node.nanos();
+    missedAt.clear();
+  }
+
+  public boolean takesNoConnections() {
+    missedAt.values().removeIf(at -> node.nanos() - at > MEMORY_NANOS);
+    return missedAt.size() > 1;
+  }
+}
