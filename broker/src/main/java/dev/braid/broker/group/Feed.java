@@ -10,10 +10,8 @@ import dev.braid.broker.lead.Cuts;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
-import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,14 +47,12 @@ final class Feed {
   /** The parents that the group is not yet known to have finished. */
   final Set<Long> waitingFor = new TreeSet<>();
 
-  /** What the finished parents had parked in its range. */
-  final List<ParkedSubKey> parkedInParents = new ArrayList<>();
+  final Inheritance inheritance = new Inheritance();
 
   /** If so, it is not released until its cursor says so, and has the list. */
   boolean mayInheritParking;
 
   long askParentsAt;
-  long inheritedBytes;
   long reslicedAt;
 
   private final Term term;

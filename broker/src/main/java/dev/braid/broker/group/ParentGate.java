@@ -114,20 +114,17 @@ final class ParentGate {
     }
     List<ParkedSubKey> parked =
         new Parking(finished.parked(), false).within(child.lane.info().range());
-    child.inheritedBytes += Parking.bytesOf(parked);
-    if (child.inheritedBytes > Parking.MAX_INHERITED_BYTES) {
+    if (!child.inheritance.add(parked)) {
       refuseToInherit(child);
       return;
     }
     child.waitingFor.remove(finished.parent());
-    child.parkedInParents.addAll(parked);
     child.mayInheritParking |= finished.retired() || !parked.isEmpty();
     if (child.waitingFor.isEmpty()) {
       term.mark("group.released");
       term.proposals()
           .add(
-              new Command.Release(
-                  finished.child(), finished.group(), List.copyOf(child.parkedInParents)));
+              new Command.Release(finished.child(), finished.group(), child.inheritance.subKeys()));
       child.pump();
       answer(finished.child());
     }

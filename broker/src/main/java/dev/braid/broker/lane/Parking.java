@@ -35,7 +35,7 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
 
   /**
    * The most that a lane inherits, since that goes whole into one entry. It holds 100 sub-keys of
-   * 490 bytes, errors included, from each parent of the widest merge.
+   * 440 bytes, without their errors, from each parent of the widest merge.
    */
   public static final int MAX_INHERITED_BYTES = 12 << 20;
 

@@ -77,9 +77,20 @@ class OversizedEntryTest {
   /** These are the fewest parents that can pass on over 12 MiB. */
   @Test
   @Tag("slow")
-  @KnownBug("parked-too-much")
   void theGroupGoesOnToTheChildOfEighteen() {
     parkInParentsOfAMerge(18);
+    shop.run(10);
+
+    assertThat(shop.cursorOf(merged).waitingFor()).isEmpty();
+    assertThat(shop.cursorOf(merged).parked()).hasSize(18 * PARKED);
+  }
+
+  /** And these the fewest that can without their errors. */
+  @Test
+  @Tag("slow")
+  @KnownBug("parked-too-much")
+  void theGroupGoesOnToTheChildOfTwentyOne() {
+    parkInParentsOfAMerge(21);
     shop.run(10);
 
     assertThat(shop.cursorOf(merged).waitingFor()).isEmpty();
