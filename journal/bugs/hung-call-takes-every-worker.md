@@ -18,14 +18,16 @@ Once a message has stopped two workers, and as many as are still working, it get
 
 A worker whose batch timed out now counts too, once a message that the batch may have held has timed out alone.
 
+A new leader used to count again, so each failover cost two more workers. A leader now tells its followers which message has stopped which worker, at each of that worker's statuses (`PeerMessage.Hung`), and its successor starts from that.
+
 **Still open:** a group of one or two workers that each make one call at a time stops until a third starts. **No fix is possible** while a call cannot be stopped, and a handler is promised no more calls at once than it asked for. A lone worker then has no call left. With two, a message that hangs every handler and a worker that hangs on any message look the same until the second worker has tried it, and the guarantees promise that a hung worker's messages go to another.
 
-A new leader also counts again, so each failover can cost two more workers. To mend that, the hung workers would have to be committed with the slice, which has not been tried.
+That news is not committed, so a log counts again if all its replicas restart together. And a worker that is hung on several messages of a log is remembered for the last.
 
 ## Cost
 
-A sound message whose calls hung on two bad workers waits for them, where another worker could have taken it.
+A sound message whose calls hung on two bad workers waits for them, where another worker could have taken it. One more message between nodes, which a node of an earlier version answers by closing the connection.
 
 ## Test
 
-`ClientLimitsTest.oneMessageThatHangsItsHandlerStopsNoOtherKey`. For batches, `HungCallsTest` and `HungBatchIT`. `aHungMessageStopsNoOtherKeyOfTwoWorkers` is marked.
+`ClientLimitsTest.oneMessageThatHangsItsHandlerStopsNoOtherKey`. For batches and failovers, `HungCallsTest` and `HungBatchIT`. `aHungMessageStopsNoOtherKeyOfTwoWorkers` is marked.

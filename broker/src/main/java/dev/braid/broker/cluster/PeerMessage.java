@@ -6,6 +6,7 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeInfo;
@@ -223,6 +224,17 @@ public sealed interface PeerMessage {
    */
   @Tag(32)
   record ReadFor(long id, GroupInfo group, List<Taker> takers, PageRequest request)
+      implements PeerMessage {}
+
+  /**
+   * A leader tells its followers which message has stopped a worker, so that its successor does not
+   * stop more workers to find out.
+   *
+   * @param replayed whether the failure's offset is a dead letter's number
+   */
+  @Tag(37)
+  record Hung(
+      GroupInfo group, long worker, long lane, boolean replayed, long position, Failure failure)
       implements PeerMessage {}
 
   /** Answers {@link ReadFor}: the offset that it got to, and how much each taker was sent. */

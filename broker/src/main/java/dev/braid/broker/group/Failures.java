@@ -1,5 +1,6 @@
 package dev.braid.broker.group;
 
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lead.Term;
@@ -34,6 +35,7 @@ import java.util.function.Function;
  * handler rejected as poison: no pattern of failures tells that from an outage of a few rows.
  *
  * <p>All this is in memory. A new leader counts again from 0, which can only delay a dead letter.
+ * It is told only which messages have stopped which workers.
  */
 final class Failures {
   /** Beyond this many slices of one position, a stuck message holds up the slice that it is in. */
@@ -118,13 +120,15 @@ final class Failures {
 
   private final Term term;
   private final Feed feed;
+  private final Roster roster;
 
   /** At most one for each slice, and some that have since been handled. */
   private final List<Failing> failing = new ArrayList<>();
 
   private final List<TimedOut> timedOut = new ArrayList<>();
 
-  Failures(Term term, Feed feed) {
+  Failures(Term term, Feed feed, Roster roster) {
+    this.roster = roster;
     this.term = term;
     this.feed = feed;
   }
@@ -240,6 +244,7 @@ final class Failures {
     if (failure.error().equals(Failure.TIMEOUT)) {
       message.hungWorkers.add(flow.worker);
       message.hungWorkers.addAll(workersOfBatchesAhead(flow));
+      message.hungWorkers.forEach(worker -> roster.onHung(toHung(flow, worker)));
     }
     if (flow.isActive() && flow.member() != null) {
       Optional<Long> key = report.failingKey().filter(position -> mayIsolateKey(flow, position));
@@ -248,6 +253,26 @@ final class Failures {
       } else {
         decide(flow, message);
       }
+    }
+  }
+
+  private PeerMessage.Hung toHung(Flow flow, long worker) {
+    Failing it = of(flow).orElseThrow();
+    return new PeerMessage.Hung(
+        feed.group, worker, feed.lane.id(), it.replayed, it.position, it.failure);
+  }
+
+  /** What an earlier leader had found, unless the group has passed that message since. */
+  void inherit(PeerMessage.Hung hung) {
+    Flow flow = feed.flowAt(hung.position());
+    Failure it = hung.failure();
+    if (flow.nextOffset() == it.offset() && hung.replayed() == flow instanceof ReplayFlow) {
+      if (of(flow).isEmpty()) {
+        var uncounted =
+            new Failure(it.offset(), it.id(), it.subKey(), it.attempts(), 0, it.error());
+        failing.add(new Failing(flow, uncounted, term.nanos()));
+      }
+      of(flow).orElseThrow().hungWorkers.add(hung.worker());
     }
   }
 

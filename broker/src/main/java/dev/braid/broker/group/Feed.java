@@ -89,7 +89,7 @@ final class Feed {
     this.group = group;
     this.sinceMillis = cursor().sinceMillis();
     this.start = new TimeSearch(reader, lane, sinceMillis);
-    this.failures = new Failures(term, this);
+    this.failures = new Failures(term, this, roster);
     this.deadLetters = new DeadLetters(term, this, topics);
 
     this.lag = new Lag(term, this);

@@ -98,6 +98,12 @@ public final class Feeds {
   /** The term has begun. */
   public void start() {
     sync(term.lanes().all().stream().map(Lane::id).toList(), true);
+    for (PeerMessage.Hung hung : roster.hungIn(term.log())) {
+      Feed feed = feedOf(hung.lane(), hung.group().id());
+      if (feed != null) {
+        feed.failures.inherit(hung);
+      }
+    }
     advance();
     send();
   }

@@ -1,11 +1,14 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** A worker, as one node knows it from its statuses. */
 public final class Member {
@@ -25,6 +28,9 @@ public final class Member {
 
   /** A status, and when it came. */
   record Heard(Request.Status status, long at) {}
+
+  /** By log: the last message that hung a call, for as long as it takes no work. */
+  final Map<Integer, PeerMessage.Hung> hungOn = new TreeMap<>();
 
   private Client client;
   private Heard latest;
@@ -48,6 +54,9 @@ public final class Member {
       return; // From a connection that it has since replaced.
     }
     client = from;
+    if (status.taking()) {
+      hungOn.clear();
+    }
     hasEverSucceeded |= status.health() == HandlerHealth.SUCCEEDING;
     if (earlier != null && (older.isEmpty() || earlier.at - older.getLast().at >= SAMPLE_NANOS)) {
       older.add(earlier);

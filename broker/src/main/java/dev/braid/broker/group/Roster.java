@@ -2,13 +2,16 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -38,9 +41,36 @@ public final class Roster {
     Team team = group.map(this::team).orElse(teams.get(new Name(status.topic(), status.group())));
     // A group that takes the name later must wait for calls that are still under way.
     if (group.isPresent() || (team != null && status.oldestGroup() != 0)) {
-      team.hear(client, status);
+      team.hear(client, status).hungOn.forEach(this::tellFollowers);
     }
     return group.isPresent();
+  }
+
+  /** At each of the worker's statuses, since a follower may have restarted. */
+  private void tellFollowers(int log, PeerMessage.Hung hung) {
+    node.directory()
+        .log(log)
+        .filter(it -> it.leader() == node.id())
+        .ifPresent(
+            it ->
+                it.replicas().stream()
+                    .filter(replica -> replica.node() != node.id())
+                    .forEach(replica -> node.peers().send(replica.node(), hung)));
+  }
+
+  public void onHung(PeerMessage.Hung hung) {
+    Member member = team(hung.group()).member(hung.worker());
+    if (member != null) {
+      member.hungOn.put(Ids.logOf(hung.lane()), hung);
+    }
+  }
+
+  List<PeerMessage.Hung> hungIn(int log) {
+    return teams.values().stream()
+        .flatMap(team -> team.members().stream())
+        .map(member -> member.hungOn.get(log))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Forgets groups that have been deleted. */

@@ -187,6 +187,7 @@ public final class Dispatcher {
       case PeerMessage.QuorumRead question ->
           replicas.controller().ifPresent(it -> it.onQuorumRead(from, question));
       case PeerMessage.QuorumReply reply -> reads.onReply(from, reply);
+      case PeerMessage.Hung hung -> roster.onHung(hung);
       case PeerMessage.ReadFor read -> onReadFor(from, read);
       case PeerMessage.Detoured detoured -> relays.onDetoured(from, detoured, this::onRelayable);
       case PeerMessage.OfRelay _ -> throw new MalformedException("only a relay hears that");

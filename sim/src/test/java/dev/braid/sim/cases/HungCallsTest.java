@@ -11,9 +11,12 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimWorker;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that are slow, or outlast the handler's timeout. */
 class HungCallsTest {
@@ -94,6 +97,31 @@ class HungCallsTest {
     shop.run(30);
 
     assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
+  }
+
+  /** The first failover comes when it has stopped one worker, or two. */
+  @ParameterizedTest(name = "after {0} s")
+  @ValueSource(ints = {40, 70})
+  void aNewLeaderStopsNoMoreWorkersWithTheSameMessage(int seconds) {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.ledger(3, MILLISECOND);
+    ledger.workers.forEach(
+        worker -> worker.delaying(it -> it.message().subKey().equals("bad") ? FOR_GOOD : 0));
+    shop.producers.getFirst().send("shop", "bad");
+    shop.run(seconds);
+    LaneInfo lane = shop.startingLanes.getFirst();
+    for (int i = 0; i < 2; i++) {
+      SimNode leader = shop.cluster.leaderOf(lane.log());
+      leader.machine().losePower();
+      shop.run(5);
+      leader.start();
+      shop.run(30);
+    }
+    Traffic others = shop.everyone().burst(100);
+    shop.run(5);
+
+    assertThat(others.sends()).allMatch(ledger::hasHandled);
+    assertThat(shop.cursorOf(lane).stuck()).hasSize(1);
   }
 
   /** The old worker is alive and within its timeout, though it is about to stop. */
