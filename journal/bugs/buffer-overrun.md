@@ -1,6 +1,6 @@
 # buffer-overrun
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: restoring a test that 873193e had eased
 
@@ -10,17 +10,21 @@ A worker with a buffer of 100,000 bytes held 121,425, in messages of 30,000. The
 
 ## Cause
 
-`PageAdmission.fits` takes any page while the buffer is not yet full. Credit keeps each slice within its share only to the nearest message.
+`PageAdmission.fits` took any page while the buffer was not yet full. Credit keeps each slice within its share only to the nearest message.
 
 ## Fix
 
-None, and none was built. Refusing a page that would overrun is one line. But a refused page comes again only after a second, and smaller pages of other slices can take the room first, for ever.
-Keeping the room for it would make those slices wait instead. Either is worse than a bounded overrun. A sound fix has the leader ask for room before it sends a page that is over the slice's credit, which changes the protocol.
+A page that would overrun is dropped. Its slice waits in a `RoomQueue`, and room is kept for the first that holds nothing, so that smaller pages cannot take it for ever.
+If failing messages are in its way, their slices are returned. Once there is room the worker asks for the page, which the leader sends at its next tick, and not after a second or more.
+
+Decoding also grew a full buffer. A quarter of the buffer, up to 480 KiB, is now left for that, and a worker that is short of it reads no further until a call has ended.
+With no call under way it reads one message regardless, since the room may be held by messages that fail for ever. Only then, and for a page that is larger than the buffer, can it hold more.
 
 ## Cost
 
-None yet.
+Pages get up to 480 KiB less of the buffer. In a buffer that holds only one or two of its messages, each waits for the last and then for a tick or two, and other keys wait while room is kept.
+`Progress.received` may be -1. An older node ignores that, and resends after its timeout.
 
 ## Test
 
-`HandlerCallsTest.aBacklogStaysWithinTheBuffer`, marked. It fails on most seeds. The test beside it holds the overrun to what it is now.
+`HandlerCallsTest`: `aBacklogStaysWithinTheBuffer`, `largeAndSmallMessagesShareTheBuffer` and `aLargeMessageGetsPastSmallFailingOnes`.

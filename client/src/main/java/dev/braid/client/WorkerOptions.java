@@ -14,7 +14,7 @@ import java.util.concurrent.Executor;
  *     is not interrupted, and counts towards {@code concurrency} until it ends
  * @param bufferBytes the most that it holds of messages that are waiting or in calls, with an
  *     estimate for the objects of those that it has decoded. A larger page is taken only when it
- *     holds nothing else. (A known issue, {@code buffer-overrun}, lets it overrun by one page.)
+ *     holds nothing else. Failing messages that fill it do not stop it from decoding the next.
  * @param maxBatch the most messages in one call of a batch handler
  * @param concurrency the most calls under way at once. With more than one, other sub-keys overtake
  *     a slow call: beside one of 6 s, they waited 23 ms. It is one by default because the handler

@@ -48,8 +48,6 @@ sealed class Flow permits ReplayFlow {
     REPLACED
   }
 
-  private static final long RESEND_NANOS = Clock.SECOND;
-  private static final int MAX_RESEND_DOUBLINGS = 2;
   private static final long ANNOUNCE_NANOS = 20 * Clock.MILLISECOND;
 
   /** A message that others have overtaken is stuck once it has held up progress for this long. */
@@ -72,6 +70,7 @@ sealed class Flow permits ReplayFlow {
 
   final ShareEstimate share;
   private final SliceLease lease;
+  final ResendTimer resendTimer = new ResendTimer();
 
   private State state = State.ACTIVE;
 
@@ -116,8 +115,6 @@ sealed class Flow permits ReplayFlow {
   /** Its worker has claimed more than that, as after a restore of every node from a backup. */
   private boolean disbelieved;
 
-  private long receivedAt;
-  private int resends;
   private long urgedAt = -1;
   private long handledAt;
   private long consumedAt;
@@ -293,7 +290,7 @@ sealed class Flow permits ReplayFlow {
     Member member = member();
     if (member != null
         && state != State.RETURNED
-        && (member.client() != revokedOn || term.nanos() - revokedAt > RESEND_NANOS)) {
+        && (member.client() != revokedOn || term.nanos() - revokedAt > ResendTimer.FIRST_NANOS)) {
       revokedOn = member.client();
       revokedAt = term.nanos();
       revokedOn.send(new Reply.Revoke(grant));
@@ -312,8 +309,7 @@ sealed class Flow permits ReplayFlow {
     consumed = Math.max(consumed, Math.max(handled, nowConsumed));
     if (nowReceived > received) {
       received = nowReceived;
-      resends = 0;
-      receivedAt = term.nanos();
+      resendTimer.onArrived(term.nanos());
     }
     sent = Math.max(sent, Math.max(consumed, received));
     credit.onProgress(consumed, received, term.nanos());
@@ -337,13 +333,13 @@ sealed class Flow permits ReplayFlow {
     lease.onReturn();
   }
 
-  /**
-   * Sends again whatever the worker has long been without. It backs off, since that may be queued.
-   */
+  /** At each tick. Sends again whatever the worker has asked for, or has long been without. */
   void chase() {
-    receivedAt = client != null && client.isReceiving() ? term.nanos() : receivedAt;
-    if (received < sent && reads == 0 && term.nanos() - receivedAt > RESEND_NANOS << resends) {
-      resends = Math.min(resends + 1, MAX_RESEND_DOUBLINGS);
+    if (client != null && client.isReceiving()) {
+      resendTimer.restart(term.nanos());
+    } else if (received < sent && reads == 0 && resendTimer.isAskedFor()) {
+      rewindTo(received);
+    } else if (received < sent && reads == 0 && resendTimer.expire(term.nanos())) {
       term.mark("group.resent");
       feed.backlog.onPagesLost();
       rewindTo(received);
@@ -353,7 +349,7 @@ sealed class Flow permits ReplayFlow {
   private void rewindTo(long offset) {
     sent = Math.max(offset, Math.max(consumed, received));
     emptyTo = 0;
-    receivedAt = term.nanos();
+    resendTimer.onResent(term.nanos());
     credit.repayBeyond(sent);
     urgedAt = -1;
   }
@@ -423,7 +419,9 @@ sealed class Flow permits ReplayFlow {
 
   private void count(long to, int bytes) {
     if (to > sent) {
-      receivedAt = received == sent ? term.nanos() : receivedAt;
+      if (received == sent) {
+        resendTimer.restart(term.nanos());
+      }
       consumedAt = consumed == sent ? term.nanos() : consumedAt;
       sent = to;
       mostSent = Math.max(mostSent, to);
@@ -487,7 +485,7 @@ sealed class Flow permits ReplayFlow {
   void onRead(PageRequest asked, long reached, int bytes) {
     reads--;
     consumedAt = consumed >= asked.from() ? term.nanos() : consumedAt;
-    receivedAt = term.nanos();
+    resendTimer.restart(term.nanos());
     if (reached > asked.from()) {
       bytesPerOffset = (double) bytes / (reached - asked.from());
       credit.correct(asked.limit(), reached, bytes);

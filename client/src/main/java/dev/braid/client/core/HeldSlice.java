@@ -267,6 +267,10 @@ final class HeldSlice {
     return handled() + pages.consumed() + pages.received();
   }
 
+  Request.Progress askAgain() {
+    return new Request.Progress(grant, handled(), pages.consumed(), Request.Progress.SEND_AGAIN);
+  }
+
   Request.Progress report() {
     unreportedNanos = 0;
     unreportedBytes = 0;

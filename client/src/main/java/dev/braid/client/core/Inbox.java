@@ -68,7 +68,7 @@ public final class Inbox {
     this.reports = reports;
     this.timer = new HandlerTimer(limits);
     this.scheduler = new Scheduler(limits, timer);
-    this.admission = new PageAdmission(limits.bufferBytes(), scheduler, slices.values());
+    this.admission = new PageAdmission(limits, scheduler, slices.values());
     shareBuffer();
   }
 
@@ -319,6 +319,7 @@ public final class Inbox {
         reports.send(slice.node, slice.report());
       }
     }
+    admission.tick(now, this::evict, slice -> reports.send(slice.node, slice.askAgain()));
   }
 
   synchronized int size() {

@@ -3,6 +3,7 @@ package dev.braid.client.core;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.port.Clock;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
  *
  * <p>Each slice has an equal share, within which credit keeps it. But a large message may overrun a
  * share, and shares shrink as slices are added. A page that does not fit is dropped, and its leader
- * sends it again.
+ * sends it again: when the {@link RoomQueue} has room for it, or after a timeout.
  *
  * <p>A message that keeps failing is never freed by being handled. So a slice that one has put over
  * its share is evicted when its room is needed: it is returned to its leader, which isolates the
@@ -25,12 +26,15 @@ final class PageAdmission {
 
   private final int bufferBytes;
   private final Scheduler scheduler;
+  private final RoomQueue room;
 
   /** In the order in which they were granted. */
   private final Collection<HeldSlice> slices;
 
-  PageAdmission(int bufferBytes, Scheduler scheduler, Collection<HeldSlice> slices) {
-    this.bufferBytes = bufferBytes;
+  PageAdmission(HandlerLimits limits, Scheduler scheduler, Collection<HeldSlice> slices) {
+    // So that a buffer that is full of pages still has room to fill calls from them.
+    this.bufferBytes = limits.bufferBytes() - 2 * Scheduler.decodingBytes(limits);
+    this.room = new RoomQueue(bufferBytes, scheduler::heldBytes);
     this.scheduler = scheduler;
     this.slices = slices;
   }
@@ -42,7 +46,11 @@ final class PageAdmission {
 
   /** Returns whether the page fits, after making room for it if that is allowed. */
   boolean admit(HeldSlice slice, Page page, long now, Consumer<HeldSlice> evict) {
-    if (!fits(slice, page) && !slice.pages.isEarly(page)) {
+    if (page.to() <= slice.pages.received() || page.items().length == 0) {
+      return true; // It takes no room.
+    } else if (slice.pages.isEarly(page)) {
+      return !room.contains(slice) && fits(slice, page);
+    } else if (!fits(slice, page)) {
       slice.awaitRoomUntil(now + RESEND_NANOS);
       makeRoom(slice, page, now, evict);
     }
@@ -50,32 +58,66 @@ final class PageAdmission {
     if (admitted) {
       slice.awaitRoomUntil(now);
     }
+    if (admitted || !isItsTurn(slice, page)) {
+      room.remove(slice);
+    } else {
+      room.add(slice, page.items().length);
+    }
     return admitted;
   }
 
-  private void makeRoom(HeldSlice slice, Page page, long now, Consumer<HeldSlice> evict) {
-    for (HeldSlice other : slices) {
-      scheduler.charge(other.pages.queuedBytes() - other.pages.bytes());
-      other.pages.dropEarlyPages();
+  /** At each tick. Makes room for the page that has waited longest, and asks for those that fit. */
+  void tick(long now, Consumer<HeldSlice> evict, Consumer<HeldSlice> askAgain) {
+    room.prune(now);
+    HeldSlice first = room.first();
+    if (first != null && !room.wouldFit(first, scheduler.heldBytes())) {
+      dropEarlyPages();
+      evictFailingFor(first, evict);
     }
+    room.askAgain(askAgain);
+  }
+
+  /** Other slices free their room by themselves. The largest go first, so that few need to. */
+  private void evictFailingFor(HeldSlice first, Consumer<HeldSlice> evict) {
+    List<HeldSlice> failing =
+        slices.stream()
+            .filter(HeldSlice::isBackingOff)
+            .sorted(Comparator.comparingLong(HeldSlice::bytes).reversed())
+            .toList();
+    long bytes = failing.stream().mapToLong(HeldSlice::bytes).sum();
+    for (int i = 0; !room.wouldFit(first, bytes); i++) {
+      bytes -= failing.get(i).bytes();
+      evict.accept(failing.get(i));
+    }
+  }
+
+  private void dropEarlyPages() {
+    for (HeldSlice slice : slices) {
+      scheduler.charge(slice.pages.queuedBytes() - slice.pages.bytes());
+      slice.pages.dropEarlyPages();
+    }
+  }
+
+  private void makeRoom(HeldSlice slice, Page page, long now, Consumer<HeldSlice> evict) {
+    dropEarlyPages();
     if (!fits(slice, page) && isEvictable(slice) && !slice.isIsolated()) {
       evict.accept(slice);
-    } else if (slice.bytes() == 0 && (!slice.isRetrying() || isFirstInLine(slice, now))) {
+    } else if (slice.bytes() == 0 && slice.isRetrying() && isFirstInLine(slice, now)) {
       for (HeldSlice other : List.copyOf(slices)) {
-        if (!fits(slice, page) && isEvictable(other) && (other.isRetrying() || isFull())) {
+        if (!isItsTurn(slice, page) && isEvictable(other) && other.isRetrying()) {
           evict.accept(other);
         }
       }
     }
   }
 
-  private boolean isFull() {
-    return scheduler.heldBytes() >= bufferBytes;
+  private boolean fits(HeldSlice slice, Page page) {
+    return room.hasRoom(slice, page.items().length) && isItsTurn(slice, page);
   }
 
-  private boolean fits(HeldSlice slice, Page page) {
-    if (isFull() || !slice.isRetrying() || slice.bytes() + page.items().length <= shareBytes()) {
-      return !isFull();
+  private boolean isItsTurn(HeldSlice slice, Page page) {
+    if (!slice.isRetrying() || slice.bytes() + page.items().length <= shareBytes()) {
+      return true;
     }
     long overrun =
         slices.stream()

@@ -35,6 +35,9 @@ final class Scheduler {
   /** A call is slow once it has taken this many times the usual. */
   private static final int SLOW_FACTOR = 4;
 
+  /** A message that is not the last of its page is smaller than this, objects included. */
+  private static final int MAX_DECODING_BYTES = 240 << 10;
+
   private final HandlerLimits limits;
   private final HandlerTimer timer;
   private final Retries retries = new Retries();
@@ -59,6 +62,11 @@ final class Scheduler {
   Scheduler(HandlerLimits limits, HandlerTimer timer) {
     this.limits = limits;
     this.timer = timer;
+  }
+
+  /** The room that is left for reading one message, which is held twice until its page ends. */
+  static int decodingBytes(HandlerLimits limits) {
+    return Math.min(MAX_DECODING_BYTES, limits.bufferBytes() / 8);
   }
 
   void limitSlicesTo(long bytes) {
@@ -144,7 +152,7 @@ final class Scheduler {
     int limit = limits.batch();
     while (call.size() < limit && !runQueue.isEmpty()) {
       boolean alone = runQueue.peek().isCalledAlone();
-      if (alone && !call.isEmpty()) {
+      if ((alone && !call.isEmpty()) || awaitsRoomToRead(runQueue.peek(), call)) {
         return;
       }
       HeldSlice slice = runQueue.poll();
@@ -156,6 +164,13 @@ final class Scheduler {
         offer(slice, now);
       }
     }
+  }
+
+  /** Only if another call is about to free some. */
+  private boolean awaitsRoomToRead(HeldSlice slice, List<Pending> call) {
+    return heldBytes > limits.bufferBytes() - decodingBytes(limits)
+        && slice.unblocked.isEmpty()
+        && (running > timedOut || !call.isEmpty());
   }
 
   private void take(HeldSlice slice, List<Pending> call, int limit) {

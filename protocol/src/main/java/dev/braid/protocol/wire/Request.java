@@ -115,7 +115,10 @@ public sealed interface Request {
    * {@code consumed} has left its page, which earns credit; and below {@code handled} is done with.
    */
   @Tag(7)
-  record Progress(long grant, long handled, long consumed, long received) implements Request {}
+  record Progress(long grant, long handled, long consumed, long received) implements Request {
+    /** As {@code received}: a page was dropped for want of room, and there is room now. */
+    public static final long SEND_AGAIN = -1;
+  }
 
   /**
    * The worker has stopped handling the slice, and is done with everything below {@code handled}.

@@ -6,7 +6,6 @@ import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.HandlerLimits;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;
@@ -165,10 +164,6 @@ class HandlerCallsTest {
 
   @ParameterizedTest(name = "messages of {0} bytes")
   @CsvSource({"500, 8000", "30000, 150", "60000, 75"})
-  @KnownBug(
-      value = "buffer-overrun",
-      cases = {"30000", "60000"},
-      sometimes = true)
   void aBacklogStaysWithinTheBuffer(int bytes, int count) {
     assertThat(mostHeldOfABacklog(bytes, count)).isLessThanOrEqualTo(BUFFER_BYTES);
   }
@@ -177,6 +172,44 @@ class HandlerCallsTest {
   @CsvSource({"30000, 150", "60000, 75"})
   void aBacklogOverrunsTheBufferByLessThanTwoMessages(int bytes, int count) {
     assertThat(mostHeldOfABacklog(bytes, count)).isLessThan(BUFFER_BYTES + 2L * bytes);
+  }
+
+  /** Large messages overrun their slices' shares, while small ones grow as they are decoded. */
+  @ParameterizedTest(name = "a buffer of {0} KB")
+  @CsvSource({"100, 60000", "2048, 900000", "4096, 200000"})
+  void largeAndSmallMessagesShareTheBuffer(int kilobytes, int largeBytes) {
+    ledger.hire(1, new HandlerLimits(500, 4, 30 * SECOND, kilobytes << 10), 50 * MILLISECOND, 0);
+    Traffic small = shop.everyone().ofBytes(8).at(1_000);
+    Traffic large = shop.everyone().ofBytes(largeBytes).burst(40);
+    long most = 0;
+    for (int i = 0; i < 3_000; i++) {
+      shop.run(0.005);
+      most = Math.max(most, ledger.workers.getFirst().heldBytes());
+    }
+
+    assertThat(most).isLessThanOrEqualTo(kilobytes << 10);
+    assertThat(large.sends()).as("small ones do not keep them out").allMatch(ledger::hasHandled);
+    small.stop();
+    shop.close();
+  }
+
+  /** The failing messages are each within their slice's share, and are never freed. */
+  @Test
+  void aLargeMessageGetsPastSmallFailingOnes() {
+    ledger.hire(1, new HandlerLimits(1, 1, 30 * SECOND, BUFFER_BYTES), 0, MILLISECOND);
+    ledger.throwOn(it -> it.message().subKey().equals("bad"));
+    for (int i = 0; i < 8; i++) {
+      shop.producers.getFirst().send("buggy" + i, "bad", 1_000);
+    }
+    shop.run(5);
+    Sent large = shop.producers.getFirst().send("shop", "order", 2 * BUFFER_BYTES);
+    Traffic others = shop.everyone().burst(100);
+    shop.run(10);
+
+    assertThat(ledger.hasHandled(large)).isTrue();
+    assertThat(others.sends()).allMatch(ledger::hasHandled);
+    ledger.throwOn(_ -> false);
+    shop.close();
   }
 
   private long mostHeldOfABacklog(int bytes, int count) {

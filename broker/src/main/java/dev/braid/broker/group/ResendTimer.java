@@ -1,0 +1,45 @@
+package dev.braid.broker.group;
+
+import dev.braid.protocol.port.Clock;
+
+/** When pages that have not arrived are taken for lost. It backs off, since they may be queued. */
+final class ResendTimer {
+  static final long FIRST_NANOS = Clock.SECOND;
+  private static final int MAX_DOUBLINGS = 2;
+
+  private long startedAt;
+  private int doublings;
+  private boolean askedFor;
+
+  void restart(long now) {
+    startedAt = now;
+  }
+
+  void onArrived(long now) {
+    doublings = 0;
+    restart(now);
+  }
+
+  /** The worker dropped a page for want of room, and has room now. */
+  void onAskedFor() {
+    askedFor = true;
+  }
+
+  boolean isAskedFor() {
+    return askedFor;
+  }
+
+  void onResent(long now) {
+    askedFor = false;
+    restart(now);
+  }
+
+  /** Says whether it has run out, and if so waits longer the next time. */
+  boolean expire(long now) {
+    if (now - startedAt <= FIRST_NANOS << doublings) {
+      return false;
+    }
+    doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
+    return true;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.braid.client.core;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps pages within a limit, and the slices whose next page did not fit in order. Guarded by its
+ * {@link Inbox}.
+ *
+ * <p>Room is kept for the first of them that holds nothing, or smaller pages could take it for
+ * ever. One that holds something has none kept: it may be in its own way.
+ */
+final class RoomQueue {
+  private static final class Dropped {
+    int bytes;
+    boolean askedFor;
+  }
+
+  private final long limitBytes;
+  private final LongSupplier heldBytes;
+  private final Map<HeldSlice, Dropped> waiting = new LinkedHashMap<>();
+
+  RoomQueue(long limitBytes, LongSupplier heldBytes) {
+    this.limitBytes = limitBytes;
+    this.heldBytes = heldBytes;
+  }
+
+  /** A slice that is waiting already keeps its place. */
+  void add(HeldSlice slice, int bytes) {
+    Dropped page = waiting.computeIfAbsent(slice, any -> new Dropped());
+    page.bytes = bytes;
+    page.askedFor = false;
+  }
+
+  boolean contains(HeldSlice slice) {
+    return waiting.containsKey(slice);
+  }
+
+  void remove(HeldSlice slice) {
+    waiting.remove(slice);
+  }
+
+  /** The slice for which room is kept; or null. */
+  HeldSlice first() {
+    if (!waiting.isEmpty()) {
+      for (HeldSlice slice : waiting.keySet()) {
+        if (slice.bytes() == 0) {
+          return slice;
+        }
+      }
+    }
+    return null;
+  }
+
+  boolean hasRoom(HeldSlice slice, int bytes) {
+    HeldSlice first = first();
+    long kept = first == null || first == slice ? 0 : waiting.get(first).bytes;
+    return fitsBeside(heldBytes.getAsLong() + kept, bytes);
+  }
+
+  /** Whether a waiting slice's page would fit, if so much else were held. */
+  boolean wouldFit(HeldSlice slice, long otherBytes) {
+    return fitsBeside(otherBytes, waiting.get(slice).bytes);
+  }
+
+  /** A page that is over the limit is taken alone. */
+  private boolean fitsBeside(long otherBytes, int bytes) {
+    return otherBytes == 0 || otherBytes + bytes <= limitBytes;
+  }
+
+  /** Forgets slices that have been returned, or whose leaders have stopped sending. */
+  void prune(long now) {
+    waiting
+        .keySet()
+        .removeIf(slice -> slice.state() == HeldSlice.State.RETURNED || !slice.awaitsRoom(now));
+  }
+
+  /** Asks, once, for each of the pages that would now fit together. */
+  void askAgain(Consumer<HeldSlice> ask) {
+    HeldSlice first = first();
+    long held = heldBytes.getAsLong();
+    long taken = held + (first == null ? 0 : waiting.get(first).bytes);
+    for (Map.Entry<HeldSlice, Dropped> next : waiting.entrySet()) {
+      Dropped page = next.getValue();
+      if (fitsBeside(next.getKey() == first ? held : taken, page.bytes)) {
+        taken += next.getKey() == first ? 0 : page.bytes;
+        if (!page.askedFor) {
+          page.askedFor = true;
+          ask.accept(next.getKey());
+        }
+      }
+    }
+  }
+}
