@@ -6,24 +6,23 @@
 
 ## How it showed
 
-After one message has failed briefly, other keys wait for its slice's slowest call.
-
-One merchant's calls took 8 s, and another's orders then waited 8 s.
+After one message had failed briefly, other keys waited for its slice's slowest call. One merchant's calls took 8 s, and another's orders then waited 8 s.
 
 ## Cause
 
-The slice is recalled to isolate the message, and cannot change hands during a call. While its calls are unusually slow it reads on (`HeldSlice.isDrainDeferred`), but that only puts the pause off: until such calls are the usual ones, or for `handlerTimeout`. It then begins no call until the last has ended. So any recall of such a slice pauses it for one call.
-
-In a simulated run of the test's load, other keys waited from 17 s to 25 s, and the failed message was not retried until then.
+The slice is recalled to isolate the message, and cannot change hands during a call. While its calls are unusually slow it reads on (`HeldSlice.isDrainDeferred`), but that only puts the pause off: until such calls are the usual ones, or for `handlerTimeout`. It then begins no call until the last has ended. The failed message was not retried meanwhile.
 
 ## Fix
 
-None yet. Recalling later would spare only brief failures. To remove the pause, a worker must keep its calls under way across a reslice that leaves it the rest of the slice. That changes the rule that keeps a sub-key in one call, and has not been tried.
+For brief failures. While a recalled slice waits for other calls, it goes on retrying its oldest message. If that succeeds, the leader cancels the recall by assigning the same grant again (`Failures.onProgress`). The slice has never left its worker, so the rule that keeps a sub-key in one call is untouched.
+
+**Still open:** a message that goes on failing must be isolated, and that still pauses the slice for one call, as does any other recall. To remove the pause, a worker must keep its calls under way across a reslice.
+That was thought through, and not built. The successors would have to be bound to that worker in the log, or a new leader could give them to another during those calls; and the worker would have to skip all that had overtaken them. A mistake there repeats or reorders messages, which is worse than the pause.
 
 ## Cost
 
-None yet.
+A recall may last one retry longer. An `Assign` now cancels a `Revoke`; a worker that ignores that returns the slice, as before.
 
 ## Test
 
-`IsolationPauseIT`.
+`IsolationPauseIT`, and `IsolationPauseTest`, whose case of a lasting failure is marked.

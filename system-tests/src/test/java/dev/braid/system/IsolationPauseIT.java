@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.WorkerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
@@ -35,7 +34,6 @@ class IsolationPauseIT {
   private final AtomicInteger quick = new AtomicInteger();
 
   @Test
-  @KnownBug("isolation-pauses-the-slice")
   void aQuickMerchantDoesNotWaitForASlowOneAfterAThirdHasFailed() {
     sellBesideASlowMerchant(4);
   }

@@ -125,13 +125,13 @@ final class BacklogReader {
     }
     double offsetsInPage =
         pack.stream()
-            .mapToDouble(flow -> flow.pageBytes() / flow.bytesPerOffset(stretch))
+            .mapToDouble(flow -> flow.pageBytes() / flow.share.bytesPerOffset(stretch))
             .min()
             .orElseThrow();
     long offsets = Math.min(stretch.end(), limit) - from;
     long to = from + Math.clamp((long) offsetsInPage, 1, offsets);
     List<Flow> flows = inRangeOrder(pack);
-    flows.forEach(flow -> flow.onAsked(to, flow.bytesPerOffset(stretch)));
+    flows.forEach(flow -> flow.onAsked(to, flow.share.bytesPerOffset(stretch)));
     begin(message(flows, from, to, feed.sinceMillis), flows, node);
     return true;
   }

@@ -19,7 +19,9 @@ import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -127,6 +129,9 @@ final class Failures {
 
   private final List<TimedOut> timedOut = new ArrayList<>();
 
+  /** The flows that were recalled to isolate a message, and its offset. */
+  private final Map<Flow, Long> isolating = new LinkedHashMap<>();
+
   Failures(Term term, Feed feed, Roster roster) {
     this.roster = roster;
     this.term = term;
@@ -206,7 +211,18 @@ final class Failures {
 
   private void isolate(Flow flow, Failing message, long worker) {
     term.mark("group.failure_isolated");
+    if (flow.isActive()) {
+      isolating.put(flow, flow.nextOffset());
+    }
     feed.isolate(flow, Range.only(message.position), worker);
+  }
+
+  /** A recall pauses all of a slice for its slowest call, so it ends with its reason. */
+  void onProgress(Flow flow) {
+    if (!isolating.isEmpty() && flow.nextOffset() > isolating.getOrDefault(flow, Long.MAX_VALUE)) {
+      isolating.remove(flow);
+      feed.keep(flow);
+    }
   }
 
   boolean isAnyStuck() {
@@ -220,6 +236,7 @@ final class Failures {
   }
 
   private void prune() {
+    isolating.keySet().removeIf(Flow::isReplaced);
     if (!failing.isEmpty()) {
       failing.removeIf(it -> !it.holdsUp(feed.flowAt(it.position)));
     }

@@ -278,6 +278,16 @@ final class Feed {
         pieces.stream().map(it -> it.range().overlaps(isolated) ? worker : ofRest).toList());
   }
 
+  /** Gives up replacing a slice, if its worker still has it. */
+  void keep(Flow flow) {
+    List<Slice> planned = flow.successors();
+    flow.cancelRecall();
+    if (flow.isActive()) {
+      term.mark("group.recall_cancelled");
+      planned.forEach(slice -> plannedShares.remove(slice.range()));
+    }
+  }
+
   /** Takes a slice back from its worker, and then proposes a command that includes its reslice. */
   void regrant(Flow flow, Function<Command.Reslice, Command> command, Runnable committed) {
     flow.amendment = new Flow.Amendment(command, committed);

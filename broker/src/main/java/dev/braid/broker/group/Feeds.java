@@ -260,6 +260,7 @@ public final class Feeds {
     Flow flow = heldBy(joined, progress.grant());
     if (flow != null) {
       flow.onProgress(progress.handled(), progress.consumed(), progress.received());
+      flow.feed.failures.onProgress(flow);
       if (progress.received() == Request.Progress.SEND_AGAIN) {
         flow.resendTimer.onAskedFor();
       }

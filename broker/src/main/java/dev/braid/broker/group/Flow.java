@@ -8,7 +8,6 @@ import dev.braid.broker.lane.PageReader;
 import dev.braid.broker.lane.PageRequest;
 import dev.braid.broker.lane.Pages;
 import dev.braid.broker.lane.Slice;
-import dev.braid.broker.lane.Stretch;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
@@ -23,7 +22,7 @@ import java.util.function.Function;
  * The sending of one slice to its worker, under credit and a lease.
  *
  * <pre>
- * ACTIVE ──recall──▶ RECALLING ──onReturn──▶ RETURNED
+ * ACTIVE ◀─recall──▶ RECALLING ──onReturn──▶ RETURNED
  *    any of these ──onReplaced──▶ REPLACED;  ACTIVE ──onReturn──▶ RETURNED
  * </pre>
  *
@@ -70,6 +69,7 @@ sealed class Flow permits ReplayFlow {
 
   final ShareEstimate share;
   private final SliceLease lease;
+  private final Revocation revocation = new Revocation();
   final ResendTimer resendTimer = new ResendTimer();
 
   private State state = State.ACTIVE;
@@ -94,8 +94,6 @@ sealed class Flow permits ReplayFlow {
   long waitedAt;
 
   private Client client;
-  private Client revokedOn;
-  private long revokedAt;
 
   // handled <= consumed <= sent, and received <= sent: see Request.Progress.
   private long handled;
@@ -126,9 +124,6 @@ sealed class Flow permits ReplayFlow {
 
   /** How many of its pages the {@link BacklogReader} has asked for, and has yet to hear of. */
   private int reads;
-
-  /** As its last read from disk found; negative before any. */
-  private double bytesPerOffset = -1;
 
   Flow(Term term, Feed feed, Slice slice, double share, boolean inherited) {
     this.term = term;
@@ -187,6 +182,15 @@ sealed class Flow permits ReplayFlow {
     revoke();
   }
 
+  /** Leaves it with its worker after all, unless that has returned it or it is to be amended. */
+  void cancelRecall() {
+    if (state == State.RECALLING && amendment == null && client != null) {
+      state = State.ACTIVE;
+      successors = List.of();
+      assignTo(client);
+    }
+  }
+
   void onReplaced() {
     state = State.REPLACED;
   }
@@ -236,8 +240,7 @@ sealed class Flow permits ReplayFlow {
         || !member.isConnected(term.nanos())) {
       return false;
     } else if (client != member.client()) {
-      client = member.client();
-      client.send(assignment());
+      assignTo(member.client());
       received = handled;
       lease.onNewConnection();
       knownToWorker = false;
@@ -245,6 +248,12 @@ sealed class Flow permits ReplayFlow {
       rewindTo(handled);
     }
     return true;
+  }
+
+  private void assignTo(Client connection) {
+    client = connection;
+    client.send(assignment());
+    revocation.onAssigned();
   }
 
   Reply.Assign assignment() {
@@ -285,15 +294,10 @@ sealed class Flow permits ReplayFlow {
     return !lease.isSent() && announce();
   }
 
-  /** Asks for it back; on one connection, no more often than a page is resent. */
   void revoke() {
     Member member = member();
-    if (member != null
-        && state != State.RETURNED
-        && (member.client() != revokedOn || term.nanos() - revokedAt > ResendTimer.FIRST_NANOS)) {
-      revokedOn = member.client();
-      revokedAt = term.nanos();
-      revokedOn.send(new Reply.Revoke(grant));
+    if (member != null && state != State.RETURNED) {
+      revocation.send(member.client(), grant, term.nanos());
     }
   }
 
@@ -471,10 +475,6 @@ sealed class Flow permits ReplayFlow {
     return knownToWorker;
   }
 
-  double bytesPerOffset(Stretch stretch) {
-    return bytesPerOffset < 0 ? share.value() * stretch.messageBytes() : bytesPerOffset;
-  }
-
   /** Its pages up to an offset have been asked for. They count at a guess until they are read. */
   void onAsked(long to, double bytesEach) {
     reads++;
@@ -487,7 +487,7 @@ sealed class Flow permits ReplayFlow {
     consumedAt = consumed >= asked.from() ? term.nanos() : consumedAt;
     resendTimer.restart(term.nanos());
     if (reached > asked.from()) {
-      bytesPerOffset = (double) bytes / (reached - asked.from());
+      share.onRead(bytes, reached - asked.from());
       credit.correct(asked.limit(), reached, bytes);
     }
     if (reached < Math.min(sent, asked.limit())) {

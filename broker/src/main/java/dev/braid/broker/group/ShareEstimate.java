@@ -1,5 +1,7 @@
 package dev.braid.broker.group;
 
+import dev.braid.broker.lane.Stretch;
+
 /** The share of a lane's messages that fall in one slice: a first guess, then a moving average. */
 final class ShareEstimate {
   private static final int MESSAGES_PER_SAMPLE = 32;
@@ -9,6 +11,9 @@ final class ShareEstimate {
   private int samples = 1;
   private long messages;
   private long offsets;
+
+  /** As the slice's last read from disk found; negative before any. */
+  private double bytesPerOffset = -1;
 
   ShareEstimate(double guess) {
     this.share = guess;
@@ -33,5 +38,13 @@ final class ShareEstimate {
       messages = 0;
       offsets = 0;
     }
+  }
+
+  void onRead(int bytes, long offsets) {
+    bytesPerOffset = (double) bytes / offsets;
+  }
+
+  double bytesPerOffset(Stretch stretch) {
+    return bytesPerOffset < 0 ? value() * stretch.messageBytes() : bytesPerOffset;
   }
 }

@@ -20,7 +20,7 @@ final class HeldSlice {
   /** With this much in hand it is reading a backlog, and the leader need only keep it supplied. */
   private static final int BACKLOG_BYTES = 128 << 10;
 
-  /** A slice only ever moves down this list. */
+  /** A slice only ever moves down this list, unless its leader cancels a recall. */
   enum State {
     ACTIVE,
 
@@ -48,9 +48,13 @@ final class HeldSlice {
   private final Reply.Assign assign;
   private State state = State.ACTIVE;
   private long drainingSince;
+
+  /** Whether it is draining, and only because its leader has asked for it. */
+  private boolean recalled;
+
   private long timedOutBelow;
 
-  /** How many of its messages in a row have been in failed calls, since it began to drain. */
+  /** How many of its messages in a row have newly failed, since it began to drain. */
   private int failuresInDrain;
 
   /** The node that leads its lane, as far as this worker knows. */
@@ -116,9 +120,25 @@ final class HeldSlice {
 
   /** Moves on to a state, unless it is already there or beyond. */
   void advanceTo(State next, long now) {
+    recalled = false;
     if (next.compareTo(state) > 0) {
       drainingSince = state == State.ACTIVE ? now : drainingSince;
       state = next;
+    }
+  }
+
+  void onRecalled(long now) {
+    boolean onlyReason = recalled || state == State.ACTIVE;
+    advanceTo(State.DRAINING, now);
+    recalled = onlyReason;
+  }
+
+  /** Its leader has assigned it again, and so no longer asks for it. */
+  void onAssigned() {
+    if (recalled) {
+      recalled = false;
+      state = State.ACTIVE;
+      failuresInDrain = 0;
     }
   }
 
@@ -146,11 +166,20 @@ final class HeldSlice {
   }
 
   /**
-   * A drain makes no retries: they could overlap for ever, and the slice never be out of a call.
+   * A drain waits for no retries: they could overlap for ever, and the slice never be out of a
+   * call.
    */
   boolean mayCall(long now) {
     return now < leaseUntil
         && (state == State.ACTIVE || (state == State.DRAINING && failingSubKeys == 0));
+  }
+
+  /**
+   * But it retries its oldest message while it waits for other calls anyway: if that succeeds, its
+   * leader may cancel the recall.
+   */
+  boolean mayRetryInDrain(Pending message, long now) {
+    return recalled && inCalls > 0 && now < leaseUntil && message == unfinished.first();
   }
 
   /**
@@ -166,8 +195,8 @@ final class HeldSlice {
         && failuresInDrain < 2;
   }
 
-  void onFailed() {
-    failuresInDrain += state == State.DRAINING ? 1 : 0;
+  void onFailed(Pending message) {
+    failuresInDrain += state == State.DRAINING && message.failures <= 1 ? 1 : 0;
   }
 
   /** Whether it has yet to pass a message that failed under an earlier grant. */

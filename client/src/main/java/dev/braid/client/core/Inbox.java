@@ -188,6 +188,8 @@ public final class Inbox {
     HeldSlice slice =
         slices.computeIfAbsent(assign.grant(), grant -> new HeldSlice(assign, clock.nanos()));
     slice.node = node;
+    slice.onAssigned();
+    scheduler.offer(slice, clock.nanos());
     shareBuffer();
     reports.send(node, slice.report());
   }
@@ -247,8 +249,11 @@ public final class Inbox {
     if (slice == null) {
       giveUp(node, new Request.Return(grant, 0));
     } else {
+      long now = clock.nanos();
       slice.node = node;
-      advance(slice, HeldSlice.State.DRAINING);
+      slice.onRecalled(now);
+      scheduler.offer(slice, now);
+      returnOrReport(slice, now);
     }
   }
 

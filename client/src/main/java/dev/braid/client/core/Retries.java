@@ -146,7 +146,7 @@ final class Retries {
   /** The oldest message is exempt from the limit: the leader hears of no other. */
   private static boolean mayTry(Pending message, long now) {
     HeldSlice slice = message.slice;
-    return slice.mayCall(now)
+    return (slice.mayCall(now) || (message.failures > 0 && slice.mayRetryInDrain(message, now)))
         && (!isAtLimit(slice) || message.failures > 0 || message == slice.unfinished.first());
   }
 

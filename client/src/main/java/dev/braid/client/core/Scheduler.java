@@ -215,7 +215,7 @@ final class Scheduler {
   void onFailed(HandlerCall call, long now) {
     if (call.state != HandlerCall.State.TIMED_OUT) {
       retries.onFailed(call.messages, now);
-      call.messages.forEach(message -> message.slice.onFailed());
+      call.messages.forEach(message -> message.slice.onFailed(message));
     }
     end(call, now);
   }
