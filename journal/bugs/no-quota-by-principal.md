@@ -16,9 +16,13 @@ Topics, lanes and groups were limited for the cluster, and memory and disk are l
 
 In part. A principal now holds the topics and groups that the access rules would let it create (`Tenant`), so nothing need be recorded. It may have eight ninths of the topics, lanes, groups and cursors that the others leave, as with connections. The controller checks that as it decides each command, and a leader for splits and moves by hand. Whoever administers `*` has no share, and nor has a sale's split.
 
-**Still open:** disk space and deduplication are shared by topic, so an owner of several gets several shares. A leader would have to add up a principal's topics, and the rules may give one topic to many principals. Eight ninths of the groups are also enough to slow a leader.
+Idle groups behind a seal cost each commit the cube of their number: the leader tried every group's questions about the parent once for each group, and searched a list for each. A hundred of them made it allocate 5.5 GB a second. It now tries each question once, and that is 72 MB.
 
-**Also open:** a group counts against every principal whose rules would let it create that group. So once a consumer has taken all that it can, the topic's owner, or an auditor with `consume * group *`, is refused its first group on any topic, though a ninth of the cursors are free. The refusal does not say whose groups fill the share. That stops new groups, as it did before there were shares. Whoever administers `*` can still create them. A fix must record who created each; none was tried.
+**Still open:** disk space and deduplication are shared by topic, so an owner of several gets several shares. A leader would have to add up a principal's topics, and the rules may give one topic to many principals. Each idle group still costs a visit to each of its lanes in each tick.
+
+**Also open:** a group counts against every principal whose rules would let it create that group. So once a consumer has taken all that it can, the topic's owner, or an auditor with `consume * group *`, is refused its first group on any topic, though a ninth of the cursors are free. The refusal does not say whose groups fill the share. That stops new groups, as it did before there were shares. Whoever administers `*` can still create them. A fix must record who created each. Charging a group only to the narrowest rule that covers it would not do, since a principal with a wide rule could then fill everyone's share.
+
+Both need an owner in the directory, and a quota for each owner. That is a feature, and was not tried.
 
 ## Cost
 
@@ -26,4 +30,4 @@ API: a principal that does not administer `*` is refused as `INVALID` a ninth so
 
 ## Test
 
-`GreedyOwnerTest` passes but for its marked cases. `LargerTopicTest.aLargeTopicIsWritableBesideAnOwnerOfSeveral` shows what is left of the disks. `GreedyOwnerTest.norUseUpTheShareOfAnotherPrincipal` shows the overlapping rules. Nothing shows the idle groups yet.
+`GreedyOwnerTest` passes but for its marked cases. `LargerTopicTest.aLargeTopicIsWritableBesideAnOwnerOfSeveral` shows what is left of the disks. `GreedyOwnerTest.norUseUpTheShareOfAnotherPrincipal` shows the overlapping rules. `IdleGroupsTest` holds their cost behind a seal.

@@ -55,7 +55,7 @@ public final class Feeds {
   private final Recalls recalls;
   private final BacklogThrottle throttle;
   private final DeadLetterTopics deadLetterTopics;
-  private final Map<Long, List<Feed>> byLane = new TreeMap<>();
+  private final Map<Long, Map<Integer, Feed>> byLane = new TreeMap<>();
   private final Map<Long, Flow> byGrant = new LinkedHashMap<>();
 
   private final Frontier frontier = new Frontier();
@@ -78,11 +78,11 @@ public final class Feeds {
   }
 
   private Feed feedOf(long lane, int group) {
-    return feedsOf(lane).stream().filter(feed -> feed.group.id() == group).findAny().orElse(null);
+    return byLane.getOrDefault(lane, Map.of()).get(group);
   }
 
-  private List<Feed> feedsOf(long lane) {
-    return byLane.getOrDefault(lane, List.of());
+  private Collection<Feed> feedsOf(long lane) {
+    return byLane.getOrDefault(lane, Map.of()).values();
   }
 
   /** The entry in flight has just been committed. */
@@ -112,8 +112,10 @@ public final class Feeds {
     Set<Long> changed = term.lanes().changedLanes();
     sync(changed, false);
     // Before the frontier drops them: this entry may be the one that finished them.
+    Lane answered = null;
     for (Feed feed : frontier.active()) {
-      if (feed.lane.isSealed()) {
+      if (feed.lane.isSealed() && feed.lane != answered) { // Once for all its groups.
+        answered = feed.lane;
         gate.answer(feed.lane.id());
       }
     }
@@ -151,17 +153,17 @@ public final class Feeds {
         Feed.end(feed.flows(), byGrant, recalls);
         frontier.remove(feed);
         parking.remove(feed);
-        byLane.get(lane).remove(feed);
+        byLane.get(lane).remove(feed.group.id());
       }
     }
-    byLane.remove(lane, List.of());
+    byLane.remove(lane, Map.of());
   }
 
   private void syncFeedsOf(Lane lane, boolean inherited) {
     for (GroupInfo group : term.lanes().catalog().groups()) {
       if (lane.cursor(group.id()) != null && feedOf(lane.id(), group.id()) == null) {
         Feed feed = new Feed(term, roster, throttle, deadLetterTopics, lane, group);
-        byLane.computeIfAbsent(lane.id(), _ -> new ArrayList<>()).add(feed);
+        byLane.computeIfAbsent(lane.id(), _ -> new LinkedHashMap<>()).put(group.id(), feed);
         frontier.add(feed);
       }
     }
