@@ -39,10 +39,6 @@ public record LaneCount(long lanes, long cursors) {
     return count(directory, directory.lineage()::count);
   }
 
-  public static LaneCount openIn(Directory directory) {
-    return count(directory, topic -> directory.lineage().openLanes(topic).size());
-  }
-
   /** Those of one log. It reads every open lane. */
   public static LaneCount openIn(Directory directory, int log) {
     Map<Integer, Integer> byTopic = new HashMap<>();

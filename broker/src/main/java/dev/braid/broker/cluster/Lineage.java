@@ -103,7 +103,7 @@ public final class Lineage {
   }
 
   /** Of a topic's lanes, sealed ones included. */
-  int count(int topic) {
+  public int count(int topic) {
     return counts.getOrDefault(topic, 0);
   }
 

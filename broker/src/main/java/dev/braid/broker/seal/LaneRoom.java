@@ -6,6 +6,7 @@ import dev.braid.broker.cluster.Tenant;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Term;
 import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicInfo;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -16,7 +17,7 @@ final class LaneRoom {
   /** The children of the seals that this log has begun. */
   private LaneCount underWay = LaneCount.NONE;
 
-  /** What the cluster's open lanes leave of its capacity and reserve, as of {@link #version}. */
+  /** What the cluster's lanes leave of its capacity and reserve, as of {@link #version}. */
   private LaneCount leftForHeat = LaneCount.NONE;
 
   private long version = -1;
@@ -53,16 +54,16 @@ final class LaneRoom {
   }
 
   /**
-   * Whether a hot lane may split, in a topic that has so many lanes beyond its starting ones. It
-   * may use the reserve, but must leave as much as it takes, so that the greediest stops first.
+   * Whether a hot lane of the topic may split. It may use the reserve, but the topic must leave as
+   * much as its seals have taken, sealed lanes included, so that the greediest stops first.
    */
-  boolean isLeftForHeat(Lane parent, int extraLanes) {
+  boolean isLeftForHeat(Lane parent, TopicInfo topic) {
     Directory directory = term.directory();
     if (version != directory.version()) {
       version = directory.version();
-      leftForHeat =
-          LaneCount.capacityOf(directory).withReserve().minus(LaneCount.openIn(directory));
+      leftForHeat = LaneCount.capacityOf(directory).withReserve().minus(LaneCount.allIn(directory));
     }
+    int extraLanes = directory.lineage().count(topic.id()) - topic.startingLanes();
     int lanes = Math.max(0, extraLanes) + Splits.MAX_WAYS;
     return leftForHeat.minus(underWay).fits(LaneCount.of(lanes, parent.cursors().size()));
   }

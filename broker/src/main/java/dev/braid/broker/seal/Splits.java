@@ -71,11 +71,11 @@ final class Splits {
         && info.origin().depth() < MAX_DEPTH
         && term.directory()
             .topic(info.topic())
-            .filter(topic -> topic.settings().splitting())
+            .filter(topic -> topic.settings().splitting() && room.isLeftForHeat(lane, topic))
             .map(
                 topic ->
                     term.directory().lineage().openLanes(topic.id()).size() - topic.startingLanes())
-            .filter(extra -> extra < MAX_EXTRA_LANES && room.isLeftForHeat(lane, extra))
+            .filter(extra -> extra < MAX_EXTRA_LANES)
             .isPresent();
   }
 

@@ -3,8 +3,10 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -61,6 +63,31 @@ class LaneCapacityTest {
     shop.run(1);
 
     assertThat(shop.lanesOf("hot")).hasSizeGreaterThan(1);
+  }
+
+  /** With so many groups there is room for 39 lanes, and every sale leaves some sealed. */
+  @Test
+  void oneTopicsSalesLeaveRoomForAnother() {
+    Shop busy = new Shop(1, 1, TopicSettings.DEFAULT, LogSettings.DEFAULT, Shop.mergingAfter(1));
+    busy.admin.createTopic("refunds", 1, TopicSettings.DEFAULT);
+    for (int i = 0; i < 400; i++) {
+      busy.admin.call(new Operation.EnsureGroup(Shop.TOPIC, "g" + i, GroupSettings.DEFAULT));
+    }
+    busy.ledger(8, MILLISECOND);
+    Traffic usual = busy.everyone().at(100);
+    busy.run(3);
+    usual.stop();
+    for (int sale = 0; sale < 9; sale++) {
+      Traffic hot = busy.merchant("hot" + sale).at(2_000);
+      busy.run(0.3);
+      hot.stop();
+      busy.run(4);
+    }
+
+    assertThat(busy.seals(Seal.Kind.SPLIT)).hasSizeGreaterThan(1);
+    assertThat(busy.admin.call(new Operation.EnsureGroup("refunds", "g", GroupSettings.DEFAULT)))
+        .isInstanceOf(Result.Done.class);
+    assertThat(busy.admin.view().lanes()).hasSizeLessThan(39);
   }
 
   private List<LaneInfo> create(int lanes) {
