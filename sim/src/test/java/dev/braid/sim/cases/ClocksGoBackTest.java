@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
@@ -98,6 +100,20 @@ class ClocksGoBackTest {
     later.addAll(send());
 
     assertThat(readFrom(start)).containsAll(later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  @KnownBug(value = "timestamps-go-back", cases = "60")
+  void timestampsNeverGoBack(int daysAhead) {
+    setClocks(Duration.ofDays(daysAhead).toMillis());
+    send();
+    setClocks(0);
+    send();
+
+    for (LaneInfo lane : shop.openLanes()) {
+      assertThat(shop.admin.read(lane.id()).stream().map(Delivery::timeMillis).toList()).isSorted();
+    }
   }
 
   @Test
