@@ -122,6 +122,7 @@ The runner's and the audit's new rules have met only doctored histories, and no 
 | `ClientLimitsTest.aLargeMessageCrosses…` (both) | The link has a queue for each direction, at the same speeds | With one queue, nothing could come back for the 7 s that the message took, which no real link does and no client could tell from a cut. Both still fail without the fix |
 | `RetryInAFullBufferIT` | The tester's retries use `resend` | The API changed. Its load, outage and assertion are the same |
 | `LostRelaysTest.aRelayThatIsMerelySlowIsReplaced` | Its producers have 3 connections | That was the default for 30 nodes where the test was written. With our 32 nothing is relayed, so there was no relay to replace |
+| `LostMapFetchIT` | No longer marked. Its application calls `System.gc()` once it has let go of the heap. Trials, times and assertions are the same | The application's own thread could die before it printed "freed": after seconds of collections, G1's overhead limit fails the next allocation even if there is room. A program without Braid showed that 4 times in 4, and never with this call. The mark had hidden it. Not yet checked by someone else |
 
 ## Round three: storage
 

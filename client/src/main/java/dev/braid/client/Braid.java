@@ -48,8 +48,6 @@ public final class Braid implements AutoCloseable {
   private final Set<BufferedProducer> producers = ConcurrentHashMap.newKeySet();
   private final Set<ThreadedWorker> workers = ConcurrentHashMap.newKeySet();
   private final Set<Consumer<Result>> operations = ConcurrentHashMap.newKeySet();
-  private final Runnable stopClients = this::stopClients;
-  private volatile Error threadError;
 
   private Braid(Builder builder) {
     this.contact = new Contact(builder.seeds, builder.tokenToSend());
@@ -57,17 +55,11 @@ public final class Braid implements AutoCloseable {
     this.timeout = builder.timeout;
     this.threads =
         ClientThreads.start(
-            "braid", builder.threads, builder.credentials.map(Tls::read), this::onThreadError);
-  }
-
-  /** The heap may be full, so it allocates nothing outside {@code persist}. */
-  private void onThreadError(Error error) {
-    threadError = error;
-    FailStop.persist(stopClients);
+            "braid", builder.threads, builder.credentials.map(Tls::read), this::stopClients);
   }
 
   /** Any of them may have lost a task or a timer, and would wait for ever. New ones can start. */
-  private void stopClients() {
+  private void stopClients(Error threadError) {
     maps.clear();
     producers.forEach(producer -> producer.fail(threadError));
     workers.forEach(worker -> worker.fail(threadError));

@@ -4,6 +4,7 @@ import dev.braid.client.SendException.Outcome;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.MapFetcher;
 import dev.braid.client.core.ProducerCore;
+import dev.braid.net.ClientThreads;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
@@ -165,9 +166,9 @@ final class BufferedProducer implements Producer {
       ProducerOptions options,
       Set<BufferedProducer> open) {
     this.sharedLoop = host.loop();
-    Runnable failAll = () -> FailStop.persist(this::failAll);
-    Runnable handOver = () -> sharedLoop.execute(failAll);
-    this.loop = new FailStop(host, () -> FailStop.persist(handOver));
+    Runnable failAll = this::failAll;
+    Runnable untilDone = () -> ClientThreads.persist(failAll);
+    this.loop = new FailStop(host, () -> sharedLoop.execute(untilDone));
     this.core = new ProducerCore(loop.host(), contact, topic, options.directConnections());
     this.id = id;
     this.retryNanos = Waits.nanos(options.deadline());
@@ -329,12 +330,12 @@ final class BufferedProducer implements Producer {
   /** Returns its unanswered sends: those that the core holds, and those on their way to it. */
   private synchronized List<Pending> failSubKey(SubKey subKey) {
     List<Pending> failed = unanswered.of(subKey);
+    report.begin(subKey, failed); // First, so that an error leaves each in some list.
     for (Pending pending : failed) {
       unanswered.remove(pending);
       pending.isInCore = false;
       onFailed(pending, subKey);
     }
-    report.begin(subKey, failed);
     return failed;
   }
 
@@ -389,6 +390,7 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized void flush() {
+    loop.report();
     boolean noneHeld = await(() -> !report.hasHeld(), Long.MAX_VALUE);
     long next = admissions;
     if (!noneHeld || !await(() -> areAnsweredBefore(next), Long.MAX_VALUE)) {
@@ -454,9 +456,7 @@ final class BufferedProducer implements Producer {
       it.future.completeExceptionally(new SendException(it.messageId, Outcome.UNKNOWN, reason));
     }
     synchronized (this) {
-      while (unanswered.oldest() != null) {
-        unanswered.remove(unanswered.oldest());
-      }
+      unanswered.clear();
       report.end();
       open.remove(this);
       notifyAll();

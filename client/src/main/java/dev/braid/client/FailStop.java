@@ -1,22 +1,22 @@
 package dev.braid.client;
 
+import dev.braid.net.ClientThreads;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.port.Network;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * One client's view of a loop and a network that it shares with others. Once any of its tasks has
  * thrown, as any may when the heap is full, its state is unknown, and no more of them run.
  */
 final class FailStop implements Loop, Network {
-  private static final int ATTEMPTS = 600;
-
   private final Host shared;
   private final Runnable onFailure;
+  private final Runnable report = this::report;
   private volatile Throwable failure;
+  private volatile boolean isReported;
 
   FailStop(Host shared, Runnable onFailure) {
     this.shared = shared;
@@ -32,23 +32,21 @@ final class FailStop implements Loop, Network {
     return failure;
   }
 
-  /** From any thread. It allocates nothing until it has recorded the failure. */
+  /**
+   * From any thread. It allocates nothing until it has recorded the failure, and does not wait for
+   * memory, which the caller may be holding: if the owner cannot be told now, that is thrown.
+   */
   void fail(Throwable cause) {
-    if (failure == null) {
-      failure = cause;
-      onFailure.run();
-    }
+    failure = failure == null ? cause : failure;
+    isReported = false;
+    report();
   }
 
-  /** For what must be done after a failure, when the heap may still be full for a while. */
-  static void persist(Runnable task) {
-    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      try {
-        task.run();
-        return;
-      } catch (OutOfMemoryError stillFull) {
-        LockSupport.parkNanos(100 * MILLISECOND);
-      }
+  /** Tells the owner of a failure, unless that has been done. */
+  void report() {
+    if (failure != null && !isReported) {
+      onFailure.run();
+      isReported = true;
     }
   }
 
@@ -59,7 +57,10 @@ final class FailStop implements Loop, Network {
         task.run();
       }
     } catch (Throwable thrown) {
-      fail(thrown);
+      failure = failure == null ? thrown : failure;
+    }
+    if (failure != null) {
+      ClientThreads.persist(report);
     }
   }
 

@@ -61,6 +61,18 @@ final class UnansweredSends<S extends UnansweredSends.Linked<S>> {
     return List.copyOf(index.get(subKey));
   }
 
+  /** It does not read the index, which an error may have left half built. */
+  void clear() {
+    for (S send = oldest; send != null; send = oldest) {
+      oldest = send.next;
+      send.previous = null;
+      send.next = null;
+    }
+    newest = null;
+    lastIndexed = null;
+    index.clear();
+  }
+
   /** Unlinks it at once, so that an older send that is stuck keeps no answered one in memory. */
   void remove(S send) {
     if (send.indexedAs != null) {

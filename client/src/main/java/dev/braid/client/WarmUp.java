@@ -15,6 +15,8 @@ final class WarmUp {
   static void beginOnce() {
     if (!BEGUN.getAndSet(true)) {
       LoggerFactory.getILoggerFactory(); // It complains if two threads start it at once.
+      // It may first be needed on a full heap, and a class that fails to start then never does.
+      var unused = new SendException(null, SendException.Outcome.UNKNOWN, "");
       Thread thread = new Thread(WarmUp::run, "braid-rehearsal");
       thread.setDaemon(true);
       thread.start();

@@ -1,10 +1,12 @@
 package dev.braid.net;
 
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +16,8 @@ public final class ClientThreads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClientThreads.class);
 
   private static final ThreadLocal<Boolean> IS_ONE = new ThreadLocal<>();
+  private static final Consumer<Runnable> RUN = Runnable::run;
+  private static final long RETRY_NANOS = 100 * Clock.MILLISECOND;
 
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<Host> hosts = new ArrayList<>();
@@ -30,7 +34,8 @@ public final class ClientThreads implements AutoCloseable {
    * Threads that dial by TLS, if it is given.
    *
    * @param onError hears, on a thread, of an error that no task caught, as when the heap is full.
-   *     Any task, timer or frame of that thread may have been lost. It must not throw
+   *     Any task, timer or frame of that thread may have been lost. It is called again while it
+   *     runs out of memory, and must throw nothing else
    */
   public static ClientThreads start(
       String name, int count, Optional<Tls> tls, Consumer<Error> onError) {
@@ -47,14 +52,36 @@ public final class ClientThreads implements AutoCloseable {
     return threads;
   }
 
+  /** The thread must outlive it, since it has its clients' answers to give. */
   private static void onFailure(Throwable failure, Consumer<Error> onError) {
     if (failure instanceof Error error) {
-      onError.accept(error);
+      persist(onError, error);
     }
     try {
       LOG.error("a task failed", failure);
-    } catch (OutOfMemoryError stillFull) {
-      // The thread must outlive it, since it has its clients' answers to give.
+    } catch (Error unloggable) {
+      // The heap may be full again, or may have been while the logger's classes were loading.
+    }
+  }
+
+  /** Runs a task again until the heap has room for it. For a thread with no other work in hand. */
+  public static void persist(Runnable task) {
+    persist(RUN, task);
+  }
+
+  /**
+   * Even the wait is inside the {@code try}: the first use of a class allocates. An {@link
+   * InternalError} is how the JDK reports a full heap at the first use of a lambda.
+   */
+  private static <T> void persist(Consumer<T> task, T argument) {
+    for (long waitNanos = 0; ; waitNanos = RETRY_NANOS) {
+      try {
+        LockSupport.parkNanos(waitNanos);
+        task.accept(argument);
+        return;
+      } catch (OutOfMemoryError | InternalError stillFull) {
+        // Nothing here may allocate.
+      }
     }
   }
 

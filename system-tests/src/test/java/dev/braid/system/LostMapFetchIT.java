@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import java.io.BufferedReader;
@@ -33,7 +32,6 @@ class LostMapFetchIT {
   /** Without the full heap it is the control. */
   @ParameterizedTest(name = "the heap is filled: {0}")
   @ValueSource(booleans = {true, false})
-  @KnownBug(value = "client-thread-dies", cases = "true", sometimes = true)
   void aNewProducerGetsItsMap(boolean fillHeap) throws IOException {
     cluster.start(1, Map.of());
     cluster.admin.createTopic("payments", 1, TopicSettings.DEFAULT);
@@ -93,6 +91,7 @@ class LostMapFetchIT {
         }
       }
       held = null;
+      System.gc(); // Or the limit on the collector's overhead may fail this thread's next object.
       System.out.println("freed");
       Thread.sleep(3_000);
 

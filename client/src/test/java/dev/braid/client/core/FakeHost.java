@@ -21,6 +21,9 @@ public final class FakeHost implements Loop, Connection {
   /** Runs whenever the clock is read, and may throw. */
   public Runnable onClockRead = () -> {};
 
+  /** Runs whenever a task is submitted, and may throw. */
+  public Runnable onExecute = () -> {};
+
   private Connection dial(Address address, Connection.Listener listener) {
     dialled.add(listener);
     return this;
@@ -28,6 +31,7 @@ public final class FakeHost implements Loop, Connection {
 
   @Override
   public void execute(Runnable task) {
+    onExecute.run();
     tasks.add(task);
   }
 
