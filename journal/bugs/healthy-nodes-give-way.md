@@ -18,7 +18,7 @@ An older fault adds to it: a node that cannot send large packets is handed its o
 
 ## Fix
 
-A node blames itself only if no peer that it probes has given a large echo in the last second. The older fault is left, as [a lead](../round-three.md). Only the simulator has run this.
+A node blames itself only if no peer that it probes has given a large echo in the last second. The older fault is [large-packets-not-sent](large-packets-not-sent.md). Only the simulator has run this.
 
 ## Cost
 

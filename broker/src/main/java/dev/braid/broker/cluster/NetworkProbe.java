@@ -37,6 +37,7 @@ public final class NetworkProbe {
   private long activeUntil = Long.MIN_VALUE;
   private long suspectedUntil = Long.MIN_VALUE;
   private long entries;
+  private long led;
   private long clearAt;
 
   public NetworkProbe(NodeContext node, InboundLoad inboundLoad) {
@@ -44,11 +45,18 @@ public final class NetworkProbe {
     this.node = node;
   }
 
-  /** The count of entries changes whenever any of the node's logs has work. */
-  public Reach tick(long appliedEntries, Stream<Integer> peers) {
+  /**
+   * The count of entries changes whenever any of the node's logs has work. A node that leads fewer
+   * logs than it did may have lost one because its jumbo frames were dropped.
+   */
+  public Reach tick(long appliedEntries, long ledLogs, Stream<Integer> peers) {
     long now = node.nanos();
     activeUntil = appliedEntries == entries ? activeUntil : now + IDLE_NANOS;
     entries = appliedEntries;
+    if (ledLogs < led) {
+      wake();
+    }
+    led = ledLogs;
 
     List<Integer> chosen = peers.distinct().filter(this::isUp).limit(MAX_PEERS).toList();
     for (int peer : List.copyOf(probes.keySet())) {
@@ -73,8 +81,8 @@ public final class NetworkProbe {
   }
 
   /**
-   * Whether only small packets reach this node. If any peer's large ones do, the fault is the
-   * others'.
+   * Whether only small packets reach this node, or leave it. If large ones pass between it and any
+   * peer, the fault is the others'.
    */
   public boolean missesLargePackets() {
     return probes.values().stream().filter(PeerProbe::dropsLargePackets).count() > 1

@@ -72,6 +72,10 @@ public sealed interface PeerMessage {
     }
   }
 
+  /** A ping with as much padding as it asks for, since only one way may drop large packets. */
+  @Tag(6)
+  record LargePing(byte[] padding) implements PeerMessage {}
+
   /** Says whether the sender's loop has been late lately. */
   @Tag(4)
   record Echo(boolean stalled, byte[] padding) implements PeerMessage {}

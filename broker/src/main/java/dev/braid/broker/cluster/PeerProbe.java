@@ -11,8 +11,8 @@ import java.util.ArrayDeque;
  * and no later packet prompts TCP to resend a lost one. So a loss delays them just as it does a
  * quiet client.
  *
- * <p>Now and then, just after a small echo, it asks for a large one. If that never comes, the peer
- * is alive and the way drops large packets.
+ * <p>Now and then, just after a small echo, it sends a large ping, for a large echo. If that never
+ * comes, the peer is alive and the way there or back drops large packets.
  */
 final class PeerProbe implements Connection.Listener {
   private static final long PROMPT_NANOS = 50 * Clock.MILLISECOND;
@@ -81,7 +81,10 @@ final class PeerProbe implements Connection.Listener {
       dial();
     } else {
       connection.send(
-          PeerMessage.CODEC.encode(new PeerMessage.Ping(askedForLarge ? paddingBytes : 0)));
+          PeerMessage.CODEC.encode(
+              askedForLarge
+                  ? new PeerMessage.LargePing(new byte[paddingBytes])
+                  : new PeerMessage.Ping(0)));
     }
   }
 

@@ -195,6 +195,7 @@ public final class Broker implements Connection.Listener {
     Standing.Reach reach =
         networkProbe.tick(
             replicas.all().mapToLong(Replica::appliedIndex).sum(),
+            replicas.leaders().count(),
             replicas.all().flatMap(replica -> replica.voters().stream()).map(ReplicaId::node));
     boolean cold = (warmingUp || node.nanos() < warmAt) && reach == Standing.Reach.CLEAR;
     boolean willing =

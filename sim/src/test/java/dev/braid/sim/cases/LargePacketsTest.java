@@ -52,6 +52,35 @@ class LargePacketsTest {
     assertThat(shop.cluster.leaderOf(log)).as("once it is mended").isSameAs(deaf);
   }
 
+  /** It follows as well as any other, so its log's next leader has no reason to doubt it. */
+  @ParameterizedTest(name = "{0} nodes, packets of up to {1} bytes")
+  @CsvSource({"3, 1000", "9, 1000", "9, 1500", "9, 8000"})
+  void aNodeThatCannotSendThemIsNotHandedItsLogBack(int nodes, int mostBytes) {
+    Shop shop = Shop.byHand(nodes, 1);
+    shop.run(10);
+    SimProducer producer = shop.cluster.producer(Shop.TOPIC);
+    int log = shop.startingLanes.getFirst().log();
+    SimNode faulty = shop.cluster.leaderOf(log);
+    Trap fault =
+        shop.cluster
+            .aim()
+            .atFrame(it -> it.from() == faulty.machine() && it.bytes().length > mostBytes)
+            .always()
+            .hold(2 * FAULT_SECONDS * SECOND);
+
+    List<Sent> sends = new ArrayList<>();
+    for (int i = 0; i < 20 * FAULT_SECONDS; i++) {
+      sends.add(producer.send("merchant", "order", 2 * mostBytes));
+      shop.run(0.1);
+      assertThat(i >= 50 && faulty.leads(log)).as("it leads after %d ms", 100 * i).isFalse();
+    }
+    fault.disarm();
+    shop.run(2 * FAULT_SECONDS + 15);
+
+    assertThat(sends).allMatch(it -> it.isSaved() && it.waitNanos() < 5 * SECOND);
+    assertThat(shop.cluster.leaderOf(log)).as("once it is mended").isSameAs(faulty);
+  }
+
   /** Its lanes have only small messages. */
   @Test
   void aControllerGivesWay() {
