@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`SeedsTest`: without the fix, seeds 422, 445, 816 and 1951 of its commit fail. There is no scripted test.
+`NoNewConnectionsTest.whatARelayHadQueuedTakesTheDetour`, which fails without the fix. Seeds 422, 445, 816 and 1951 of its commit first showed it.

@@ -112,6 +112,33 @@ class NoNewConnectionsTest {
     }
   }
 
+  /** More than a window waits behind the dial, and is over a second old when the detour begins. */
+  @Test
+  void whatARelayHadQueuedTakesTheDetour() {
+    Shop shop = Shop.byHand(3, 1);
+    shop.run(70);
+    int log = shop.startingLanes.getFirst().log();
+    SimNode leader = shop.cluster.leaderOf(log);
+    shop.world.network().blockDials("no new connections", (_, to) -> to == leader.machine());
+    SimNode follower = shop.cluster.nodes().stream().filter(it -> it != leader).findFirst().get();
+    RawClient client = new RawClient(shop.cluster, "client", follower).greet();
+    Request question =
+        new Request.Relay(leader.id(), Request.CODEC.encode(new Request.Locate(log)));
+    for (int i = 0; i < 200; i++) {
+      client.send(question);
+    }
+    shop.run(1.2);
+    client.send(question);
+    shop.run(0.5);
+
+    List<Reply> replies = new ArrayList<>();
+    client.onReply = replies::add;
+    client.send(question);
+    shop.run(0.5);
+
+    assertThat(replies).hasAtLeastOneElementOfType(Reply.Located.class);
+  }
+
   @Test
   void soDoesAPrincipalThatHasNeverBeenRelayed() {
     Shop shop = Shop.byHand(3, 1);
