@@ -49,7 +49,6 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 
 ### Leads that nobody has reproduced
 
-- With seeds that are names and nodes that advertise addresses, founders log a false "now has its ID", and `Peers.answer` may withhold changes from that peer.
 - A leader that is not serving counts as none, so its stalled learner may never be replaced.
 - With the Javadoc's `untilSaved`, a thread that is descheduled before it attaches its callback may leave a shared sub-key paused.
 - 50 producers of 1 MB each put 162 to 280 MB on the link, on a busy machine.

@@ -237,8 +237,9 @@ public final class Peers {
       redirect(node.id(), node.address());
     } else if (line.address.equals(node.address())) {
       line.redialAt = 0;
+      line.mayBeAnAlias = false;
     } else {
-      if (line.claimant == null || !node.equals(line.claimant.node())) {
+      if (!line.mayBeAnAlias && (line.claimant == null || !node.equals(line.claimant.node()))) {
         LOG.warn(
             "node {} was at {}, and a node at {} now has its ID",
             node.id(),
@@ -321,7 +322,7 @@ public final class Peers {
   private void onSeedAnswered(Address seed, Reply.Welcome welcome) {
     fence.onSeedIn(welcome.clusterId());
     if (welcome.node() != self.id() && lineTo(welcome.node()) == null) {
-      redirect(welcome.node(), seed);
+      redirect(welcome.node(), seed).mayBeAnAlias = true;
     }
   }
 
@@ -351,6 +352,9 @@ public final class Peers {
 
     /** It leads to a disk that is not admitted, because the one that is does not answer. */
     private boolean provisional;
+
+    /** Its address is a seed's, which the node has not given as its own. */
+    private boolean mayBeAnAlias;
 
     Line(Address address, int node) {
       this.address = address;

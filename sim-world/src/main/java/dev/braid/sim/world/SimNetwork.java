@@ -182,8 +182,15 @@ public final class SimNetwork {
         : List.of();
   }
 
+  /** Gives a machine a second address, as a name in DNS does. */
+  public Address name(Machine machine, String name) {
+    Address address = new Address(name, machine.address().port());
+    check(machines.put(address, machine) == null, "two machines are named " + name);
+    return address;
+  }
+
   Machine attach(String name) {
-    Machine machine = new Machine(world, name, machines.size());
+    Machine machine = new Machine(world, name, cuts.size());
     check(machines.put(machine.address(), machine) == null, "two machines are named " + name);
     cuts.add(new BitSet());
     return machine;
