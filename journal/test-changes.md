@@ -71,7 +71,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `OverloadTest.entriesGoOnlyOnce…` | It paused the follower at once after the topic was made. On 4 seeds of 20 it then counted no frame: in the one that we traced, the follower had yet to answer for the entry before, so the leader rightly sent it no more | **Changed:** the log settles for a second first. It still wants exactly one frame, passes on 40 seeds, and counts seven on each of 20 without the guard in `Followers`. Not yet checked by someone else |
 | `ReliefTest.aSplitForRelief…` | [needless-relief](bugs/needless-relief.md) | Fixed. It runs on seed 2 too |
 | `ReliefTest.aSuddenLoadOfOverTwice…` | [late-relief](bugs/late-relief.md) | **Open, and marked.** It fails on its own seed, and passes on seeds 2 to 9. Its body is unchanged |
-| `RelayTest.whenEveryRelayIsLate…` | With six relays, 165 to 402 sends went twice in 12 seeds, against a bound of 376. Hedges are rationed, but not how many sends each repeats | **Unchanged, and fails on 1 seed in 6.** No promise names that figure |
+| `RelayTest.whenEveryRelayIsLate…` | With six relays, 165 to 402 sends went twice in 12 seeds, against a bound of 376. [late-answer-ends-the-back-off](bugs/late-answer-ends-the-back-off.md) | Fixed. The test is unchanged |
 
 The slow classes that CI never ran were not part of this work.
 

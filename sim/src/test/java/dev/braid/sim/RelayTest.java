@@ -16,7 +16,9 @@ import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.Trap;
 import dev.braid.sim.world.Machine;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,6 +159,36 @@ class RelayTest {
     List<Sent> sends = sendFor(5 * SECOND, producers);
 
     assertThat(cluster.marks().getOrDefault("intake.duplicate", 0L)).isLessThan(sends.size() / 20);
+  }
+
+  /**
+   * Each producer tries several relays before the first answer, which comes by the first of them.
+   * The last then needs half a second too.
+   */
+  @Test
+  void aLateAnswerDoesNotEndTheBackOff() {
+    List<SimProducer> producers = startProducers(20, 6);
+    List<Machine> machines = producers.stream().map(SimProducer::machine).toList();
+    cluster.world().network().tap(frame -> machines.contains(frame.to()) ? 500 * MILLISECOND : 0);
+    long began = cluster.world().now();
+    Map<String, Long> roundBeganAt = new HashMap<>();
+    cluster
+        .aim()
+        .atRequest(Request.Relay.class, _ -> true)
+        .always()
+        .then(
+            frame -> {
+              if (Request.CODEC.decode(frame.bytes()) instanceof Request.Relay relay
+                  && Request.CODEC.decode(relay.request()) instanceof Request.Append append) {
+                roundBeganAt.putIfAbsent(
+                    frame.from() + " " + append.round(), cluster.world().now() - began);
+              }
+            });
+    sendFor(SECOND, producers);
+
+    assertThat(roundBeganAt).hasSizeGreaterThan(2 * producers.size());
+    assertThat(roundBeganAt.values())
+        .noneMatch(at -> at > 500 * MILLISECOND && at < 700 * MILLISECOND);
   }
 
   private List<SimProducer> startProducers(int count) {

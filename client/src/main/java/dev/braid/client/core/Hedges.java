@@ -115,6 +115,16 @@ final class Hedges {
     }
   }
 
+  /**
+   * An answer ends the back-off, unless several relays were given up and it comes by one of them.
+   * Then all may be slow, and the present one has not had the time for a round trip.
+   */
+  void onSaved(Outbox outbox, Link link) {
+    if (link == outbox.link || outbox.hedges == 1) {
+      outbox.hedges = 0;
+    }
+  }
+
   /** Sends again by another relay, or else by the same. */
   private void hedge(Outbox outbox) {
     Link tried = outbox.link;

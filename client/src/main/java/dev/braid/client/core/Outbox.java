@@ -149,7 +149,6 @@ final class Outbox {
         send.saved();
       }
       setbacks = 0;
-      hedges = 0;
       deniedBy = Set.of();
     }
   }

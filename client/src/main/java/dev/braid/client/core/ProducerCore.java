@@ -243,6 +243,7 @@ public final class ProducerCore implements Link.Listener {
     if (saved.busy()) {
       transmitter.onLeaderBusy();
     }
+    hedges.onSaved(outbox, link);
     outbox.saveBelow(next);
     trips.onAnswer(now - outbox.progressAt);
     outbox.progressAt = now;
