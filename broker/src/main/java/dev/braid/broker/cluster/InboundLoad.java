@@ -17,6 +17,9 @@ public final class InboundLoad {
   /** What the headers of its packet add to a frame. */
   private static final int FRAME_BYTES = 64;
 
+  /** A full network delivers in every tick. What a lost packet held up comes in one or two. */
+  private static final int STEADY_TICKS = 3;
+
   private static final int LATELY_TICKS = 10;
   private static final int USUAL_TICKS = 100;
 
@@ -25,6 +28,7 @@ public final class InboundLoad {
 
   private long bytes;
   private boolean coping;
+  private int busyTicks;
   private int surgeTicks;
   private int recentRiseTicks;
   private double lately;
@@ -39,9 +43,11 @@ public final class InboundLoad {
     this.coping = coping;
     lately += (bytes - lately) / LATELY_TICKS;
     usual += coping ? (bytes - usual) / USUAL_TICKS : 0;
+    busyTicks = bytes > LEAST_BYTES ? Math.min(busyTicks + 1, STEADY_TICKS) : 0;
     bytes = 0;
     recentRiseTicks = exceeds(LEAST_BYTES) ? LATELY_TICKS : Math.max(0, recentRiseTicks - 1);
-    boolean surging = exceeds(surgeTicks > 0 ? LEAST_BYTES : LOSING_BYTES);
+    boolean surging =
+        surgeTicks > 0 ? exceeds(LEAST_BYTES) : exceeds(LOSING_BYTES) && busyTicks == STEADY_TICKS;
     surgeTicks = surging ? LINGERING_TICKS : Math.max(0, surgeTicks - 1);
   }
 

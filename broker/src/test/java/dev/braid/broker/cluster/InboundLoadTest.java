@@ -1,0 +1,39 @@
+package dev.braid.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A sale has just begun, and echoes are late. The figures are kilobytes in each tick. */
+class InboundLoadTest {
+  private final InboundLoad load = new InboundLoad();
+
+  InboundLoadTest() {
+    for (int i = 0; i < 20; i++) {
+      load.onFrame(new byte[80_000]);
+      load.tick(true);
+    }
+  }
+
+  /** As they came to a leader that lost a tenth of its packets. */
+  @Test
+  void whatLostPacketsHeldUpIsNoSurge() {
+    receive(3, 61, 0, 3, 5, 45, 0, 0, 415, 1, 0, 0, 637, 1, 1, 0, 292, 0, 81, 1, 4, 0, 216);
+
+    assertThat(load.isSwamping()).isFalse();
+  }
+
+  @Test
+  void aSteadyFloodIs() {
+    receive(300, 300, 300);
+
+    assertThat(load.isSwamping()).isTrue();
+  }
+
+  private void receive(int... kilobytes) {
+    for (int each : kilobytes) {
+      load.onFrame(new byte[1_000 * each]);
+      load.tick(false);
+    }
+  }
+}
