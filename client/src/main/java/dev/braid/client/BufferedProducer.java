@@ -25,7 +25,8 @@ import java.util.function.BooleanSupplier;
  *
  * <p>When a send fails, so do all the unanswered sends of its sub-key, and the sub-key is paused.
  * That is decided under the lock, before any of the failures is reported; they are then reported in
- * send order. A resend is the same {@link Pending} again, with a new future.
+ * send order. A resend is the same {@link Pending} again, with a new future. The lock must be this
+ * object's monitor, as {@link Producer} promises.
  */
 final class BufferedProducer implements Producer {
   /** What a send holds beyond its record. */

@@ -12,10 +12,16 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>If a send fails, so do the later ones of its sub-key, and that sub-key is <b>paused</b>: it
  * admits no new message until each failed one has been passed to {@link #resend}, in their original
- * order, or {@link #resume} has given them up. Failures are reported in that order, so {@code
- * untilSaved(producer.send(message))} is safe:
+ * order, or {@link #resume} has given them up. Failures are reported in that order, so this retry
+ * is safe:
  *
  * <pre>{@code
+ * CompletableFuture<MessageId> sendUntilSaved(Message message) {
+ *   synchronized (producer) {
+ *     return untilSaved(producer.send(message));
+ *   }
+ * }
+ *
  * CompletableFuture<MessageId> untilSaved(CompletableFuture<MessageId> sent) {
  *   return sent.exceptionallyCompose(
  *       failure ->
@@ -24,6 +30,10 @@ import java.util.concurrent.CompletableFuture;
  *               : CompletableFuture.failedFuture(failure));
  * }
  * }</pre>
+ *
+ * <p>A send does not fail until its thread has left the producer's monitor, so it has its callback.
+ * Without it, another thread's send of that sub-key could be refused. A send that waits for room
+ * releases the monitor. Do nothing slow while you hold it.
  *
  * <p>A send that comes while its sub-key's failures are being reported is held until their
  * callbacks have run, so with that retry it is refused only for a full buffer, or behind a failure

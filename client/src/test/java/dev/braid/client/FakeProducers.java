@@ -4,6 +4,7 @@ import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
 import dev.braid.client.core.MapFetcher;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,13 @@ final class FakeProducers {
   }
 
   /** The retry in the Javadoc of {@link Producer}. */
+  static CompletableFuture<MessageId> sendUntilSaved(
+      Producer producer, Message message, Runnable onAttempt) {
+    synchronized (producer) {
+      return untilSaved(producer, producer.send(message), onAttempt);
+    }
+  }
+
   static CompletableFuture<MessageId> untilSaved(
       Producer producer, CompletableFuture<MessageId> sent, Runnable onAttempt) {
     onAttempt.run();
