@@ -6,6 +6,12 @@ who did not write the change check it.
 **How.** We read every line removed or altered, in any commit, in `system-tests`, `sim`, `log-tests`, `audit` and the bench's
 checker and chaos run. Pure additions, renames and formatting are not listed.
 
+## Round three: pledges (not yet checked)
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `WriteProbes`, `KnownStops`, `Bonds` | **A new excuse,** for the open bug `bound-without-a-controller`. Under overlapping faults, a replica counts as down while a running peer says that it is bound against it (or is bound, and this one waits to rejoin), and the faults have left that peer no majority of the controller | It is what [the pledge](pledges.md) costs, and has a marked test. Seeds 392, 520 and 614 failed for it |
+
 ## Round three: starts and bursts
 
 | Test | Change | Why |

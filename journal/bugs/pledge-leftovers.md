@@ -20,7 +20,7 @@ The pledge assumes that one process runs at an address, and that a holder's mono
 
 ## Fix
 
-The pledge was undone before it landed, and [its stop](restart-beside-an-outage.md) is open again.
+The pledge was undone before it landed, and [a later one](../pledges.md) is held by the controller.
 
 ## Cost
 

@@ -14,27 +14,23 @@ Replica A restarts while C is down, and B runs on. A's disk may be an old copy, 
 
 ## Fix
 
-**Tried, and undone.** The pledge below was built, with three Spin models (82d753ab, 2fb04ffd, c57f4d2b). Such a restart then cost under 3 s on real processes.
-But testers made it lose acknowledged messages in [three ways](replaced-holder.md), and once those were mended, in [five more](pledge-leftovers.md). A loss is worse than this stop.
+**Mended wherever the controller runs on**, by [a pledge that the controller holds](../pledges.md). A, B or both may then restart beside C's outage, again and again, and C may return while B is down.
+An earlier pledge, held by B, lost messages in eight ways and was undone. That page says why none of them is left.
 
-Nearly all of those needed the controller's own log to reopen on a pledge, where nobody can record an epoch. Left to try: the same commits with no pledges in that log, and so with no lease.
-That would mend most restarts in a large cluster, and none in a cluster of three. Even with pledges everywhere, 121 seeds of 1,000 still stopped, for a restart that came before any pledge.
+These still stop:
 
-These were the two designs.
+| Case | Why |
+| --- | --- |
+| Both nodes hold the controller, as in **any cluster of three** | Its log has nobody to hold a pledge. The attempt to do without lost messages ([replaced-holder](replaced-holder.md), [pledge-leftovers](pledge-leftovers.md)). Nor can three replicas do it alone: B cannot tell that it has been replaced, so either it never is without its own consent, or it may clear an old copy |
+| A goes down within about 3 s of C, or within 1 s of its own last start | There is no pledge yet. The time could be shortened, but not to nothing. With B cut off, A and C may or may not have saved a message before both lose power, and an old copy of A's disk looks the same in both cases |
+| C's node answers the controller, but its disk hangs; or the log is between two sets of voters, or its learner is out | Nobody pledges against those |
 
-| | A ticket (in the refused work, d4f5477) | A pledge |
-| --- | --- | --- |
-| The rule | A replica that stops cleanly gets a one-use ticket from one peer, which keeps it in memory for 30 s | Once C has been silent for 300 ms, A promises B to exchange no Raft message with C until B releases it. B keeps that in memory, and it stands in for C's testimony |
-| Mends | A clean restart that takes under 30 s: one of the four cases of `RestartBesideAnOutageTest` | Any restart, even from an old copy, 2 s or more after C went out; and C's return while B is down |
-| Rests on | A lease, and so on clocks. Its review found three ways to reuse a ticket, each of which lost messages | No clock. The controller annuls a pledge whose holder is silent |
-| Costs | A vouch, or a holder on a new disk, waits up to 34 s | 20 small messages a second in an outage. The controller's own log cannot be annulled, so it stalls if a cut moves from C to B |
-
-The claim that a crash just after the first failure cannot be mended holds. With B cut off, A and C may or may not have saved a message before both lose power, and an old copy of A's disk looks the same in both cases. Epochs do not help, since A did not restart in between.
+The simulator's clusters have at most six nodes, and its faults come close together, so most of its stops are of these kinds. Of the first 1,000 seeds, 493 start with over three nodes. An operator was needed in 64 of those, and now in 55. Clusters of three are unchanged.
 
 ## Cost
 
-None yet.
+See [pledges.md](../pledges.md#cost). It brought a rarer stop, [bound-without-a-controller](bound-without-a-controller.md).
 
 ## Test
 
-`RestartBesideAnOutageTest`, `MajorityAliveTest`, `OverlappingOutagesTest`; `check/run restarts`.
+`PledgeTest`, `OverlappingOutagesTest` and `MajorityAliveTest`. What is left: `RestartBesideAnOutageTest` and `PledgeTest.aReplicaThatCrashesWithAnotherServesAgain`, marked; `check/run restarts`.

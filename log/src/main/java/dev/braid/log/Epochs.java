@@ -30,6 +30,19 @@ public final class Epochs {
     return recorded != epoch && count(recorded) >= count(epoch);
   }
 
+  public static boolean isAbove(long epoch, long other) {
+    return count(epoch) > count(other);
+  }
+
+  /** 0 if it is not among them. */
+  public static long find(ReplicaId replica, List<Latest> among) {
+    return among.stream()
+        .filter(it -> it.replica().equals(replica))
+        .mapToLong(Latest::epoch)
+        .max()
+        .orElse(0);
+  }
+
   private static long count(long epoch) {
     return epoch >>> 32;
   }
@@ -45,7 +58,7 @@ public final class Epochs {
 
   /** Records an epoch if its count is higher than that of the record, and says whether it was. */
   public boolean advance(ReplicaId replica, long epoch) {
-    boolean higher = count(epoch) > count(of(replica));
+    boolean higher = isAbove(epoch, of(replica));
     if (higher) {
       latest.put(replica, epoch);
     }

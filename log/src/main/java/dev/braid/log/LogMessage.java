@@ -94,11 +94,7 @@ public sealed interface LogMessage {
     }
 
     public long epochOf(ReplicaId replica) {
-      return epochs.stream()
-          .filter(it -> it.replica().equals(replica))
-          .mapToLong(Epochs.Latest::epoch)
-          .max()
-          .orElse(0);
+      return Epochs.find(replica, epochs);
     }
   }
 

@@ -35,6 +35,10 @@ public record ReplicaContext(
     this(log, self, host, settings, marks, machineOf, transport, new Epochs());
   }
 
+  public ReplicaContext sendingBy(Transport other) {
+    return new ReplicaContext(log, self, host, settings, marks, machineOf, other, epochs);
+  }
+
   public Loop loop() {
     return host.loop();
   }

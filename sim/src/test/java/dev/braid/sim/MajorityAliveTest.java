@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Position;
@@ -33,10 +32,11 @@ class MajorityAliveTest {
   private static final LogSettings SMALL_SEGMENTS =
       new LogSettings(1 << 20, 32_768, 4 << 20, 100 << 20, 4 << 20, false);
 
-  /** {@code Inquiry} waits for both other replicas, and no repair starts without a leader. */
+  /**
+   * Without a pledge it would wait for both other replicas, and no repair starts without a leader.
+   */
   @ParameterizedTest(name = "a second replica restarts: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "restart-beside-an-outage", cases = "true")
   void aRestartAfterTheLossOfAMachineStopsNoLog(boolean restarts) {
     SimCluster cluster = SimCluster.start(6);
     cluster.admin().createTopic(TOPIC, 6, FIXED);

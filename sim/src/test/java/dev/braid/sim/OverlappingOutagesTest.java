@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Position;
@@ -22,8 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Replica C goes out, and later B. C is the first to come back, so A and C are a majority. If C has
- * restarted, it waits for B ({@code Inquiry.missing}) and the log stays stopped: the first test
- * fails today. The second is its control, in which C was only cut off.
+ * restarted, B's pledge stands in for B's testimony. The second test is its control, in which C was
+ * only cut off.
  *
  * <p>A pledge that only its holder can release would break the second. One that the controller
  * annuls unknown to the next restart would break the third.
@@ -64,7 +63,6 @@ class OverlappingOutagesTest {
   }
 
   @Test
-  @KnownBug("restart-beside-an-outage")
   void theFirstToCrashIsTheFirstToRestart() {
     c.machine().losePower();
     world.runFor(5 * SECOND);

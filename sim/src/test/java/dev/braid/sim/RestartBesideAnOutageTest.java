@@ -25,8 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Replica A restarts while C is down, and B runs on. A waits for C ({@code Inquiry.missing}), so
  * the log stops although two intact disks are running.
  *
- * <p>The first test says which such cases a pledge can mend, and fails today. The others pass
- * today, and must go on passing: each is the counter-example to a simpler rule.
+ * <p>The first test fails today, since the three nodes hold the controller, whose log has no
+ * pledges. The others pass today, and must go on passing: each is the counter-example to a simpler
+ * rule.
  */
 class RestartBesideAnOutageTest {
   private static final String TOPIC = "orders";

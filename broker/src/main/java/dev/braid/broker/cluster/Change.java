@@ -1,5 +1,6 @@
 package dev.braid.broker.cluster;
 
+import dev.braid.log.Arbitration;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LaneInfo;
@@ -36,6 +37,10 @@ public sealed interface Change {
   @Tag(5)
   record LogLed(int log, int leader, int term, long membersIndex, List<ReplicaId> voters)
       implements Change {}
+
+  /** A replica pledges, is released, or reports epochs. */
+  @Tag(60)
+  record Arbitrated(int log, Arbitration.Request request) implements Change {}
 
   /** Creates a topic, or with no lanes, alters it. */
   @Tag(6)

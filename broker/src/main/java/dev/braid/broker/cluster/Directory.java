@@ -1,5 +1,6 @@
 package dev.braid.broker.cluster;
 
+import dev.braid.log.Arbitration;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
@@ -52,7 +53,7 @@ public final class Directory {
     static final long RETIRED = 0;
   }
 
-  /** The whole of a directory. */
+  /** The whole of a directory, but for its {@link Arbitrations}, which follow it in each format. */
   public record Image(
       Change.Founded founding,
       long catalogVersion,
@@ -72,6 +73,7 @@ public final class Directory {
   private final Map<Integer, TopicInfo> topics = new TreeMap<>();
   private final Map<Integer, GroupInfo> groups = new TreeMap<>();
   private final Lineage lineage = new Lineage();
+  private final Arbitrations arbitrations = new Arbitrations();
   private final Routing routing = new Routing(this);
   private final List<Departure> departures = new ArrayList<>();
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
@@ -84,7 +86,8 @@ public final class Directory {
   private int lastId;
   private long lastLaneNumber = -1;
 
-  public void restore(Image image) {
+  public void restore(Image image, List<Arbitration> arbitrated) {
+    arbitrations.restore(arbitrated);
     Stream.of(nodes, admissions, logs, topics, groups).forEach(Map::clear);
     recent.clear();
     image.admissions.forEach(admission -> admissions.put(admission.node, admission));
@@ -139,6 +142,8 @@ public final class Directory {
   public boolean isNews(Change change) {
     return switch (change) {
       case Change.LogLed led -> log(led.log()).filter(log -> isNews(led, log)).isPresent();
+      case Change.Arbitrated it ->
+          log(it.log()).filter(log -> arbitrations.isNews(log, it.request())).isPresent();
       case Change.NodeAdmitted it ->
           incarnationOf(it.node()) != 0 && it.incarnation() > incarnationOf(it.node());
       case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(lineage::isOpen);
@@ -190,6 +195,7 @@ public final class Directory {
           logs.put(led.log(), asLed(logs.get(led.log()), led));
       case Change.LanesSealed sealed when isNews(sealed) -> lineage.seal(sealed.seal());
       case Change.LaneRetired retired when isNews(retired) -> lineage.retire(retired.lane());
+      case Change.Arbitrated it -> arbitrations.apply(logs.get(it.log()), it.request());
       case Change.LeasesEnded ended -> departures.remove(ended.departure());
       case Change.Confirmed confirmed -> unconfirmed.remove(confirmed.change());
       case Change.GroupOvertaken overtaken when isNews(overtaken) -> changeCatalog(change);
@@ -395,6 +401,10 @@ public final class Directory {
   /** Whether the group is known here, and no earlier one of its name may still be at work. */
   public boolean mayStart(GroupInfo group) {
     return groups.containsKey(group.id()) && departures.stream().noneMatch(it -> it.isOf(group));
+  }
+
+  public Arbitrations arbitrations() {
+    return arbitrations;
   }
 
   public Lineage lineage() {

@@ -2,6 +2,7 @@ package dev.braid.broker.cluster;
 
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.PageRequest;
+import dev.braid.log.Arbitration;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.protocol.codec.Codec;
@@ -128,6 +129,7 @@ public sealed interface PeerMessage {
       long since,
       List<Change> changes,
       Optional<Directory.Image> image,
+      List<Arbitration> arbitrations,
       List<Load> quietest)
       implements PeerMessage {
     public static Update from(
@@ -139,6 +141,7 @@ public sealed interface PeerMessage {
           since,
           changes.orElse(List.of()),
           changes.isPresent() ? Optional.empty() : Optional.of(directory.image()),
+          changes.isPresent() ? List.of() : directory.arbitrations().all(),
           quietest);
     }
   }

@@ -5,10 +5,12 @@ import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Tenant;
+import dev.braid.log.Arbitration;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.AddedLater;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.wire.Operation;
@@ -30,7 +32,10 @@ public final class Controller implements StateMachine {
 
   private record Changes(List<Change> list, List<Receipts.Receipt> receipts) {}
 
-  private record Image(Directory.Image directory, List<Receipts.Receipt> receipts) {}
+  private record Image(
+      Directory.Image directory,
+      List<Receipts.Receipt> receipts,
+      @AddedLater List<Arbitration> arbitrations) {}
 
   private final NodeContext node;
   private final Replica replica;
@@ -93,7 +98,7 @@ public final class Controller implements StateMachine {
     receipts = new Receipts();
     if (state.length > 0) {
       Image image = IMAGE.decode(state);
-      directory.restore(image.directory);
+      directory.restore(image.directory, image.arbitrations);
       image.receipts.forEach(receipts::add);
     }
   }
@@ -113,7 +118,9 @@ public final class Controller implements StateMachine {
   @Override
   public Archive.Snapshot snapshot(int segment) {
     return new Archive.Snapshot(
-        IMAGE.encode(new Image(directory.image(), receipts.all())), List.of(), earlier -> false);
+        IMAGE.encode(new Image(directory.image(), receipts.all(), directory.arbitrations().all())),
+        List.of(),
+        earlier -> false);
   }
 
   @Override

@@ -7,9 +7,11 @@ import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
+import dev.braid.log.Arbitration;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.codec.AddedLater;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
@@ -82,7 +84,7 @@ public final class DirectoryCopy {
                   throw new WrongFolderException(
                       "the data folder belongs to node " + it.node + ", not to node " + node.id());
                 }
-                directory.restore(it.image);
+                directory.restore(it.image, it.arbitrations);
                 incarnation = it.incarnation;
                 fence.onSaved(incarnation, directory.fenceVersion(), it.promises);
               });
@@ -104,7 +106,11 @@ public final class DirectoryCopy {
   }
 
   private record Saved(
-      int node, long incarnation, List<Change.NodeAdmitted> promises, Directory.Image image) {
+      int node,
+      long incarnation,
+      List<Change.NodeAdmitted> promises,
+      Directory.Image image,
+      @AddedLater List<Arbitration> arbitrations) {
     static final Codec<Saved> CODEC = Codec.of(Saved.class);
   }
 
@@ -160,7 +166,13 @@ public final class DirectoryCopy {
   }
 
   private void save(Runnable then) {
-    Saved saved = new Saved(node.id(), incarnation, fence.promises(), directory.image());
+    Saved saved =
+        new Saved(
+            node.id(),
+            incarnation,
+            fence.promises(),
+            directory.image(),
+            directory.arbitrations().all());
     saving = true;
     savedVersion = directory.version();
     SmallFile.replace(folder, FILE, SmallFile.encode(Saved.CODEC, saved));
@@ -231,7 +243,7 @@ public final class DirectoryCopy {
     targets.forEach(target -> node.peers().send(target, heartbeat));
   }
 
-  private boolean isAnswered() {
+  boolean isAnswered() {
     return answeredAt != 0 && node.nanos() - answeredAt <= LOST_NANOS;
   }
 
@@ -297,7 +309,10 @@ public final class DirectoryCopy {
 
   private void adopt(PeerMessage.Update update) {
     long before = directory.version();
-    update.image().filter(image -> image.view().version() > before).ifPresent(directory::restore);
+    update
+        .image()
+        .filter(image -> image.view().version() > before)
+        .ifPresent(image -> directory.restore(image, update.arbitrations()));
     if (update.since() <= before) {
       update.changes().stream().skip(before - update.since()).forEach(directory::apply);
     }

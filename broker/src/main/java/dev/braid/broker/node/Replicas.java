@@ -8,12 +8,14 @@ import dev.braid.broker.group.Roster;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.log.ReplicaContext;
+import dev.braid.log.replica.Outage;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.RewriteBudget;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
@@ -111,7 +113,27 @@ public final class Replicas {
     // A directory that is older than the replica may name founders that were since given up on.
     if (here != null && (log.term() > 0 || here.id.generation() <= version)) {
       here.replica.direct(log, version);
+      here.replica.arbitrate(node.directory().arbitrations().of(log.id()), outageOf(log));
     }
+  }
+
+  /**
+   * A restart on one of the controller's nodes, while another of them is out, stops the controller.
+   * So a log that is wholly on those nodes, as its own is, could use no pledge.
+   */
+  private Outage outageOf(LogInfo log) {
+    List<Integer> controlling =
+        node.directory().log(Ids.CONTROLLER_LOG).stream()
+            .flatMap(it -> it.voters().stream())
+            .map(ReplicaId::node)
+            .toList();
+    boolean useful = log.voters().stream().anyMatch(it -> !controlling.contains(it.node()));
+    return new Outage(
+        log.voters().stream()
+            .filter(
+                it -> useful && node.directory().node(it.node()).filter(NodeStatus::up).isEmpty())
+            .toList(),
+        directoryCopy.isAnswered());
   }
 
   private void host(int log, long generation) {
@@ -247,15 +269,20 @@ public final class Replicas {
     return node.directory().routing().to(List.of(), own.or(() -> listed).stream().toList());
   }
 
-  /** What the logs led here know that the directory does not. */
+  /** What the logs here know that the directory does not. */
   List<Change> news() {
     Stream<Change> led =
         hosted.entrySet().stream()
             .filter(it -> it.getValue().replica.isServing())
             .flatMap(it -> reportOf(it.getKey(), it.getValue().replica));
-    return Stream.concat(led, leaders().flatMap(Leader::news))
+    Stream<Change> requests = hosted.keySet().stream().flatMap(this::requestsOf);
+    return Stream.concat(Stream.concat(led, requests), leaders().flatMap(Leader::news))
         .filter(node.directory()::isNews)
         .toList();
+  }
+
+  private Stream<Change> requestsOf(int log) {
+    return hosted.get(log).replica.requests().stream().map(it -> new Change.Arbitrated(log, it));
   }
 
   /** The logs whose replicas here are getting nowhere, and had better be placed elsewhere. */

@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.Arbitration;
 import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
@@ -8,9 +9,13 @@ import dev.braid.log.store.Recovery;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Keeps a replica's {@link Epochs} on its disk, and fences the peers that they supersede. */
+/**
+ * Keeps a replica's {@link Epochs} and its bond on its disk, and fences the peers that they
+ * supersede.
+ */
 final class EpochFile {
   private final ReplicaContext context;
   private final ReplicaFolder folder;
@@ -20,6 +25,10 @@ final class EpochFile {
   /** This replica's epoch as last written. Its messages carry it only once it is durable. */
   private long own;
 
+  /** A vouch skips the inquiry and keeps the epoch, so a pledge must bind after a restart too. */
+  private Optional<Arbitration.Bond> bond = Optional.empty();
+
+  private Arbitration arbitration;
   private boolean changed;
   private int writing;
 
@@ -28,11 +37,39 @@ final class EpochFile {
     this.context = context;
     this.folder = folder;
     this.epochs = context.epochs();
+    this.arbitration = Arbitration.none(context.log());
   }
 
   void load(Recovery recovery) {
     recovery.epochs().forEach(it -> epochs.advance(it.replica(), it.epoch()));
     own = Math.max(own, epochs.of(context.self()));
+    bond = bond.or(recovery::bond);
+  }
+
+  Optional<Arbitration.Bond> bond() {
+    return bond;
+  }
+
+  void bind(Arbitration.Bond made) {
+    bond = Optional.of(made);
+    changed = true;
+  }
+
+  /** As last adopted. */
+  Arbitration arbitration() {
+    return arbitration;
+  }
+
+  /** Whoever is released thereby learns of every epoch that was taken on its pledge. */
+  void adopt(Arbitration latest) {
+    arbitration = latest;
+    for (Epochs.Latest it : latest.epochs()) {
+      changed |= !it.replica().equals(context.self()) && epochs.correct(it.replica(), it.epoch());
+    }
+    if (bond.isPresent() && bond.get().serial() < latest.slotOf(context.self()).serial()) {
+      bond = Optional.empty();
+      changed = true;
+    }
   }
 
   /**
@@ -68,7 +105,10 @@ final class EpochFile {
 
   /** Takes an epoch above this one and its own, and calls back once its messages carry that. */
   void claimAbove(long recorded, Runnable then) {
-    long claim = Epochs.above(Math.max(own, recorded), context.host().random());
+    long claim =
+        Epochs.above(
+            Math.max(Math.max(own, recorded), arbitration.epochOf(context.self())),
+            context.host().random());
     own = claim;
     changed = true;
     whenSaved(
@@ -88,7 +128,7 @@ final class EpochFile {
       saved.removeIf(it -> it.replica().equals(context.self()));
       saved.add(new Epochs.Latest(context.self(), own));
       writing++;
-      folder.saveEpochs(saved, () -> writing--);
+      folder.saveEpochs(new Recovery.SavedEpochs(saved, bond.stream().toList()), () -> writing--);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.Arbitration.Pledge;
 import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
@@ -34,6 +35,9 @@ import org.slf4j.LoggerFactory;
  * <p>It asks twice. The first round shows whether its disk has been superseded. It then takes a new
  * {@linkplain Epochs epoch}, which each witness records before it testifies again, and so fences
  * every other disk or copy that has acted as this replica.
+ *
+ * <p>If one witness is out, a {@link Pledge} may stand in for it. The controller then records the
+ * epoch in its place.
  */
 final class Inquiry {
   private static final Logger LOG = LoggerFactory.getLogger(Inquiry.class);
@@ -55,6 +59,10 @@ final class Inquiry {
 
   private Round round = Round.FIRST;
   private long nonce;
+
+  /** This disk's epoch before it took a new one. */
+  private long formerEpoch;
+
   private long askAt;
   private boolean warned;
 
@@ -269,7 +277,9 @@ final class Inquiry {
     forgetSuperseded();
     if (trust.takeVouch()) {
       floor = Point.START;
-    } else if (!isOver() && round != Round.SAVING_EPOCH && missing(own, directive).isEmpty()) {
+    } else if (!isOver()
+        && round != Round.SAVING_EPOCH
+        && (missing(own, directive).isEmpty() || tryAPledge(own, directive))) {
       if (round == Round.SECOND || testimonies.isEmpty()) {
         floor = highest();
       } else {
@@ -279,7 +289,45 @@ final class Inquiry {
     return isOver();
   }
 
+  /**
+   * Lets a pledge stand in for the one missing witness, if the other is intact and this disk seems
+   * so. A directory that has the new epoch is later than the restart, and so shows no pledge that
+   * was released before it.
+   */
+  private boolean tryAPledge(List<Members> own, Directive directive) {
+    ReplicaId self = context.self();
+    if (trust.isLost()
+        || (round == Round.SECOND
+            && epochs.arbitration().epochOf(self) != context.epochs().of(self))) {
+      return false;
+    }
+    for (Pledge pledge : epochs.arbitration().pledges()) {
+      ReplicaId absent = pledge.from().equals(self) ? pledge.bond().against() : pledge.from();
+      ReplicaId third = pledge.bond().third();
+      if (pledge.concerns(self)
+          && isOfTheLatestProcess(pledge)
+          && testimonies.containsKey(third)
+          && !testimonies.get(third).lost()
+          && testimonies.putIfAbsent(absent, pledge.testimony()) == null) {
+        if (missing(own, directive).isEmpty() && Pledges.allHave(newest(own), pledge.voters())) {
+          context.marks().hit("log.cleared_by_pledge");
+          return true;
+        }
+        testimonies.remove(absent);
+      }
+    }
+    return false;
+  }
+
+  /** A later process may have begun on an old copy, and so be unbound. */
+  private boolean isOfTheLatestProcess(Pledge pledge) {
+    boolean own = pledge.from().equals(context.self());
+    return pledge.epoch()
+        == (own && round == Round.SECOND ? formerEpoch : context.epochs().of(pledge.from()));
+  }
+
   private void claimEpoch(List<Members> own, Directive directive) {
+    formerEpoch = context.epochs().of(context.self());
     round = Round.SAVING_EPOCH;
     trust.persist();
     epochs.claimAbove(

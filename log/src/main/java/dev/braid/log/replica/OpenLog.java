@@ -180,10 +180,21 @@ final class OpenLog implements Raft.Owner {
     if (leadership != null && leadership.followers().isNewInquiry(nonce)) {
       forgetProgressOf(to.node());
     }
-    var testimony =
-        new LogMessage.Testimony(
-            nonce, tail.term(), tail.last(), applier.views(), lost, context.epochs().all());
+    var testimony = testimony(nonce, lost);
     epochs.whenSaved(() -> tail.whenDurable(() -> context.send(to, testimony)));
+  }
+
+  LogMessage.Testimony testimony(long nonce, boolean lost) {
+    return new LogMessage.Testimony(
+        nonce, tail.term(), tail.last(), applier.views(), lost, context.epochs().all());
+  }
+
+  /**
+   * Whether the checkpoint's last entry is missing here. If so, nothing after it here was
+   * committed, and the log may be replaced.
+   */
+  boolean lacks(Checkpoint checkpoint) {
+    return appliedIndex() < checkpoint.point().index() && !tail.holds(checkpoint.point());
   }
 
   /** Whether it follows on from this log, and the disk has room for entries. */
@@ -247,9 +258,10 @@ final class OpenLog implements Raft.Owner {
   }
 
   /** Once it has joined. */
-  NodeReport.OfReplica report(boolean caughtUp) {
+  NodeReport.OfReplica report(boolean caughtUp, Optional<String> obstacle) {
     NodeReport.Role following = caughtUp ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
-    return report(isServing() ? NodeReport.Role.LEADER : following, scrubber.describe());
+    return report(
+        isServing() ? NodeReport.Role.LEADER : following, obstacle.orElseGet(scrubber::describe));
   }
 
   NodeReport.OfReplica report(NodeReport.Role role, String detail) {

@@ -1,5 +1,6 @@
 package dev.braid.log.replica;
 
+import dev.braid.log.Arbitration;
 import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
@@ -45,11 +46,11 @@ public final class Replica {
   private final StateMachine machine;
   private final Hooks hooks = new Hooks();
   private final DiskTrust trust;
-  private final EpochFile epochs;
+  private final Rejoin rejoin;
   private final OwnProgress progress;
   private final Rereads rereads;
-  private Inquiry inquiry;
   private Directive directive;
+  private Arbitration arbitration;
   private Standing standing = Standing.GOOD;
   private boolean recovering;
   private boolean closed;
@@ -57,20 +58,17 @@ public final class Replica {
   /** Null while recovering, and on an empty disk. */
   private OpenLog open;
 
-  /** The term that was found on a disk that has no log. */
-  private int termWhileEmpty;
-
   private Refill refill;
 
-  public Replica(ReplicaContext context, Disk disk, String folderName, StateMachine machine) {
-    this.context = context;
+  public Replica(ReplicaContext given, Disk disk, String folderName, StateMachine machine) {
     this.folder = new ReplicaFolder(disk, folderName);
     this.machine = machine;
-    this.trust = new DiskTrust(folder, context.settings().trustDisk());
-    this.epochs = new EpochFile(context, folder, this::views);
+    this.rejoin = new Rejoin(given, folder, this::views);
+    this.context = rejoin.context;
+    this.trust = rejoin.trust;
+    this.arbitration = Arbitration.none(context.log());
     this.progress = new OwnProgress(context);
     this.rereads = new Rereads(context, folder.bulk, this::onRead);
-    this.inquiry = new Inquiry(context, trust, epochs);
     this.directive = Directive.none(context.log());
   }
 
@@ -88,6 +86,34 @@ public final class Replica {
   /** Passes on what the directory says at some version. */
   public void direct(LogInfo info, long version) {
     directive = new Directive(info, version);
+  }
+
+  /** Passes on what the controller has committed for this log, and whom it cannot hear. */
+  public void arbitrate(Arbitration latest, Outage outage) {
+    arbitration = latest;
+    rejoin.pledges.setOutage(outage);
+    adoptArbitration();
+  }
+
+  private void adoptArbitration() {
+    if (!recovering) {
+      rejoin.epochs.adopt(arbitration);
+      onEpochRecorded(arbitration.epochOf(context.self()));
+    }
+  }
+
+  private void onEpochRecorded(long recorded) {
+    if (rejoin.inquiry().isSupersededBy(recorded)) {
+      rejoin.inquiry().onSuperseded();
+      if (rejoin.inquiry().isOver()) {
+        distrust();
+      }
+    }
+  }
+
+  /** What the controller should commit, if it has not. */
+  public List<Arbitration.Request> requests() {
+    return rejoin.pledges.requests();
   }
 
   public boolean mayBeDeleted() {
@@ -116,7 +142,7 @@ public final class Replica {
   /** Another disk may have voted as this replica, so it takes no part until it inquires anew. */
   public void distrust() {
     var _ = trust.takeVouch();
-    inquiry = new Inquiry(context, trust, epochs);
+    rejoin.inquireAnew();
     if (!recovering) {
       shut(this::recover);
     }
@@ -124,7 +150,7 @@ public final class Replica {
 
   /** What that node's earlier disk has testified says nothing of its new one. */
   public void onDiskReplaced(int node) {
-    inquiry.forget(node);
+    rejoin.inquiry().forget(node);
   }
 
   public long stalledNanos() {
@@ -133,25 +159,20 @@ public final class Replica {
 
   /** Takes a message that was sent in that epoch of its sender's. */
   public void receive(ReplicaId from, long epoch, LogMessage message) {
-    if (!epochs.admits(from, epoch, message)) {
+    if (!rejoin.admits(from, epoch, message)) {
       return;
     }
     progress.onMessage(from, message, open);
     switch (message) {
       case LogMessage.OfRaft raft when open != null -> open.receive(from, raft);
       case LogMessage.Inquire inquire when !recovering -> {
-        testify(from, inquire.nonce());
-        inquiry.askBack(from, inquire.nonce(), directive.info().replicas());
+        rejoin.testify(from, inquire.nonce(), open);
+        rejoin.inquiry().askBack(from, inquire.nonce(), directive.info().replicas());
       }
-      case LogMessage.Superseded(long later) when !recovering && inquiry.isSupersededBy(later) -> {
-        inquiry.onSuperseded();
-        if (inquiry.isOver()) {
-          distrust();
-        }
-      }
+      case LogMessage.Superseded(long later) when !recovering -> onEpochRecorded(later);
       case LogMessage.Testimony testimony when rereads.isFailing() -> rereads.hear(from, testimony);
       case LogMessage.Testimony testimony -> {
-        inquiry.hear(from, testimony);
+        rejoin.inquiry().hear(from, testimony);
         advance();
       }
       case LogMessage.Fetch fetch when open != null -> open.server.serve(from, fetch);
@@ -174,15 +195,6 @@ public final class Replica {
     }
   }
 
-  private void testify(ReplicaId to, long nonce) {
-    if (open == null) {
-      // It need not wait for its disk, since it will itself hear every epoch before it joins.
-      context.send(to, LogMessage.Testimony.ofEmpty(nonce, termWhileEmpty, context.epochs().all()));
-    } else {
-      open.testify(to, nonce, trust.isLost(), epochs);
-    }
-  }
-
   private void tick() {
     if (closed) {
       return;
@@ -195,8 +207,11 @@ public final class Replica {
     if (refill != null) {
       refill.tick();
     }
+    if (open != null && open.hasJoined()) {
+      rejoin.pledges.review(open, isCaughtUp() && !trust.isMarked(), directive.info().voters());
+    }
     if (open != null) {
-      epochs.save();
+      rejoin.epochs.save();
       open.tick();
     }
     context.loop().schedule(Ticks.untilNext(context.loop(), isIdle()), this::tick);
@@ -211,10 +226,7 @@ public final class Replica {
     if (closed) {
       return;
     }
-    epochs.load(recovery);
-    if (recovery.isDamaged() || recovery.remembersLoss()) {
-      trust.onLoss();
-    }
+    rejoin.load(recovery);
     if (recovery.isOnlyCopyDamaged()) {
       LOG.error("log {}: its only copy is damaged; leaving the files as they are", context.log());
       recovering = false;
@@ -231,21 +243,19 @@ public final class Replica {
     }
     recovering = false;
     progress.onProgress();
-    termWhileEmpty = recovery.term();
-    if (recovery.isDamaged()) {
-      LOG.warn(
-          "log {}: the disk is damaged; what it lost will come from the other replicas",
-          context.log());
-      context.marks().hit("log.damage_at_recovery");
-      inquiry = new Inquiry(context, trust, epochs);
-    } else if (recovery.isTorn()) {
-      context.marks().hit("log.torn_tail");
-    }
-    if (recovery.checkpoint().isPresent()) {
+    rejoin.onRecovered(recovery);
+    adoptArbitration();
+    if (!recovering && recovery.checkpoint().isPresent()) {
       Tail tail = new Tail(context, folder.live, recovery);
       open =
           new OpenLog(
-              context, tail, folder.bulk, recovery.checkpoint().get(), inquiry, machine, hooks);
+              context,
+              tail,
+              folder.bulk,
+              recovery.checkpoint().get(),
+              rejoin.inquiry(),
+              machine,
+              hooks);
       recovery.broken().forEach(open.scrubber::onAbsent);
       open.replay();
     }
@@ -257,11 +267,11 @@ public final class Replica {
     if (recovering || closed || isCaughtUp()) {
       return;
     }
-    inquiry.ask(views(), directive.info().replicas());
+    rejoin.inquiry().ask(views(), directive.info().replicas());
     if (open == null) {
       fill();
     } else if (open.hasJoined() || (open.applier.isDone() && !awaitsFounders())) {
-      if (inquiry.tryToConclude(views(), directive) && !open.hasJoined()) {
+      if (rejoin.inquiry().tryToConclude(views(), directive) && !open.hasJoined()) {
         open.join();
         progress.onJoined(open);
       }
@@ -269,16 +279,16 @@ public final class Replica {
   }
 
   private boolean awaitsFounders() {
-    return term() == 0 && inquiry.awaitsFounders(views(), directive);
+    return term() == 0 && rejoin.inquiry().awaitsFounders(views(), directive);
   }
 
   /** With no log of its own, it copies a peer's; or founds the log, if nobody has one. */
   private void fill() {
-    List<ReplicaId> sources = inquiry.sources();
-    if (!sources.isEmpty() && !inquiry.isFounding(directive)) {
+    List<ReplicaId> sources = rejoin.inquiry().sources();
+    if (!sources.isEmpty() && !rejoin.inquiry().isFounding(directive)) {
       trust.onLoss();
     }
-    boolean heard = inquiry.missing(views(), directive).isEmpty();
+    boolean heard = rejoin.inquiry().missing(views(), directive).isEmpty();
     if (!sources.isEmpty() && (heard || trust.isLost())) {
       hooks.onGap(sources.get(context.host().random().nextInt(sources.size())));
     } else if (heard && !trust.isLost() && directive.isFounder(context.self())) {
@@ -287,22 +297,12 @@ public final class Replica {
   }
 
   private boolean isCaughtUp() {
-    return open != null && open.hasJoined() && inquiry.isCoveredBy(open.tail.last());
+    return open != null && open.hasJoined() && rejoin.inquiry().isCoveredBy(open.tail.last());
   }
 
   /** The last committed membership, then any that follows it in the log. */
   public List<Members> views() {
     return open == null ? List.of() : open.applier.views();
-  }
-
-  /**
-   * Whether the checkpoint's last entry is missing here. If so, nothing after it here was
-   * committed, and the log may be replaced.
-   */
-  private boolean lacks(Checkpoint checkpoint) {
-    return open == null
-        || (open.applier.applied().index() < checkpoint.point().index()
-            && !open.tail.holds(checkpoint.point()));
   }
 
   private void install(Checkpoint checkpoint) {
@@ -438,12 +438,11 @@ public final class Replica {
     } else if (refill != null) {
       return report(NodeReport.Role.CATCHING_UP, refill.describe());
     } else if (open != null && open.hasJoined()) {
-      return open.report(isCaughtUp() && !trust.isMarked());
+      return open.report(isCaughtUp() && !trust.isMarked(), rejoin.pledges.describe());
     } else if (open != null && awaitsFounders()) {
       return report(NodeReport.Role.WAITING, "has the new log, and waits for its other founders");
     }
-    String cause = open == null ? "has no log" : trust.isLost() ? "lost data" : "restarted";
-    return report(NodeReport.Role.WAITING, cause + ", " + inquiry.describe(views(), directive));
+    return report(NodeReport.Role.WAITING, rejoin.describe(views(), directive));
   }
 
   private NodeReport.OfReplica report(NodeReport.Role role, String detail) {
@@ -477,7 +476,7 @@ public final class Replica {
                 folder,
                 source,
                 Optional.ofNullable(open),
-                Replica.this::lacks,
+                checkpoint -> open == null || open.lacks(checkpoint),
                 checkpoint -> {
                   refill = null;
                   checkpoint.ifPresent(Replica.this::install);

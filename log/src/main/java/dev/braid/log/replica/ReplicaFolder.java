@@ -1,7 +1,6 @@
 package dev.braid.log.replica;
 
 import dev.braid.log.DiskSpace;
-import dev.braid.log.Epochs;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Disk;
 import dev.braid.log.disk.Folder;
@@ -37,9 +36,8 @@ final class ReplicaFolder {
   }
 
   /** On the queue of {@link #noteLoss}, so that a new epoch never hides a loss. */
-  void saveEpochs(List<Epochs.Latest> epochs, Runnable done) {
-    SmallFile.replace(
-        bulk, SavedEpochs.FILE, SmallFile.encode(SavedEpochs.CODEC, new SavedEpochs(epochs)));
+  void saveEpochs(SavedEpochs epochs, Runnable done) {
+    SmallFile.replace(bulk, SavedEpochs.FILE, SmallFile.encode(SavedEpochs.CODEC, epochs));
     bulk.sync(done);
   }
 

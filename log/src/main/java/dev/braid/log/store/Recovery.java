@@ -1,11 +1,13 @@
 package dev.braid.log.store;
 
+import dev.braid.log.Arbitration;
 import dev.braid.log.Epochs;
 import dev.braid.log.Point;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
 import dev.braid.log.disk.Folder;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.AddedLater;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.MalformedException;
 import java.nio.ByteBuffer;
@@ -36,8 +38,8 @@ public final class Recovery {
   static final String TERM_FILE = "term";
   static final Codec<Integer> TERM = Codec.of(Integer.class);
 
-  /** What a replica has recorded of {@link Epochs}. */
-  public record SavedEpochs(List<Epochs.Latest> all) {
+  /** What a replica has recorded of {@link Epochs}, and the one bond that it may have. */
+  public record SavedEpochs(List<Epochs.Latest> all, @AddedLater List<Arbitration.Bond> bonds) {
     public static final String FILE = "epochs";
     public static final Codec<SavedEpochs> CODEC = Codec.of(SavedEpochs.class);
   }
@@ -277,6 +279,10 @@ public final class Recovery {
 
   public List<Epochs.Latest> epochs() {
     return epochs.map(SavedEpochs::all).orElse(List.of());
+  }
+
+  public Optional<Arbitration.Bond> bond() {
+    return epochs.flatMap(it -> it.bonds.stream().findAny());
   }
 
   public boolean isTorn() {

@@ -122,6 +122,10 @@ public final class Codec<T> {
         in -> ((List<?>) list.read.apply(in)).stream().findFirst());
   }
 
+  private static Form emptyAtTheEnd(Form list) {
+    return new Form(list.write, in -> in.remaining() == 0 ? List.of() : list.read.apply(in));
+  }
+
   @SuppressWarnings("EnumOrdinal") // The order of an enum's constants is part of the format.
   private static Form enumOf(Class<?> type) {
     Object[] constants = type.getEnumConstants();
@@ -145,6 +149,9 @@ public final class Codec<T> {
     try {
       for (int i = 0; i < components.length; i++) {
         forms[i] = formOf(components[i].getGenericType());
+        if (components[i].isAnnotationPresent(AddedLater.class)) {
+          forms[i] = emptyAtTheEnd(forms[i]);
+        }
         types[i] = components[i].getType();
         fields[i] = type.getDeclaredField(components[i].getName());
         fields[i].setAccessible(true);

@@ -41,6 +41,8 @@ class CodecTest {
   record Mixed(Optional<String> some, Optional<String> none, double share, boolean flag)
       implements Sample {}
 
+  record Grown(int value, @AddedLater List<Long> more) {}
+
   sealed interface Clashing {}
 
   @Tag(1)
@@ -76,6 +78,15 @@ class CodecTest {
     assertThat(in.int32()).isEqualTo(narrow);
     assertThat(in.varint32()).isEqualTo(narrow);
     assertThat(in.remaining()).isZero();
+  }
+
+  @Test
+  void aListThatWasAddedLaterIsEmptyInAnOlderFile() {
+    Codec<Grown> codec = Codec.of(Grown.class);
+    Grown grown = new Grown(7, List.of(8L));
+    assertThat(codec.decode(codec.encode(grown))).isEqualTo(grown);
+    assertThat(codec.decode(Codec.of(Count.class).encode(new Count(7))))
+        .isEqualTo(new Grown(7, List.of()));
   }
 
   @Test

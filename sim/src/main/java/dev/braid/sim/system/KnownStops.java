@@ -17,8 +17,10 @@ public final class KnownStops {
 
   private final SimCluster cluster;
   private final Restarts restarts;
+  private final Bonds bonds;
 
-  KnownStops(SimCluster cluster, Restarts restarts) {
+  KnownStops(SimCluster cluster, Restarts restarts, Bonds bonds) {
+    this.bonds = bonds;
     this.restarts = restarts;
     this.cluster = cluster;
   }
@@ -45,7 +47,10 @@ public final class KnownStops {
       logs.removeIf(log -> log != Ids.CONTROLLER_LOG && !hasHadAnElection(log));
     }
     return logs.stream()
-            .allMatch(log -> running().stream().anyMatch(it -> restarts.holdsBack(it, log)))
+            .allMatch(
+                log ->
+                    running().stream()
+                        .anyMatch(it -> restarts.holdsBack(it, log) || bonds.holdsBack(it, log)))
         ? running().stream()
             .filter(it -> logs.stream().anyMatch(log -> restarts.holdsBack(it, log)))
             .toList()

@@ -71,7 +71,7 @@ public final class Operator {
     this.audit = audit;
     this.mix = dice.swarm(List.of(Action.values()), dice.pick(List.of(0.25, 0.6, 1.0)));
     this.refunds = new Refunds(cluster, commands, dice.fork());
-    this.stops = new KnownStops(cluster, restarts);
+    this.stops = new KnownStops(cluster, restarts, new Bonds(cluster, nemesis, restarts));
   }
 
   /** Runs the world until the topics that it will work on exist. */

@@ -43,6 +43,9 @@ final class WriteProbes {
   /** The majorities that are left without the replicas that the known bug holds back. */
   private final Majorities rejoined;
 
+  /** And without those that a bond holds back either. */
+  private final Majorities released;
+
   private final Dice dice;
   private final Set<String> marks = new TreeSet<>();
   private int unjudged;
@@ -56,6 +59,12 @@ final class WriteProbes {
     this.nemesis = nemesis;
     this.majorities = new Majorities(cluster, nemesis, (_, _) -> false);
     this.rejoined = new Majorities(cluster, nemesis, restarts::holdsBack);
+    Bonds bonds = new Bonds(cluster, nemesis, restarts);
+    this.released =
+        new Majorities(
+            cluster,
+            nemesis,
+            (node, log) -> restarts.holdsBack(node, log) || bonds.holdsBack(node, log));
     this.dice = dice;
   }
 
@@ -113,8 +122,10 @@ final class WriteProbes {
     private Sent sent;
     private boolean excused;
 
-    /** For how much of its wait the known bug had stopped one of its logs. */
+    /** For how much of its wait a known bug had stopped one of its logs. */
     private long stoppedNanos;
+
+    private String bug = Bonds.BUG;
 
     Probe(Prober prober, String key) {
       this.prober = prober;
@@ -144,14 +155,17 @@ final class WriteProbes {
         unjudged--;
         return;
       }
-      stoppedNanos += strict || hasAll(rejoined, logs) ? 0 : GAP_NANOS;
+      if (!strict && !hasAll(released, logs)) {
+        stoppedNanos += GAP_NANOS;
+        bug = hasAll(rejoined, logs) ? bug : Restarts.BUG;
+      }
       long waited = world.now() - beganAt;
       cluster.require(
           Promise.BRIEF,
           waited - stoppedNanos < MOST_WAIT_NANOS,
           () -> prober.producer.machine() + " has waited 5 s for " + sent);
       if (waited >= MOST_WAIT_NANOS) {
-        marks.add("known bug " + Restarts.BUG);
+        marks.add("known bug " + bug);
       }
       if (stoppedNanos >= MOST_WAIT_NANOS) {
         unjudged--; // The stop may last until an operator comes. Later writes are timed.

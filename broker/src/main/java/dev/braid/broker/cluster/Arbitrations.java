@@ -1,0 +1,33 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.log.Arbitration;
+import dev.braid.protocol.model.LogInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The part of the directory that holds each log's {@link Arbitration}. */
+public final class Arbitrations {
+  private final Map<Integer, Arbitration> byLog = new TreeMap<>();
+
+  public Arbitration of(int log) {
+    return byLog.containsKey(log) ? byLog.get(log) : Arbitration.none(log);
+  }
+
+  public List<Arbitration> all() {
+    return List.copyOf(byLog.values());
+  }
+
+  void restore(List<Arbitration> all) {
+    byLog.clear();
+    all.forEach(it -> byLog.put(it.log(), it));
+  }
+
+  boolean isNews(LogInfo log, Arbitration.Request request) {
+    return of(log.id()).isNews(request, log.voters());
+  }
+
+  void apply(LogInfo log, Arbitration.Request request) {
+    byLog.put(log.id(), of(log.id()).after(request, log.voters()));
+  }
+}

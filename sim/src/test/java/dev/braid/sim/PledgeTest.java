@@ -1,0 +1,303 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.SimDisk;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A log on A, B and C, none of which holds the controller. C has been cut off for 6 s, so A and B
+ * have pledged against it. The tests with old copies are the ways in which an earlier kind of
+ * pledge lost messages: the log may then refuse writes, but must keep those that it takes.
+ */
+@Tag("slow")
+class PledgeTest {
+  private static final String TOPIC = "orders";
+
+  private final SimCluster cluster = SimCluster.start(9);
+  private final World world = cluster.world();
+  private final List<Sent> sends = new ArrayList<>();
+  private List<SimNode> controller;
+  private String key;
+  private SimProducer producer;
+  private SimNode a;
+  private SimNode b;
+  private SimNode c;
+
+  /** Of A's disk, from before it pledged. */
+  private SimDisk.Backup old;
+
+  enum Restart {
+    CLEAN,
+    KILLED,
+    POWER_CUT,
+    WITH_B
+  }
+
+  enum Heir {
+    EMPTY,
+    COPY
+  }
+
+  @BeforeEach
+  void cutCOff() {
+    cluster.admin().createTopic(TOPIC, 9, TopicSettings.DEFAULT.withSplitting(false));
+    world.runFor(10 * SECOND);
+    controller = votersOf(Ids.CONTROLLER_LOG);
+    LaneInfo lane =
+        cluster.admin().openLanes(TOPIC).stream()
+            .filter(it -> votersOf(it.log()).stream().noneMatch(controller::contains))
+            .findFirst()
+            .orElseThrow();
+    for (int i = 0; key == null || !lane.range().contains(Position.of(key, "")); i++) {
+      key = "m" + i;
+    }
+    producer = cluster.producer(TOPIC);
+    a = cluster.leaderOf(lane.log());
+    b = votersOf(lane.log()).stream().filter(it -> it != a).findFirst().orElseThrow();
+    c = votersOf(lane.log()).stream().filter(it -> it != a && it != b).findFirst().orElseThrow();
+    old = a.machine().disk().backUp();
+    save();
+    world.network().isolate(c.machine());
+    world.runFor(6 * SECOND);
+    save();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReplicaThatRestartsServesAgainAndAgain(Restart how) {
+    for (int restarts = 0; restarts < 3; restarts++) {
+      switch (how) {
+        case CLEAN -> a.stop();
+        case KILLED -> a.machine().kill();
+        case POWER_CUT -> a.machine().losePower();
+        case WITH_B -> Stream.of(a, b).forEach(it -> it.machine().losePower());
+      }
+      world.runFor(5 * SECOND);
+      (how == Restart.WITH_B ? Stream.of(a, b) : Stream.of(a)).forEach(SimNode::start);
+      save();
+    }
+    assertThatNothingIsLost();
+  }
+
+  @Test
+  void aCopyFromBeforeThePledgeCatchesUp() {
+    restartAOn(old);
+
+    save();
+    assertThatNothingIsLost();
+  }
+
+  @Test
+  void theControllerKeepsPledgesThroughItsOwnRestart() {
+    controller.forEach(it -> it.machine().losePower());
+    a.machine().losePower();
+    controller.forEach(SimNode::start);
+    a.start();
+
+    save();
+  }
+
+  @Test
+  @KnownBug("restart-beside-an-outage")
+  void aReplicaThatCrashesWithAnotherServesAgain() {
+    assertThatNothingIsLost();
+    world.runFor(5 * SECOND);
+    Stream.of(a, c).forEach(it -> it.machine().losePower());
+    a.start();
+
+    save();
+  }
+
+  /** What the pledge costs. */
+  @Test
+  @KnownBug("bound-without-a-controller")
+  void aCutThatMovesToBAndTheControllerStopsNoLog() {
+    controller.forEach(it -> it.machine().losePower());
+    moveTheCutToB();
+
+    save();
+  }
+
+  @ParameterizedTest(name = "B's heir: {0}; the controller goes meanwhile: {1}")
+  @CsvSource({"EMPTY, false", "COPY, false", "COPY, true"})
+  void aReplacedBThatRunsOnClearsNoOldCopy(Heir kind, boolean controllerGoes) {
+    SimNode heir = kind == Heir.COPY ? startACopyOf(b) : cluster.replace(b);
+    moveTheCutToB();
+    if (controllerGoes) {
+      world.network().partition(machines(controller), everyMachineBut(controller));
+    }
+    trySaving();
+
+    meetOnAnOldCopy(heir, c);
+
+    b.destroy();
+    assertThatNothingIsLost();
+  }
+
+  @Test
+  void aTrueVouchEndsNoPledge() {
+    controller.forEach(it -> it.machine().losePower());
+    moveTheCutToB();
+    a.machine().kill();
+    a.start();
+    world.runFor(2 * SECOND);
+    cluster.admin().vouch(a);
+    trySaving();
+
+    a.machine().losePower();
+    controller.forEach(SimNode::start);
+    meetOnAnOldCopy(c);
+
+    assertThatNothingIsLost();
+  }
+
+  /** That process is unbound, and only B and C know its epoch. */
+  @Test
+  void aPledgeDoesNotSpeakForAnOldCopyThatJoinedWithoutTheController() {
+    b.machine().losePower();
+    world.network().heal();
+    world.network().partition(machines(controller), everyMachineBut(controller));
+    b.start();
+    restartAOn(old);
+    world.runFor(5 * SECOND);
+    SimDisk.Backup later = a.machine().disk().backUp();
+    world.network().isolate(b.machine());
+    trySaving();
+
+    old = later;
+    meetOnAnOldCopy(c);
+
+    assertThatNothingIsLost();
+  }
+
+  @ParameterizedTest(name = "the original reaches the controller: {0}")
+  @ValueSource(booleans = {false, true})
+  void aCopyOfAFencesTheOriginalThoughThatIsVouchedFor(boolean reaches) {
+    SimNode copy = startACopyOf(a);
+    Stream.of(a, c).forEach(it -> world.network().isolate(it.machine()));
+    trySaving();
+
+    world.network().heal();
+    List<SimNode> side = List.of(a, c);
+    world
+        .network()
+        .partition(machines(side), reaches ? machines(List.of(b, copy)) : nodeMachinesBut(side));
+    a.machine().kill();
+    a.start();
+    world.runFor(2 * SECOND);
+    cluster.admin().vouch(a);
+    trySaving();
+
+    a.destroy();
+    assertThatNothingIsLost();
+  }
+
+  @Test
+  void ofTwoSidesThatEachStartACopyOfTheOtherOnlyOneSaves() {
+    SimNode copyOfA = startACopyOf(a);
+    SimNode copyOfB = startACopyOf(b);
+    world.network().isolate(c.machine());
+    world.network().partition(machines(List.of(a, copyOfB)), machines(List.of(b, copyOfA)));
+    trySaving();
+
+    Stream.of(a, b).forEach(SimNode::destroy);
+    assertThatNothingIsLost();
+  }
+
+  private void moveTheCutToB() {
+    world.network().heal();
+    world.network().isolate(b.machine());
+  }
+
+  /** A starts on the old copy, and then again, beside the first B and the controller. */
+  private void meetOnAnOldCopy(SimNode... cutOff) {
+    world.network().heal();
+    Stream.of(cutOff).forEach(it -> world.network().isolate(it.machine()));
+    world.network().partition(List.of(b.machine()), nodeMachinesBut(List.of(a, b)));
+    for (int starts = 0; starts < 2; starts++) {
+      restartAOn(old);
+      trySaving();
+    }
+  }
+
+  private void restartAOn(SimDisk.Backup backup) {
+    a.machine().losePower();
+    a.machine().disk().restore(backup);
+    a.start();
+  }
+
+  private SimNode startACopyOf(SimNode original) {
+    SimNode copy = cluster.replace(original);
+    copy.machine().kill();
+    copy.machine().disk().restore(original.machine().disk().backUp());
+    copy.start();
+    return copy;
+  }
+
+  private void save() {
+    List<Sent> batch = send();
+    for (int i = 0; i < 50 && !batch.getLast().isSaved(); i++) {
+      world.runFor(SECOND / 10);
+    }
+    assertThat(batch).as("saved within 5 s").allMatch(Sent::isSaved);
+    world.runFor(SECOND);
+  }
+
+  private void trySaving() {
+    world.runFor(3 * SECOND);
+    var _ = send();
+    world.runFor(6 * SECOND);
+  }
+
+  private List<Sent> send() {
+    List<Sent> batch = Stream.generate(() -> producer.send(key, "")).limit(20).toList();
+    sends.addAll(batch);
+    return batch;
+  }
+
+  private void assertThatNothingIsLost() {
+    world.network().heal();
+    cluster.awaitWhole();
+    assertThat(cluster.readAll()).containsAll(sends.stream().filter(Sent::isSaved).toList());
+  }
+
+  private List<Machine> everyMachineBut(List<SimNode> nodes) {
+    return Stream.concat(nodeMachinesBut(nodes).stream(), cluster.clients().stream()).toList();
+  }
+
+  private List<Machine> nodeMachinesBut(List<SimNode> nodes) {
+    return machines(cluster.nodes().stream().filter(it -> !nodes.contains(it)).toList());
+  }
+
+  private static List<Machine> machines(List<SimNode> nodes) {
+    return nodes.stream().map(SimNode::machine).toList();
+  }
+
+  private List<SimNode> votersOf(int log) {
+    return cluster.admin().view().log(log).orElseThrow().voters().stream()
+        .map(voter -> cluster.nodes().get(voter.node() - 1))
+        .toList();
+  }
+}
