@@ -99,6 +99,7 @@ public sealed interface PeerMessage {
    *
    * @param answered whether the controller has lately answered one, which shows a round trip
    * @param stalled the logs whose replicas on the sender have long made no progress
+   * @param led the logs that it leads, also those in which it may only replace replicas
    */
   @Tag(10)
   record Heartbeat(
@@ -108,6 +109,7 @@ public sealed interface PeerMessage {
       boolean answered,
       List<Change> news,
       List<Integer> stalled,
+      List<Integer> led,
       List<Load> loads,
       List<Adopted> adopted)
       implements PeerMessage {}

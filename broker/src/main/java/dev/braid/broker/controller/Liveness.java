@@ -138,7 +138,7 @@ final class Liveness {
     if (heartbeat.answered()) {
       roundTripAt.put(heartbeat.node().id(), now);
     }
-    heartbeat.loads().forEach(load -> ledAt.put(load.log(), now));
+    heartbeat.led().forEach(log -> ledAt.put(log, now));
   }
 
   /** Whether its heartbeats arrive, be it up or not. */

@@ -220,6 +220,7 @@ public final class DirectoryCopy {
             isAnswered(),
             Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
             replicas.stalled(),
+            replicas.led(),
             replicas.leaders().map(Leader::load).toList(),
             replicas.leaders().map(Leader::adopted).toList());
     Set<Integer> targets = new TreeSet<>(List.of(controller()));

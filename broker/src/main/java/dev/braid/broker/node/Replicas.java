@@ -285,6 +285,16 @@ public final class Replicas {
     return hosted.get(log).replica.requests().stream().map(it -> new Change.Arbitrated(log, it));
   }
 
+  /** A leader that shares its only follower's machine does not serve, but repairs its log. */
+  List<Integer> led() {
+    return hosted.keySet().stream()
+        .filter(
+            log ->
+                hosted.get(log).replica.isServing()
+                    || !hosted.get(log).replica.keepingUp().isEmpty())
+        .toList();
+  }
+
   /** The logs whose replicas here are getting nowhere, and had better be placed elsewhere. */
   List<Integer> stalled() {
     return hosted.keySet().stream().filter(this::isStalled).toList();

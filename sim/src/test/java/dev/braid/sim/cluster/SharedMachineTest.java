@@ -16,6 +16,7 @@ import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -115,6 +116,33 @@ class SharedMachineTest {
 
     assertThat(sends).allMatch(Sent::isSaved);
     requireDistinctMachines();
+  }
+
+  /** Their leader does not serve, but the controller must know that there is one. */
+  @Test
+  void itIsRepairedThoughItsFirstNewHomeIsFull() {
+    cluster.admin().createTopic(TOPIC, 3, TopicSettings.DEFAULT.withSplitting(false));
+    SimProducer producer = cluster.producer(TOPIC);
+    failing.machine().kill();
+    SimNode moved = nodeBeside(third, failing.id());
+    moved.machine().disk().restore(failing.machine().disk().backUp());
+    moved.start();
+    world.runFor(20 * SECOND);
+    other.machine().losePower();
+    world.runFor(10 * SECOND);
+
+    SimNode first = cluster.addNode();
+    cluster.await(
+        "it is chosen",
+        () -> first.broker().report().replicas().stream().anyMatch(it -> it.log() > 0));
+    first.machine().disk().leaveFree(Tuning.DEFAULT.diskReserveBytes() / 2);
+    world.runFor(10 * SECOND);
+    IntStream.range(0, 2).forEach(_ -> cluster.addNode());
+    world.runFor(120 * SECOND);
+
+    List<Sent> sends = IntStream.range(0, 60).mapToObj(i -> producer.send("m" + i, "")).toList();
+    world.runFor(5 * SECOND);
+    assertThat(sends).allMatch(Sent::isSaved);
   }
 
   private SimProducer loseAMachine(boolean moving) {
