@@ -8,21 +8,25 @@
 
 Three nodes were backed up, a fourth was added, and the three were restored by the runbook. They acknowledged 1,000 messages. When node 4 started, two of them stopped, at every start from then on, and those messages could not be read.
 
+So it went with a machine that was down during the restore, and was replaced. It booted later, and took its place back at the next restart of its replacement.
+
 ## Cause
 
 Nothing told the abandoned history from the restored one. The others took node 4's directory for a newer one, saved it, and deleted replicas by it. If their own had passed its version, they admitted node 4 with replicas of that other history.
 
 ## Fix
 
-A node now says whether it remembers being admitted, and the directory remembers every ID that it has ever admitted. A node that does, and is unknown, is ignored (`Fence.isStranger`). The controller commits an entry, to be sure that it still leads, and tells it to stop. The runbook says to empty such folders.
+Each term of the controller now begins with a random number, and the directory keeps the last 1,024 (`History`). A disk that is not admitted, and has a term that a node lacks, is ignored by that node (`Fence.isStranger`). The controller commits an entry, to be sure that it still leads, and tells the disk's node to stop. The runbook says to empty such folders.
 
-A node that has had no answer from the controller for 10 s does take a stranger's directory, since it may be the one that is behind, with nobody else to ask. So the harm is still possible if such a folder is first started in so long an outage of the controller. A node that *is* in the backup, and is not restored, makes an [uneven backup](uneven-backup.md).
+A first fix went by whether the node had ever been admitted, and missed the second case.
+
+A node that has had no answer from the controller for 10 s does take a stranger's directory, since it may be the one that is behind, with nobody else to ask. So the harm is still possible if such a folder is first started in so long an outage of the controller. A disk that the restored cluster still counts as its own, and is not restored, makes an [uneven backup](uneven-backup.md).
 
 ## Cost
 
 - **Protocol.** Version 4; earlier clients and nodes are refused by name.
-- A node that has missed another's admission ignores it until any node that it knows has passed that on, or for 10 s if none is left.
-- A node that an earlier version removed as lost, and that comes back, is told to start on an empty folder.
+- A node that has missed both an election of the controller and another's admission ignores that one until any node that it knows has passed that on, or for 10 s if none is left.
+- **Format.** The saved directory and the controller's checkpoints end with the history, and its log has one more kind of change. Old folders open, and cannot go back.
 
 ## Test
 

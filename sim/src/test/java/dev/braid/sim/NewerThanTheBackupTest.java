@@ -12,10 +12,11 @@ import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A node is added after a backup. The others are restored, and its folder is left as it was. */
+/** A cluster is restored from a backup, but for one folder, which is left as it was. */
 class NewerThanTheBackupTest {
   private final SimCluster cluster = SimCluster.start(3);
   private final List<SimNode> founders = List.copyOf(cluster.nodes());
@@ -29,7 +30,7 @@ class NewerThanTheBackupTest {
 
   @ParameterizedTest
   @EnumSource
-  void itStopsAndTheOthersGoOn(Starts starts) {
+  void aNodeThatWasAddedSinceStopsAndTheOthersGoOn(Starts starts) {
     SimNode added = addANodeAndRestoreTheOthers();
     added.machine().onPanic(panics::add);
     founders.forEach(SimNode::start);
@@ -52,12 +53,40 @@ class NewerThanTheBackupTest {
     cluster.awaitWhole();
   }
 
-  private SimNode addANodeAndRestoreTheOthers() {
+  /** Its machine was down during the restore, and a new one took its ID. */
+  @Test
+  void soDoesAMachineThatTheRestoreMissed() {
+    List<SimDisk.Backup> backups = backUp();
     founders.forEach(node -> node.machine().kill());
-    List<SimDisk.Backup> backups =
-        founders.stream().map(it -> it.machine().disk().backUp()).toList();
+    for (int i = 0; i < 2; i++) {
+      founders.get(i).machine().disk().restore(backups.get(i));
+      founders.get(i).start();
+    }
+    SimNode missed = founders.getLast();
+    SimNode heir = cluster.replace(missed);
+    cluster.awaitWhole();
+    missed.machine().onPanic(panics::add);
+    missed.start();
+    cluster.world().runFor(5 * SECOND);
+    heir.machine().kill();
+    cluster.world().runFor(6 * SECOND);
+    heir.start();
+
+    assertThat(panics).singleElement().isInstanceOf(WrongFolderException.class);
+    cluster.awaitWhole();
+  }
+
+  private List<SimDisk.Backup> backUp() {
+    founders.forEach(node -> node.machine().kill());
+    var backups = founders.stream().map(it -> it.machine().disk().backUp()).toList();
     founders.forEach(SimNode::start);
     cluster.awaitWhole();
+    cluster.world().runFor(2 * SECOND);
+    return backups;
+  }
+
+  private SimNode addANodeAndRestoreTheOthers() {
+    List<SimDisk.Backup> backups = backUp();
     cluster.admin().createTopic("abandoned", 3, TopicSettings.DEFAULT);
     SimNode added = cluster.addNode();
     cluster.world().runFor(15 * SECOND);

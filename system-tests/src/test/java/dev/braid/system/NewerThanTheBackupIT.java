@@ -8,7 +8,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node that was added after a backup does not harm the cluster that is restored from it. */
+/** A folder that is newer than a backup does not harm the cluster that is restored from it. */
 @Tag("slow")
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
 class NewerThanTheBackupIT {
@@ -17,5 +17,12 @@ class NewerThanTheBackupIT {
   void whatIsAcknowledgedAfterTheRestoreIsDelivered(String which, @TempDir Path folder)
       throws Exception {
     Script.passes("node-newer-than-the-backup", which, folder);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"control", "trigger"})
+  void soItIsIfAMachineThatWasMissedBootsLater(String which, @TempDir Path folder)
+      throws Exception {
+    Script.passes("machine-missed-by-a-restore", which, folder);
   }
 }

@@ -19,6 +19,10 @@ public sealed interface Change {
   @Tag(1)
   record Founded(long clusterId, int replicas, int nodes) implements Change {}
 
+  /** The first change of each of the controller's terms. See {@link History}. */
+  @Tag(41)
+  record TermBegun(long nonce) implements Change {}
+
   @Tag(2)
   record NodeChanged(NodeStatus node) implements Change {}
 

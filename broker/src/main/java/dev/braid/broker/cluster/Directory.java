@@ -46,8 +46,7 @@ public final class Directory {
   /**
    * The disk that may act as a node, since this version.
    *
-   * @param version {@link #RETIRED} once the node is no longer listed
-   * @param incarnation 0 if it was removed without a drain, so that any disk may join as it
+   * @param version {@link #RETIRED} once the node has been drained, and is no longer listed
    */
   public record Admission(int node, long incarnation, long version) {
     static final long RETIRED = 0;
@@ -78,6 +77,7 @@ public final class Directory {
   private final List<Departure> departures = new ArrayList<>();
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final RecentChanges recent = new RecentChanges();
+  private final History history = new History();
   private Change.Founded founding = new Change.Founded(0, 0, 0);
   private long version;
   private long catalogVersion;
@@ -86,7 +86,8 @@ public final class Directory {
   private int lastId;
   private long lastLaneNumber = -1;
 
-  public void restore(Image image, List<Arbitration> arbitrated) {
+  public void restore(Image image, List<History.Point> terms, List<Arbitration> arbitrated) {
+    history.restore(terms);
     arbitrations.restore(arbitrated);
     Stream.of(nodes, admissions, logs, topics, groups).forEach(Map::clear);
     recent.clear();
@@ -123,6 +124,10 @@ public final class Directory {
         view());
   }
 
+  public History history() {
+    return history;
+  }
+
   public ClusterView view() {
     return new ClusterView(
         clusterId(),
@@ -145,7 +150,7 @@ public final class Directory {
       case Change.Arbitrated it ->
           log(it.log()).filter(log -> arbitrations.isNews(log, it.request())).isPresent();
       case Change.NodeAdmitted it ->
-          incarnationOf(it.node()) != 0 && it.incarnation() > incarnationOf(it.node());
+          admissions.containsKey(it.node()) && it.incarnation() > incarnationOf(it.node());
       case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(lineage::isOpen);
       case Change.LaneRetired retired -> lineage.sealOf(retired.lane()).isPresent();
       case Change.GroupOvertaken(int id, long limit) ->
@@ -175,14 +180,15 @@ public final class Directory {
     recent.add(change);
     switch (change) {
       case Change.Founded founded -> founding = founded;
+      case Change.TermBegun begun -> history.onTermBegun(version, begun.nonce());
       case Change.NodeChanged changed -> {
         nodes.put(changed.node().id(), changed.node());
         nodesVersion = version;
       }
       case Change.NodeAdmitted(int node, long incarnation) -> {
         if (incarnation > incarnationOf(node)) {
-          fenceVersion = incarnationOf(node) == 0 ? fenceVersion : version;
-          admissions.put(node, new Admission(node, incarnation, version));
+          Admission replaced = admissions.put(node, new Admission(node, incarnation, version));
+          fenceVersion = replaced == null ? fenceVersion : version;
         }
       }
       case Change.NodeRemoved removed -> remove(removed.node());
@@ -212,7 +218,7 @@ public final class Directory {
   private void remove(int node) {
     boolean drained = node(node).filter(NodeStatus::draining).isPresent();
     admissions.computeIfPresent(
-        node, (_, it) -> new Admission(node, drained ? it.incarnation : 0, Admission.RETIRED));
+        node, (_, it) -> drained ? new Admission(node, it.incarnation, Admission.RETIRED) : null);
     nodes.remove(node);
     nodesVersion = version;
   }
@@ -311,10 +317,6 @@ public final class Directory {
   public long incarnationOf(int node) {
     Admission admission = admissions.get(node);
     return admission == null ? 0 : admission.incarnation;
-  }
-
-  public boolean hasEverAdmitted(int node) {
-    return admissions.containsKey(node);
   }
 
   /** The nodes whose disks were admitted after that version. */

@@ -21,9 +21,9 @@ import java.util.random.RandomGenerator;
  * until the log's other replicas have testified, and they testify only once they have durably
  * fenced the earlier incarnation. So two disks never act as one replica at the same time.
  *
- * <p><b>Strangers.</b> A node that says that it is a member, and of which this one has never heard,
- * is either ahead of it, or was added after the backup that the cluster has been restored from. It
- * is ignored until the directory names it, and the controller tells it if that will never be.
+ * <p><b>Strangers.</b> A disk that is not admitted, and whose directory has a term that this node's
+ * {@link History} lacks, is either ahead of this node, or was missed when the cluster was restored
+ * from a backup. It is ignored until this node has caught up. The controller tells it which.
  *
  * <p>The controller's own log may need a disk before it can admit one. So while the controller is
  * silent, a replica of that log promises the incarnation by itself, as a Paxos acceptor would a
@@ -64,9 +64,9 @@ public final class Fence {
   }
 
   PeerMessage.Introduce introduce(NodeInfo self) {
-    boolean member = directory.hasEverAdmitted(self.id());
+    History.Point point = directory.history().at(directory.version());
     return new PeerMessage.Introduce(
-        self, clusterId(), incarnation, directory.fenceVersion(), member);
+        self, clusterId(), incarnation, directory.fenceVersion(), point);
   }
 
   public void onIntroduced(PeerMessage.Introduce sender) {
@@ -119,16 +119,18 @@ public final class Fence {
     controllerLost = lost;
   }
 
-  /** The controller's founders are known before they are admitted. */
   public boolean isStranger(PeerMessage.Introduce sender) {
-    int node = sender.node().id();
-    return sender.member()
-        && sender.clusterId() == clusterId()
-        && !directory.hasEverAdmitted(node)
-        && directory
-            .log(Ids.CONTROLLER_LOG)
-            .filter(log -> log.replicas().stream().noneMatch(it -> it.node() == node))
-            .isPresent();
+    long admitted = incarnationOf(sender.node().id());
+    return sender.clusterId() == clusterId()
+        && (admitted == 0 ? !isFounder(sender.node().id()) : admitted != sender.incarnation())
+        && directory.history().lacks(sender.point());
+  }
+
+  /** Of a node that has yet to be admitted. */
+  private boolean isFounder(int node) {
+    return directory.log(Ids.CONTROLLER_LOG).stream()
+        .flatMap(log -> log.replicas().stream())
+        .anyMatch(replica -> replica.node() == node);
   }
 
   /** Whether the message is from a new disk that the controller's log may need in order to open. */
@@ -165,7 +167,7 @@ public final class Fence {
         || isJoining(message)
         || message instanceof PeerMessage.Update
         || message instanceof PeerMessage.Fenced
-        || message instanceof PeerMessage.NeverAdmitted;
+        || message instanceof PeerMessage.OtherHistory;
   }
 
   /** A disk that waits for admission may be the stale twin of one that has acknowledged entries. */

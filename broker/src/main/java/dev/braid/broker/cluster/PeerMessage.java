@@ -50,11 +50,11 @@ public sealed interface PeerMessage {
    * {@link Fence} judges all that follows by it.
    *
    * @param fenceVersion the sender has fenced the disks that were replaced up to this version
-   * @param member whether the sender's own directory has ever admitted it
+   * @param point where the sender's directory was then
    */
   @Tag(1)
   record Introduce(
-      NodeInfo node, long clusterId, long incarnation, long fenceVersion, boolean member)
+      NodeInfo node, long clusterId, long incarnation, long fenceVersion, History.Point point)
       implements PeerMessage {}
 
   /** From one replica of a log, in that epoch of its own, to another. */
@@ -131,6 +131,7 @@ public sealed interface PeerMessage {
       long since,
       List<Change> changes,
       Optional<Directory.Image> image,
+      List<History.Point> terms,
       List<Arbitration> arbitrations,
       List<Load> quietest)
       implements PeerMessage {
@@ -143,6 +144,7 @@ public sealed interface PeerMessage {
           since,
           changes.orElse(List.of()),
           changes.isPresent() ? Optional.empty() : Optional.of(directory.image()),
+          changes.isPresent() ? List.of() : directory.history().terms(),
           changes.isPresent() ? List.of() : directory.arbitrations().all(),
           quietest);
     }
@@ -152,9 +154,9 @@ public sealed interface PeerMessage {
   @Tag(77)
   record Fenced(long incarnation) implements PeerMessage {}
 
-  /** From the controller, to a disk that remembers an admission which it never committed. */
+  /** From the controller, to a disk whose directory is of another history. */
   @Tag(78)
-  record NeverAdmitted(int node, long incarnation) implements PeerMessage {}
+  record OtherHistory(int node, long incarnation) implements PeerMessage {}
 
   /**
    * Asks a replica of the controller how new a copy of the directory must be to reflect every

@@ -2,6 +2,7 @@ package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Tenant;
@@ -35,6 +36,7 @@ public final class Controller implements StateMachine {
   private record Image(
       Directory.Image directory,
       List<Receipts.Receipt> receipts,
+      @AddedLater List<History.Point> terms,
       @AddedLater List<Arbitration> arbitrations) {}
 
   private final NodeContext node;
@@ -98,7 +100,7 @@ public final class Controller implements StateMachine {
     receipts = new Receipts();
     if (state.length > 0) {
       Image image = IMAGE.decode(state);
-      directory.restore(image.directory, image.arbitrations);
+      directory.restore(image.directory, image.terms, image.arbitrations);
       image.receipts.forEach(receipts::add);
     }
   }
@@ -118,7 +120,12 @@ public final class Controller implements StateMachine {
   @Override
   public Archive.Snapshot snapshot(int segment) {
     return new Archive.Snapshot(
-        IMAGE.encode(new Image(directory.image(), receipts.all(), directory.arbitrations().all())),
+        IMAGE.encode(
+            new Image(
+                directory.image(),
+                receipts.all(),
+                directory.history().terms(),
+                directory.arbitrations().all())),
         List.of(),
         earlier -> false);
   }

@@ -73,6 +73,7 @@ final class ControllerLeader {
   private long reviewAt;
   private boolean confirmationsDue;
   private boolean pushing;
+  private boolean begun;
   private boolean deposed;
 
   /** The version of the directory in which nothing was found to move. */
@@ -134,8 +135,8 @@ final class ControllerLeader {
 
   private void refuse(PeerMessage.Introduce stranger) {
     NodeInfo it = stranger.node();
-    if (!deposed && !directory.hasEverAdmitted(it.id())) {
-      var notice = new PeerMessage.NeverAdmitted(it.id(), stranger.incarnation());
+    if (!deposed && directory.history().lacks(stranger.point())) {
+      var notice = new PeerMessage.OtherHistory(it.id(), stranger.incarnation());
       node.peers().sendToAddress(it.address(), notice);
     }
   }
@@ -171,6 +172,10 @@ final class ControllerLeader {
       return;
     }
     List<Change> changes = new ArrayList<>();
+    if (!begun) {
+      begun = true;
+      changes.add(new Change.TermBegun(node.host().random().nextLong(1, Long.MAX_VALUE)));
+    }
     if (directory.clusterId() == 0) {
       List<ReplicaId> founders = replica.voters();
       changes.add(

@@ -4,6 +4,7 @@ import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Fence;
+import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
@@ -84,7 +85,7 @@ public final class DirectoryCopy {
                   throw new WrongFolderException(
                       "the data folder belongs to node " + it.node + ", not to node " + node.id());
                 }
-                directory.restore(it.image, it.arbitrations);
+                directory.restore(it.image, it.terms, it.arbitrations);
                 incarnation = it.incarnation;
                 fence.onSaved(incarnation, directory.fenceVersion(), it.promises);
               });
@@ -110,6 +111,7 @@ public final class DirectoryCopy {
       long incarnation,
       List<Change.NodeAdmitted> promises,
       Directory.Image image,
+      @AddedLater List<History.Point> terms,
       @AddedLater List<Arbitration> arbitrations) {
     static final Codec<Saved> CODEC = Codec.of(Saved.class);
   }
@@ -172,6 +174,7 @@ public final class DirectoryCopy {
             incarnation,
             fence.promises(),
             directory.image(),
+            directory.history().terms(),
             directory.arbitrations().all());
     saving = true;
     savedVersion = directory.version();
@@ -286,7 +289,8 @@ public final class DirectoryCopy {
             .filter(it -> !it.info().address().equals(sender.address()))
             .isPresent()) {
       var moved =
-          new PeerMessage.Introduce(sender, fence.clusterId(), heartbeat.incarnation(), 0, true);
+          new PeerMessage.Introduce(
+              sender, fence.clusterId(), heartbeat.incarnation(), 0, new History.Point(0, 0));
       node.peers().sendToAll(holders, new PeerMessage.Moved(moved));
     }
   }
@@ -313,7 +317,7 @@ public final class DirectoryCopy {
     update
         .image()
         .filter(image -> image.view().version() > before)
-        .ifPresent(image -> directory.restore(image, update.arbitrations()));
+        .ifPresent(image -> directory.restore(image, update.terms(), update.arbitrations()));
     if (update.since() <= before) {
       update.changes().stream().skip(before - update.since()).forEach(directory::apply);
     }
@@ -333,8 +337,8 @@ public final class DirectoryCopy {
     onReplacedBy(directory.incarnationOf(node.id()));
   }
 
-  void onNeverAdmitted(PeerMessage.NeverAdmitted notice) {
-    if (notice.equals(new PeerMessage.NeverAdmitted(node.id(), fence.incarnation()))) {
+  void onOtherHistory(PeerMessage.OtherHistory notice) {
+    if (notice.equals(new PeerMessage.OtherHistory(node.id(), fence.incarnation()))) {
       throw new WrongFolderException(
           "this folder is newer than the backup that the cluster was restored from:"
               + " move it aside, and start the node on an empty one");

@@ -184,7 +184,7 @@ public final class Dispatcher {
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);
       case PeerMessage.Fenced fenced -> directoryCopy.onReplacedBy(fenced.incarnation());
-      case PeerMessage.NeverAdmitted notice -> directoryCopy.onNeverAdmitted(notice);
+      case PeerMessage.OtherHistory notice -> directoryCopy.onOtherHistory(notice);
       case PeerMessage.QuorumRead question ->
           replicas.controller().ifPresent(it -> it.onQuorumRead(from, question));
       case PeerMessage.QuorumReply reply -> reads.onReply(from, reply);
