@@ -51,7 +51,6 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 
 - 50 producers of 1 MB each put 162 to 280 MB on the link, on a busy machine.
 - `consume --count` counts redeliveries, and `group seek` prints a stack trace for the year 999999999.
-- `CrowdTest` fails on starved cores, probably since a stranger's 5 s include the node's own queue of handshakes.
 
 ### Leads that were refuted
 

@@ -20,10 +20,13 @@ import java.util.concurrent.TimeUnit;
  * <p>When it is full, the address that has the most slots gives up its oldest. If that is the
  * newcomer's own address, the newcomer is turned away unless the oldest has had its chance: in a
  * crowd of honest clients, some then get through, instead of all being cut off half way.
+ *
+ * <p>Time for which the sweeper's thread is behind does not count against a socket, which may be
+ * waiting for that thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 public final class ConnectionSlots {
-  private static final long SWEEP_MILLIS = 500;
+  private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final Comparator<Map<Channel, Long>> LARGEST_THEN_OLDEST =
       Comparator.<Map<Channel, Long>>comparingInt(Map::size)
           .thenComparingLong(sockets -> -sockets.values().iterator().next());
@@ -38,6 +41,8 @@ public final class ConnectionSlots {
 
   private int count;
   private boolean sweepDue;
+  private long sweepAt;
+  private long lateNanos;
 
   /** An evicted socket still takes a file, until its thread gets round to closing it. */
   private int closing;
@@ -53,7 +58,7 @@ public final class ConnectionSlots {
   /** False if it is turned away. Otherwise it must {@link #leave}, at the latest when it closes. */
   public synchronized boolean seat(Channel socket) {
     InetAddress from = addressOf(socket);
-    long now = System.nanoTime();
+    long now = nanos();
     if (count >= slots) {
       Map<Channel, Long> crowd = Collections.max(seated.values(), LARGEST_THEN_OLDEST);
       Map.Entry<Channel, Long> oldest = crowd.entrySet().iterator().next();
@@ -93,12 +98,18 @@ public final class ConnectionSlots {
   private void sweepSoon() {
     if (!sweepDue && count > 0 && !sweeper.isShutdown()) {
       sweepDue = true;
-      sweeper.schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+      sweepAt = System.nanoTime() + SWEEP_NANOS;
+      sweeper.schedule(this::sweep, SWEEP_NANOS, TimeUnit.NANOSECONDS);
     }
   }
 
+  /** It stands still while a sweep is late. */
+  private long nanos() {
+    return (sweepDue ? Math.min(System.nanoTime(), sweepAt) : System.nanoTime()) - lateNanos;
+  }
+
   private synchronized void sweep() {
-    long now = System.nanoTime();
+    long now = nanos();
     List<Channel> overdue = new ArrayList<>();
     for (Map<Channel, Long> sockets : seated.values()) {
       sockets.entrySet().stream()
@@ -106,6 +117,7 @@ public final class ConnectionSlots {
           .forEach(each -> overdue.add(each.getKey()));
     }
     overdue.forEach(this::evict);
+    lateNanos = System.nanoTime() - now;
     sweepDue = false;
     sweepSoon();
   }

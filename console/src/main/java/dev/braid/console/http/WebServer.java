@@ -29,7 +29,7 @@ public final class WebServer implements AutoCloseable {
   private final EventLoopGroup acceptThread = newThread("braid-http-accept");
 
   private final EventLoopGroup sockets = newThread("braid-http");
-  private final Seating seating = new Seating(acceptThread);
+  private final Seating seating = new Seating(sockets);
 
   private WebServer() {}
 
