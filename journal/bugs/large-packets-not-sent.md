@@ -18,7 +18,7 @@ The ping is as large as its echo, so the node finds either fault, and declines t
 
 ## Cost
 
-10 KB a second more out of each node that is not idle. One more message between nodes, `LargePing`: a node of the last version closes the probe's connection at it, which is not taken for a fault.
+10 KB a second more out of each node that is not idle. Protocol: `Ping` carries its padding, in version 4.
 
 ## Test
 

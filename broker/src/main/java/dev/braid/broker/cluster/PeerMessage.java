@@ -62,20 +62,16 @@ public sealed interface PeerMessage {
   record OfLog(int log, long fromGeneration, long toGeneration, long epoch, LogMessage message)
       implements PeerMessage {}
 
-  /** Asks for an echo with so much padding, on the same connection. */
+  /** Asks for an echo as large, on the same connection: either way may drop large packets. */
   @Tag(3)
-  record Ping(int paddingBytes) implements PeerMessage {
+  record Ping(byte[] padding) implements PeerMessage {
     /** It fills a jumbo frame. */
     static final int MOST_BYTES = 9_000;
 
     public Echo echo(boolean stalled) {
-      return new Echo(stalled, new byte[Math.clamp(paddingBytes, 0, MOST_BYTES)]);
+      return new Echo(stalled, new byte[Math.min(padding.length, MOST_BYTES)]);
     }
   }
-
-  /** A ping with as much padding as it asks for, since only one way may drop large packets. */
-  @Tag(6)
-  record LargePing(byte[] padding) implements PeerMessage {}
 
   /** Says whether the sender's loop has been late lately. */
   @Tag(4)

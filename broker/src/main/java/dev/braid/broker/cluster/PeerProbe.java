@@ -82,9 +82,7 @@ final class PeerProbe implements Connection.Listener {
     } else {
       connection.send(
           PeerMessage.CODEC.encode(
-              askedForLarge
-                  ? new PeerMessage.LargePing(new byte[paddingBytes])
-                  : new PeerMessage.Ping(0)));
+              new PeerMessage.Ping(new byte[askedForLarge ? paddingBytes : 0])));
     }
   }
 

@@ -176,8 +176,7 @@ public final class Dispatcher {
       case PeerMessage.Forward forward -> onForward(from, forward);
       case PeerMessage.Introduce introduce -> node.peers().learn(introduce);
       case PeerMessage.Moved moved -> node.peers().learn(moved.node());
-      // They have connections of their own.
-      case PeerMessage.Ping _, PeerMessage.LargePing _, PeerMessage.Echo _ -> {}
+      case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
       case PeerMessage.Unanswered _ -> networkProbe.wake();
       case PeerMessage.DialMissed news -> missedDials.onNews(news);
       case PeerMessage.WallClock reading -> node.clock().onReading(from, reading);

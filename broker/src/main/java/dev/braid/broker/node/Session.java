@@ -130,8 +130,6 @@ public final class Session implements Client {
     connection.expedite();
     if (message instanceof PeerMessage.Ping ping) {
       sendFrame(PeerMessage.CODEC.encode(dispatcher.echo(ping)));
-    } else if (message instanceof PeerMessage.LargePing(byte[] padding)) {
-      sendFrame(PeerMessage.CODEC.encode(dispatcher.echo(new PeerMessage.Ping(padding.length))));
     } else {
       onFencedMessage(message);
     }
