@@ -11,6 +11,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | Test | Change | Why |
 | --- | --- | --- |
 | `WriteProbes`, `KnownStops`, `Bonds` | **A new excuse,** for the open bug `bound-without-a-controller`. Under overlapping faults, a replica counts as down while a running peer says that it is bound against it (or is bound, and this one waits to rejoin), and the faults have left that peer no majority of the controller | It is what [the pledge](pledges.md) costs, and has a marked test. Seeds 392, 520 and 614 failed for it |
+| `PledgeTest`, the cases with old copies | Nodes lose power where they were cut off, and A starts on its old copy once, not twice | Queued frames told the controller of epochs, so two cases passed with their rule removed. Both now fail without it. With the second start, one then failed as it stood: it rolled A back after A and the first B had saved messages, and destroyed that B, so it lost both copies |
 
 ## Round three: starts and bursts
 

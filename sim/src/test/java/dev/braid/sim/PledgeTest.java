@@ -146,7 +146,7 @@ class PledgeTest {
     SimNode heir = kind == Heir.COPY ? startACopyOf(b) : cluster.replace(b);
     moveTheCutToB();
     if (controllerGoes) {
-      world.network().partition(machines(controller), everyMachineBut(controller));
+      controller.forEach(it -> it.machine().losePower());
     }
     trySaving();
 
@@ -166,8 +166,6 @@ class PledgeTest {
     cluster.admin().vouch(a);
     trySaving();
 
-    a.machine().losePower();
-    controller.forEach(SimNode::start);
     meetOnAnOldCopy(c);
 
     assertThatNothingIsLost();
@@ -176,17 +174,16 @@ class PledgeTest {
   /** That process is unbound, and only B and C know its epoch. */
   @Test
   void aPledgeDoesNotSpeakForAnOldCopyThatJoinedWithoutTheController() {
-    b.machine().losePower();
+    a.machine().losePower();
     world.network().heal();
-    world.network().partition(machines(controller), everyMachineBut(controller));
-    b.start();
+    world.runFor(3 * SECOND / 2); // B is released, and nobody has yet pledged against A.
+    controller.forEach(it -> it.machine().losePower());
     restartAOn(old);
     world.runFor(5 * SECOND);
-    SimDisk.Backup later = a.machine().disk().backUp();
+    old = a.machine().disk().backUp();
     world.network().isolate(b.machine());
     trySaving();
 
-    old = later;
     meetOnAnOldCopy(c);
 
     assertThatNothingIsLost();
@@ -231,15 +228,16 @@ class PledgeTest {
     world.network().isolate(b.machine());
   }
 
-  /** A starts on the old copy, and then again, beside the first B and the controller. */
-  private void meetOnAnOldCopy(SimNode... cutOff) {
+  /** A starts on the old copy beside the first B and the controller. The others are down. */
+  private void meetOnAnOldCopy(SimNode... others) {
+    a.machine().losePower();
+    Stream.of(others).forEach(it -> it.machine().losePower());
+    controller.stream().filter(it -> !it.isRunning()).forEach(SimNode::start);
     world.network().heal();
-    Stream.of(cutOff).forEach(it -> world.network().isolate(it.machine()));
     world.network().partition(List.of(b.machine()), nodeMachinesBut(List.of(a, b)));
-    for (int starts = 0; starts < 2; starts++) {
-      restartAOn(old);
-      trySaving();
-    }
+    restartAOn(old);
+    trySaving();
+    Stream.of(others).forEach(SimNode::start);
   }
 
   private void restartAOn(SimDisk.Backup backup) {
@@ -281,10 +279,6 @@ class PledgeTest {
     world.network().heal();
     cluster.awaitWhole();
     assertThat(cluster.readAll()).containsAll(sends.stream().filter(Sent::isSaved).toList());
-  }
-
-  private List<Machine> everyMachineBut(List<SimNode> nodes) {
-    return Stream.concat(nodeMachinesBut(nodes).stream(), cluster.clients().stream()).toList();
   }
 
   private List<Machine> nodeMachinesBut(List<SimNode> nodes) {
