@@ -15,7 +15,7 @@ The other two have [pledged](../pledges.md) not to work with C, and only the con
 ## Fix
 
 None is possible while a pledge counts. The controller may be running on the other side of a cut, where an old copy of A uses the pledge beside B.
-It takes three faults, loses nothing, and ends when the controller is back. The stop that the pledge mends took one fault and a restart, and needed an operator. Three of 1,000 seeds show it.
+It takes three faults, loses nothing, and ends when the controller is back. The stop that the pledge mends took one fault and a restart, and needed an operator. Three of 1,000 seeds showed it.
 
 ## Cost
 

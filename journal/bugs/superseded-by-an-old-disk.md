@@ -14,7 +14,11 @@ X takes its [epoch](readmitted-disk.md) when it joins, and from then on may ackn
 
 ## Fix
 
-None. X could copy the log before it takes its epoch, as an empty disk does. But it needs both witnesses to take one, so the loss of either during the copy would then stop the log even with the third in sync; and for good, if X is a restored backup and there is no Y. That is the likelier case, so this was not built.
+No rule mends both cases of the test. Call the lost replica L, and the third T.
+
+Y may count as intact only if X has acknowledged nothing, and with L gone only T can say so. So X would have to tell T before it first acknowledges to L; and, since either may be the one that is lost, tell L before it first acknowledges to T.
+To copy the log before taking an epoch is one such rule. But then X can acknowledge nothing once either is gone, and the case that works today, with T in sync, stops; for good, if X is a restored backup and there is no Y.
+That is the likelier case, so the rule is left as it is. [A pledge](../pledges.md) does not help, since L was lost before there was one.
 
 ## Cost
 

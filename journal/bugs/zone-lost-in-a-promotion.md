@@ -14,7 +14,15 @@ A replacement passes through four voters, of which the old and the new usually s
 
 ## Fix
 
-None. The two survivors hold every commit, but letting them elect or commit would be a rule of our own, and MicroRaft has no joint consensus. Placing the newcomer in a fourth zone would avoid it where there is one. It takes an election and the loss of a zone within a few round trips of a promotion, loses nothing, and ends when the zone returns.
+None is possible in three zones, without an election rule of our own. MicroRaft changes one voter at a time, so a replacement's first step leaves two voters or four.
+
+- With two, the loss of either one's zone stops the log, with no election needed. [That order was worse](../membership.md).
+- With four, some zone has two of them, wherever the newcomer is put. Losing it leaves two of four, and an election needs three. A path through five voters passes through four.
+
+So no order avoids the state, and only a leader that is already elected can leave it. Our guard could let a new one commit on the two that stay, if the promotion named the voter to be removed.
+That would mend the marked test, but not the same loss a moment earlier, before the votes are in. It would change the log's format, and loosen the guard that prevents a lost commit, so it was not built.
+
+With a fourth zone, the newcomer could be placed there. The stop takes an election and the loss of a zone within a few round trips of a promotion, loses nothing, and ends when the zone returns.
 
 ## Cost
 
