@@ -16,7 +16,12 @@ The second round of the inquiry ([readmitted-disk](readmitted-disk.md)) has made
 
 ## Fix
 
-None yet. It is [restart-beside-an-outage](restart-beside-an-outage.md) at a log's first start. A first election that waited until all three founders had joined would let the controller found any of its logs afresh; its own would still need the founder back.
+None. It loses nothing, and a founder that is started again, empty and under its own ID, ends the wait.
+
+- **Doing without the third's testimony** is not safe. Two empty disks cannot tell a new cluster from two unmounted volumes, and would found a second one whenever `--format` was repeated and the intact node was out.
+  To skip only the second round would close a few milliseconds, and let two machines with one ID each elect a leader beside one other founder.
+- **Tried: the controller's first election waits until every founder has the log,** as those of other logs do. A late founder then cannot pass for wiped.
+  But in the simulator, a founder whose disk hung after it had testified, and which was then destroyed, stopped the founding, and no vouch helped. Today that cluster forms. One stop would only replace another, so it was not kept.
 
 ## Cost
 
