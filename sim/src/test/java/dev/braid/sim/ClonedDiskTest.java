@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.Tuning;
 import dev.braid.broker.node.Broker;
+import dev.braid.client.ProducerOptions;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
@@ -19,6 +20,7 @@ import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,6 +102,41 @@ class ClonedDiskTest {
     cluster.awaitWhole();
     world.runFor(10 * SECOND);
     assertThatEveryKeyIsSaved(producer);
+  }
+
+  /** Clients reach every node. One that relays from beside the original must not send to it. */
+  @ParameterizedTest(name = "node {0} is cloned, and producers have {1} connections")
+  @CsvSource({"1, 1", "2, 1", "3, 1", "1, 2", "2, 2", "3, 2"})
+  void relayedSendsFindTheCopyThatHasTheMajority(int id, int connections) {
+    cluster.admin().createTopic(TOPIC, 6, TopicSettings.DEFAULT.withSplitting(false));
+    SimNode original = cluster.nodes().get(id - 1);
+    List<Machine> others =
+        cluster.nodes().stream().filter(it -> it != original).map(SimNode::machine).toList();
+    var options = ProducerOptions.DEFAULT.withDirectConnections(connections);
+    List<SimProducer> producers =
+        Stream.generate(() -> cluster.startProducer(TOPIC, options)).limit(48).toList();
+    world.runFor(SECOND);
+    world.network().isolate(original.machine());
+    SimNode clone = startACopyOf(original);
+    cluster.awaitWhole();
+    world.runFor(8 * SECOND);
+    world.network().heal();
+    world
+        .network()
+        .partition(
+            List.of(others.getFirst(), original.machine()),
+            List.of(others.getLast(), clone.machine()));
+
+    List<Sent> sends = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      String key = "m" + i;
+      producers.forEach(producer -> sends.add(producer.send(key, "")));
+      world.runFor(80 * MILLISECOND);
+    }
+    world.runFor(10 * SECOND);
+
+    assertThat(sends.stream().filter(it -> !it.isSaved() || it.waitNanos() >= 5 * SECOND).count())
+        .isZero();
   }
 
   /** The new controller may hear the copy first, though its answers go to the live node. */

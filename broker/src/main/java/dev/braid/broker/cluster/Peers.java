@@ -90,10 +90,14 @@ public final class Peers {
     }
   }
 
-  /** Whether a connection to the node has been welcomed, and has room. */
+  /** Whether a connection to the node has been welcomed at its listed address, and has room. */
   public boolean isOpenTo(int node) {
     Line line = byNode.get(node);
-    return line != null && line.connection != null && line.welcomed && line.connection.isWritable();
+    return line != null
+        && line.connection != null
+        && line.welcomed
+        && line.connection.isWritable()
+        && directory.node(node).filter(it -> it.info().address().equals(line.address)).isPresent();
   }
 
   private boolean isCutOffFrom(int node) {

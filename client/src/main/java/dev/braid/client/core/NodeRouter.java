@@ -130,7 +130,8 @@ final class NodeRouter {
     }
   }
 
-  void onWelcome(Link link) {
+  /** It has sent a welcome, or an answer: a successor's link may have been open already. */
+  void onHeard(Link link) {
     Home home = homeFor(link.node());
     if (home.successor == link.node()) {
       Link replaced = links.to(home.node);

@@ -172,6 +172,7 @@ public final class ProducerCore implements Link.Listener {
     } else if (reply instanceof Reply.Moved moved) {
       onMoved(moved);
     } else if (reply instanceof Reply.Located located) {
+      router.onHeard(link);
       onLocated(located.routes());
     } else if (reply instanceof Reply.Took took && outboxes.containsKey(took.lane())) {
       outboxes.get(took.lane()).tookNanos = took.millis() * Clock.MILLISECOND;
@@ -185,7 +186,7 @@ public final class ProducerCore implements Link.Listener {
   }
 
   private void onWelcome(Link link, Reply.Welcome welcome) {
-    router.onWelcome(link);
+    router.onHeard(link);
     boolean first = !stamps.areSet();
     stamps.onWelcome(welcome.node(), welcome.wallMillis());
     if (first) {
