@@ -351,7 +351,7 @@ final class BufferedProducer implements Producer {
   private synchronized List<Pending> admitHeld() {
     List<Pending> refused = new ArrayList<>();
     for (Pending pending : report.held()) {
-      if (!closed && isNext(pending)) {
+      if (!closed && report.mayAdmitHeld() && isNext(pending)) {
         admit(pending);
       } else {
         pending.isAccepted = false;

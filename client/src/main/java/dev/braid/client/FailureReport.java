@@ -28,6 +28,12 @@ final class FailureReport {
   /** Null unless other threads' sends are to be held. */
   private Thread reporter;
 
+  /** A send was held before some failure ahead of it had been reported. */
+  private boolean heldEarly;
+
+  /** And the sub-key was then resumed, so that send would follow a gap that it knew nothing of. */
+  private boolean heldAcrossAGap;
+
   void begin(SubKey failed, List<Pending> sends) {
     unreported.addAll(sends);
     subKey = failed;
@@ -46,12 +52,18 @@ final class FailureReport {
   }
 
   void hold(Pending pending) {
+    forgetReported();
+    heldEarly |= !unreported.isEmpty();
     held.put(pending.messageId.counter(), pending);
   }
 
   /** In the order of their sends. */
   List<Pending> held() {
     return List.copyOf(held.values());
+  }
+
+  boolean mayAdmitHeld() {
+    return !heldAcrossAGap;
   }
 
   boolean hasHeld() {
@@ -63,6 +75,8 @@ final class FailureReport {
     unreported.clear();
     unreported.addAll(refused);
     held.clear();
+    heldEarly = false;
+    heldAcrossAGap = false;
     reporter = null;
   }
 
@@ -96,6 +110,7 @@ final class FailureReport {
       paused.resume(resumed, 0, 0);
     }
     if (resumed.equals(subKey)) {
+      heldAcrossAGap |= heldEarly;
       held.keySet().forEach(counter -> paused.onFailed(resumed, counter));
     }
   }

@@ -92,7 +92,8 @@ public interface Producer extends AutoCloseable {
 
   /**
    * Gives up the failed messages of a sub-key, and admits later ones after the gap. A failure that
-   * has yet to be reported is not given up, and keeps the sub-key paused.
+   * has yet to be reported is not given up, and keeps the sub-key paused. A send that came before a
+   * failure was reported fails too, and is not admitted after its gap.
    */
   void resume(String key, String subKey);
 

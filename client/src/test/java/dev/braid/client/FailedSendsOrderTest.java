@@ -345,6 +345,25 @@ class FailedSendsOrderTest {
     assertThat(wire.appended).endsWith("captured", "refunded");
   }
 
+  @Test
+  @Timeout(30)
+  void aSendFromBeforeAFailureIsReportedNeverFollowsItsGap() {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var first = producer.send(event("authorised"));
+    var second = producer.send(event("captured"));
+    var third =
+        first.handle(
+            (id, failure) ->
+                CompletableFuture.supplyAsync(() -> producer.send(event("refunded"))).join());
+    var unused = second.whenComplete((id, failure) -> producer.resume("merchant", "order"));
+    runTasks();
+    timeOut(first);
+    endOutage();
+
+    assertThat(wire.appended).doesNotContain("refunded");
+    assertThat(producer.resend(failureOf(third.join()))).isNotDone();
+  }
+
   /** Returns the first attempt. */
   private CompletableFuture<MessageId> sendUntilSaved(Producer producer, String event) {
     CompletableFuture<MessageId> attempt = producer.send(event(event));
