@@ -46,7 +46,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 
 | Test | What had been eased | Now |
 | --- | --- | --- |
-| `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | The operator vouches only for a stop that `KnownStops` matches to an open bug (see Excuses). **The founding is still spared**: see [disk-lost-at-founding](bugs/disk-lost-at-founding.md) |
+| `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | The operator vouches only for a stop that `KnownStops` matches to an open bug (see Excuses). Any one disk may be lost during the founding. **Still spared then:** machines, which lose only their disks ([disk-lost-at-founding](bugs/disk-lost-at-founding.md): with machines lost too, 47 of 185 foundings stopped); and several disks at once, since `--format` on two empty disks rightly founds another cluster. A late founder that passes for a second lost disk is counted apart, as that bug (1 of 493) |
 | `Clicks` | Disks grew after a loss, and more of the reserve could be used | Restored, with the reserve of 2 MiB: see [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) |
 | `DiskLosses.review` | It waited a second after "whole" | Restored in the first session |
 | `Workers.settle` | It replaced a worker that had not joined | That worker must join, if it has 5 s of its minute left once the cluster is whole |

@@ -14,6 +14,11 @@ A founder takes no part until both others have testified, like any replica that 
 
 The second round of the inquiry ([readmitted-disk](readmitted-disk.md)) has made that moment a few milliseconds longer. In them, two founders of any log may also elect a leader while the third has yet to hear from one of them.
 
+Letting the seeds lose disks during the founding showed two more forms:
+
+- The controller's log holds its first election without waiting for a late founder (`Inquiry.awaitsFounders`), which then passes for wiped. If one disk is lost before that founder has the log, two count as lost, and the log never opens.
+- A founder that is replaced under its own ID at another address, before the others have heard from it, is not taken for that founder, since the seeds name the old one. This has no test.
+
 ## Fix
 
 None. It loses nothing, and a founder that is started again, empty and under its own ID, ends the wait.
@@ -29,4 +34,4 @@ None yet.
 
 ## Test
 
-`SlowFoundingTest.aClusterIsFoundedThoughAFounderIsDestroyedMeanwhile`, marked.
+`SlowFoundingTest.aClusterIsFoundedThoughAFounderIsDestroyedMeanwhile` and `…OneFounderIsLateAndAnotherRestarts`, marked. The seeds count the second apart.

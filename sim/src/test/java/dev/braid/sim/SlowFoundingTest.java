@@ -1,5 +1,6 @@
 package dev.braid.sim;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.broker.Tuning;
@@ -55,6 +56,45 @@ class SlowFoundingTest {
     world.runFor(60 * SECOND);
 
     cluster.awaitWhole();
+  }
+
+  /** The other two elect a leader before the late one has written the controller's log. */
+  @ParameterizedTest(name = "the leader is wiped: {0}")
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "disk-lost-at-founding", cases = "true")
+  void aClusterIsFoundedThoughOneFounderIsLateAndAnotherRestarts(boolean wiped) {
+    World world = World.scripted();
+    SimCluster cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);
+    List<SimNode> early = List.copyOf(cluster.nodes().subList(0, 2));
+    SimNode late = cluster.nodes().getLast();
+    hangDiskOnceWaiting(world, late);
+    world.runFor(SECOND);
+    restartWithASoundDisk(late);
+    hangDiskOnceWaiting(world, late);
+    world.runUntil(() -> early.stream().anyMatch(it -> it.leads(0)), 10 * SECOND);
+
+    SimNode leader = cluster.leaderOf(0);
+    leader.machine().kill();
+    if (wiped) {
+      leader.machine().disk().wipe();
+    }
+    leader.startAsFounder();
+    restartWithASoundDisk(late);
+
+    cluster.awaitWhole();
+  }
+
+  private static void hangDiskOnceWaiting(World world, SimNode node) {
+    world.runUntil(
+        () -> node.broker().report().replicas().stream().anyMatch(it -> it.role() == Role.WAITING),
+        10 * SECOND);
+    node.machine().disk().syncTime(60 * SECOND);
+  }
+
+  private static void restartWithASoundDisk(SimNode node) {
+    node.machine().losePower();
+    node.machine().disk().syncTime(MILLISECOND);
+    node.startAsFounder();
   }
 
   private static boolean hasALog(SimNode node) {

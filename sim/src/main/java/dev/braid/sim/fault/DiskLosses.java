@@ -141,7 +141,7 @@ final class DiskLosses {
     others.remove(node);
     Collections.shuffle(others, dice);
     List<Machine> unmounted = new ArrayList<>();
-    if (noneLost && others.size() == 2) {
+    if (noneLost && others.size() == 2 && target.hasFormed()) {
       unmounted.addAll(others.subList(0, dice.pick(List.of(0, 1, 1, 2))));
     }
     unmounted.add(node);
@@ -171,7 +171,7 @@ final class DiskLosses {
   private void readmit(Machine wanted, boolean noneLost) {
     List<Machine> nodes = new ArrayList<>(target.nodes());
     Machine node = nodes.stream().filter(replaced::containsKey).findFirst().orElse(null);
-    if (node == null || !noneLost || nodes.size() != 3) {
+    if (node == null || !noneLost || nodes.size() != 3 || !target.hasFormed()) {
       processes.crash(wanted);
       replaced.put(wanted, wanted.disk().unmount());
       return;

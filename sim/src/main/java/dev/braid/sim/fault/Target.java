@@ -37,6 +37,11 @@ public interface Target {
   /** Whether the promises cover the loss of this node's disk, if no other is lost. */
   boolean mayLose(Machine node);
 
+  /** Until then its nodes start with {@code --format}, so several empty disks found another. */
+  default boolean hasFormed() {
+    return true;
+  }
+
   /** Ends a node for good, if it can be replaced, and says whether it did. */
   default boolean destroy(Machine node) {
     return false;

@@ -5,12 +5,15 @@ import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.fault.Nemesis;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** Matches the logs that have stopped beside a destroyed node to the open bug that explains it. */
+/**
+ * Matches the logs that have stopped beside a lost node or disk to the open bug that explains it.
+ */
 public final class KnownStops {
   /** A seed that needed an operator has a mark of this and the bug's name. */
   public static final String MARK = "stopped by ";
@@ -55,6 +58,19 @@ public final class KnownStops {
             .filter(it -> logs.stream().anyMatch(log -> restarts.holdsBack(it, log)))
             .toList()
         : List.of();
+  }
+
+  /**
+   * The open bug disk-lost-at-founding: one disk was lost, and a founder that has never had the
+   * controller's log passes for a second.
+   */
+  static boolean isLateFounderTakenForLost(SimCluster cluster, Nemesis nemesis) {
+    return cluster.nodes().stream().anyMatch(it -> !nemesis.hasSoundDisk(it.machine()))
+        && cluster.nodes().stream()
+            .filter(it -> it.isRunning() && nemesis.hasSoundDisk(it.machine()))
+            .flatMap(node -> node.broker().report().replicas().stream())
+            .filter(it -> it.log() == Ids.CONTROLLER_LOG && it.term() == 0)
+            .anyMatch(it -> it.detail().contains("lost data too"));
   }
 
   private boolean hasHadAnElection(int log) {

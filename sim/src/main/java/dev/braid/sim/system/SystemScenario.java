@@ -91,6 +91,9 @@ public final class SystemScenario implements Target {
 
   private Map<String, Long> play() {
     found();
+    if (!founded) {
+      return Map.of(KnownStops.MARK + "disk-lost-at-founding", 1L); // Nothing has been sent.
+    }
     Commands commands = new Commands(cluster, nemesis, dice.fork());
     Orders orders = new Orders(cluster, commands, dice.fork());
     Workers workers = new Workers(cluster, dice.fork());
@@ -150,6 +153,12 @@ public final class SystemScenario implements Target {
       long nanos = Math.clamp(2 * plan.spanNanos(), 10 * SECOND, 40 * SECOND);
       nemesis.delayStarts(nanos);
       nemesis.runFor(nanos);
+      cluster.await(
+          "it is founded",
+          () -> cluster.isWhole() || KnownStops.isLateFounderTakenForLost(cluster, nemesis));
+      if (!cluster.isWhole()) {
+        return;
+      }
     }
     cluster.awaitWhole();
     founded = true;
@@ -217,25 +226,36 @@ public final class SystemScenario implements Target {
     return nodes().stream().filter(other -> cluster.nodeOn(other).zone().equals(zone)).toList();
   }
 
-  /** Until a cluster has formed, it has no majority to lose a disk from. */
   @Override
   public boolean mayLose(Machine node) {
-    return founded && cluster.nodes().size() >= 3 && nodes().contains(node);
+    return cluster.nodes().size() >= 3 && nodes().contains(node);
   }
 
-  /** The operator adds one node if fewer than three are left. */
+  @Override
+  public boolean hasFormed() {
+    return founded;
+  }
+
+  /**
+   * The operator adds one node if fewer than three are left. Until the cluster has formed, a node
+   * only loses its disk: that its machine is needed is the open bug disk-lost-at-founding.
+   */
   @Override
   public boolean destroy(Machine node) {
     boolean spare = nodes().size() >= 3 && cluster.nodes().size() - nodes().size() < MOST_DESTROYED;
-    if (spare) {
-      cluster.updateSeeds();
-      cluster.nodeOn(node).destroy();
+    if (!spare || !founded) {
+      return false;
     }
-    return spare;
+    cluster.updateSeeds();
+    cluster.nodeOn(node).destroy();
+    return true;
   }
 
   @Override
   public Optional<Machine> replace(Machine node) {
+    if (!founded) {
+      return Optional.empty();
+    }
     cluster.updateSeeds();
     Machine twin = cluster.replace(cluster.nodeOn(node)).machine();
     cluster.updateSeeds();
