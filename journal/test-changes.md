@@ -52,7 +52,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `Workers.settle` | It replaced a worker that had not joined | That worker must join, if it has 5 s of its minute left once the cluster is whole |
 | `Refunds.settle` | It sped up the slow worker | The worker keeps its cost. Recovery has a minute, and the handler's own time for each message as it is handled, which alone can be 50 s. An idle handler gets no more |
 | `CrowdingTest.aHeavyLane…` | Its disks lost their slow fsyncs | **Replaced.** They are back, and waits are counted in entries: 7 and 12, which are the steady case's 300 and 500 ms. The old 600 ms could not be met: one fsync takes up to 420 ms, and the other three entries 190. A wait of 669 ms was 4 entries, as on steady disks. A second reader showed that counting misses a pause after a slow fsync, so no two commits may be 500 ms apart |
-| `SplittingTest.aKeyThatKeepsGrowing…`, `aCrowdOfWarmKeysIsCut…` | Lower limits for a lane | **Still so** |
+| `SplittingTest.aKeyThatKeepsGrowing…`, `aCrowdOfWarmKeysIsCut…` | Lower limits for a lane | `SplittingOnDefaultsTest` has both with no limit lowered, on workers of 50 µs. The crowd is the same load, 20 times as fast. The key grows until it is three levels deep, on **one node**, which takes about 220,000 messages a second. On three nodes the splits are wider: 300,000 a second made two levels and 36 lanes, and 840,000 for a moment still no third. The old tests stay. Their loads no longer need those lanes on the defaults, since slices carry slow workers |
 | `HandlerCallsTest.aBacklogStays…` | It allowed two messages over | The old bound, which fails on seed 5: [buffer-overrun](bugs/buffer-overrun.md). Marked, with a larger case. The looser bound is a test of its own |
 | `SweepTest.deadWorkers…` | 0.6 s of work in 0.7 became 0.75 in 1 | **Deleted, as wrong.** The old bound fails with no death at all (290 messages against 300; with a death, 289), since slices are unequal. `deathsCost…` has the same faults and the old 100 ms, against an unharmed twin, and now ends with every check |
 | `LateFixesTest` | It was outside the build | In `sim` since the first session |
@@ -90,7 +90,7 @@ Each row's last cell is the test that plants a violation.
 | --- | --- | --- | --- |
 | `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. The time for which [restart-beside-an-outage](bugs/restart-beside-an-outage.md) leaves one of its logs with no majority is taken off its wait, as `Restarts` says (next row) | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
 | `KnownStops`, `WriteProbes` | Any stop beside a destroyed node; a whole write, for one look at a waiting replica | `Restarts` matches a replica only if its process has restarted, has not had its peers in reach for 2 s on end since, and waits for one that is out of reach now. So is a peer whose disk is slow or full, or is lost while no controller can admit its successor (seed 3478). Every stopped log must match, but for one that waits for a stopped controller to found it (seed 1382). Only the matched nodes are vouched for | `PlantedBugsTest.aReplicaThatInquiresAgain…`, whose seeds pass under the old rules |
-| The seeds | They judge neither promise 6 nor 9 | **Still so.** Their disks and networks alone can take 50 ms, and they have no hostile client | |
+| The seeds | They judge neither promise 6 nor 9 | `BystanderSeedsTest` does, on 12 seeds each (100 passed once): random sales and merges, and eight kinds of nuisance by other clients. It has **no fault of a node**, and computing is free. The campaign of faults still judges neither, since its disks and networks alone can take 50 ms | By hand: with no quick alarm in `Heat` or `FloodDetector`, 4 seeds of 12 fail; with no catch of a malformed frame, 6 |
 | The check's G2.1 | A gap before any message that was acknowledged after a failure, if its producer calls `resume` | Only if it was also sent within 0.25 s of that failure or later, and not delivered before it. A tester read the first half of this | `selftest.py` |
 | `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |
 | `SimWorker.watchContactWith` | Overlapping calls, if any node missed the worker for 1.6 s | Only if the leader of either call's lane did, for 1.8 s. A worker that is heard only through a tunnel still counts as missed | `OverlappingCallsTest` |
