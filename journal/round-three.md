@@ -49,7 +49,6 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 
 ### Leads that nobody has reproduced
 
-- 50 producers of 1 MB each put 162 to 280 MB on the link, on a busy machine.
 - `consume --count` counts redeliveries, and `group seek` prints a stack trace for the year 999999999.
 
 ### Leads that were refuted

@@ -1,6 +1,7 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -16,6 +17,9 @@ final class Hedges {
   private static final long SLOW_RELAY_NANOS = 600 * Clock.MILLISECOND;
   private static final long RESEND_NANOS = 2 * Clock.SECOND;
   private static final int MAX_DOUBLINGS = 6;
+
+  /** At 100 Mbit/s, this uses up a relay's patience. */
+  private static final int LARGE_BYTES = 128 << 10;
 
   private final Loop loop;
   private final NodeRouter router;
@@ -54,7 +58,7 @@ final class Hedges {
         || (silence >= RESEND_NANOS / 2 && !wasDelivered(outbox))) {
       link.probe();
     }
-    if (link.isCarrying()) {
+    if (link.isCarrying() || mayBeCrossing(outbox.first(), silence)) {
       return;
     } else if (router.hasBetterThan(link, outbox.node)) {
       outbox.rewind(link.node() == outbox.node);
@@ -63,6 +67,11 @@ final class Hedges {
       replaceRelayIfUseless(outbox, now);
       onRelaySilence(outbox, now);
     }
+  }
+
+  /** A question would queue behind it, and it is too soon for word that it is being received. */
+  private static boolean mayBeCrossing(Send send, long silenceNanos) {
+    return send.record.length >= LARGE_BYTES && silenceNanos < 2 * Connection.RECEIVING_NANOS;
   }
 
   /**

@@ -303,10 +303,14 @@ final class NodeRouter {
     return host.loop().nanos() < home.suspectUntil;
   }
 
-  /** Through the home that is likeliest to reach the node. Null if there is no other to try. */
+  /**
+   * Through the home that is likeliest to reach the node. Null if there is no other to try. The
+   * node itself is none while it is unusable, or a send would go back and forth.
+   */
   Link bestRelay(int node, Link avoided) {
     return homes.values().stream()
         .filter(home -> links.to(home.node) != null && links.to(home.node) != avoided)
+        .filter(home -> home.node != node || !links.isUnusable(node))
         .min(
             Comparator.<Home, Boolean>comparing(home -> !links.to(home.node).wasWelcomed())
                 .thenComparingLong(home -> avoidedUntil(home, node))
