@@ -69,7 +69,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `RepeatedSalesTest.smallSales…` | [sale-after-a-split](bugs/sale-after-a-split.md) | Fixed. The test is unchanged |
 | `InterruptedMergeTest.aKeyThatIsStillBusy…` | In 1 seed of 12 the key split early, and only five ways. Each part then had 0.12 of a worker, and only lanes under 0.1 merge | **Made two.** One has the old workload, and asks for no move. In the other, such a key is split once more by hand, and both assertions stand |
 | `RetiredLanesTest`'s control | Its sale began within milliseconds of the merge. A node that had heard only that the lanes had moved home sent producers there, to be refused again | **Changed:** it waits until every node knows of the merge. The bound is the same |
-| `SlowNetworkTest` (two) | [shed-log-keeps-a-lossy-leader](bugs/shed-log-keeps-a-lossy-leader.md), in 2 seeds of 40. We first took the test for wrong and eased it, which a second reader caught | Fixed, and the test is restored. **A seed in 40 to 75 still fails:** losses come by chance, and noticing can take just over 5 s |
+| `SlowNetworkTest` (two) | [shed-log-keeps-a-lossy-leader](bugs/shed-log-keeps-a-lossy-leader.md), in 2 seeds of 40. We first took the test for wrong and eased it, which a second reader caught | Fixed, and the test is restored. **A seed in 40 to 75 still fails:** [lossy-leader-stays](bugs/lossy-leader-stays.md) |
 | `StalledRepairTest.aNodeOfAFullCluster…`, `CompactionTest.aFullFollower…`, `LateFixesTest` | Not traced here. They already passed on seeds 2 to 5 after the first session's fixes | Unchanged |
 | `DrainPaceTest.commitsThatAreSlow…`, `SweepTest.slicesThatAHiccup…` | **Not found.** They pass on seeds 1 to 5, but nothing was done for them, so that may be luck | Unchanged |
 | `SplittingTest.severalSalesAtOnce…`, `shortBursts…` | The splitting rules, which 0e752a7e and bf02eb13 changed | Unchanged, and passing on seeds 2 to 5 since |
