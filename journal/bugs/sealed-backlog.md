@@ -36,7 +36,18 @@ Seals are not the cause: one run that waited 6.6 s had only two, and runs that w
 Today's code takes 5 to 7% more CPU for a message, which puts it past that edge every time. No node's loop then gets over half a core, since it shares them with the clients' threads.
 The waits are also uneven: the median write took 0.2 s in a run whose longest took 10.8.
 
-Left to try: windows that favour the oldest backlog. A cheaper message would be speed work, which this round rules out.
+**Windows that favour the oldest backlog were tried, and not kept.** In simulation, 50 equal producers overloaded one leader for 6 s, on three seeds. Their windows wandered between 6 and 158 sends, which is why the waits are uneven.
+Widening a window faster for a longer backlog changed nothing. Never narrowing it below a sixth of its backlog did:
+
+| load, over capacity | window | time to drain, s | longest write, s | longest of light producers, s |
+| --- | --- | --- | --- | --- |
+| 1.25 | as it is | 2.1 to 2.2 | 4.2 to 4.8 | 0.9 to 1.3 |
+| 1.25 | by backlog | 2.1 to 2.2 | 3.0 to 3.3 | 0.9 to 1.5 |
+| 2 | as it is | 6.8 to 8.0 | 8.5 to 9.8 | 1.3 to 1.7 |
+| 2 | by backlog | 6.7 to 8.0 | 7.3 to 8.6 | 2.0 to 2.4 |
+
+It takes an eighth to a third off the longest write, by moving the backlog in front of the leader's other keys. And no order of sends can beat the time to drain, which only CPU shortens.
+A cheaper message would be speed work, which this round rules out.
 
 ## Cost
 

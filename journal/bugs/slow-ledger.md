@@ -10,11 +10,13 @@ A write waited 6.5 s with no fault, and other keys 473 ms.
 
 ## Cause
 
-See [the earlier record](../runs-round-two.md).
+The workload needs nearly the whole machine. In [its two runs](../runs-round-two.md), a message cost 202 and 215 µs of CPU, in brokers and clients together. At the peak's 130,000 a second that is 26 and 28 of the 32 cores, if the average holds there.
+The run that waited 6.5 s lost up to 15% of its CPU to the host, which leaves 27. With 400 workers, nearly every message is [a packet and a wake-up of its own](../slices.md#on-real-processes).
+The simulator charges nothing for CPU, and there a quarter of this workload [kept the promises](../slices.md).
 
 ## Fix
 
-None yet.
+None. No defect has been traced: short of CPU, this is [sealed-backlog](sealed-backlog.md), and a cheaper message would be speed work. The third session had no 32 quiet cores on which to look further.
 
 ## Cost
 
