@@ -316,9 +316,13 @@ class StoreTest {
     cluster.world.runFor(SECOND);
     Node node = cluster.node(1);
     Map<String, String> sound = node.segments();
-    node.disk.damage(damage, (folder, file) -> file.equals(Segment.logFile(2)));
-    node.disk.damage(damage, (folder, file) -> file.equals(Segment.indexFile(3)));
-    assertThat(node.segments()).isNotEqualTo(sound);
+    for (String name : List.of(Segment.logFile(2), Segment.indexFile(3))) {
+      // A random chunk may be overwritten with the bytes that it had.
+      for (int i = 0; i < 100 && sound.get(name).equals(node.segments().get(name)); i++) {
+        node.disk.damage(damage, (folder, file) -> file.equals(name));
+      }
+      assertThat(node.segments().get(name)).isNotEqualTo(sound.get(name));
+    }
     cluster.world.runFor(15 * SECOND);
     assertThat(node.segments()).isEqualTo(sound);
   }
