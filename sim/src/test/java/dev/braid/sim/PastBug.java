@@ -57,6 +57,12 @@ enum PastBug {
       "OWNED|SAVED|RETAINED|ONCE|SYNCED|n\\d'* stopped",
       with(Fault.CLONED_DISK),
       it -> it.replace("log.Epochs", "supersedes", NO)),
+  LATE_ANSWER_TO_A_REPAIR(
+      "COPIED",
+      with(Fault.LATE_REPAIR),
+      it ->
+          it.replace("log.replica.SegmentRepair", "liesWithin", YES)
+              .replace("broker.lane.Inventory", "stillNeeded", PastBug::none)),
   REUSED_ADDRESS(
       "FENCED",
       with(Fault.REUSED_ADDRESS),
@@ -168,6 +174,10 @@ enum PastBug {
 
   private static void empty(CodeBuilder code) {
     code.invokestatic(OPTIONAL, "empty", MethodTypeDesc.of(OPTIONAL)).areturn();
+  }
+
+  private static void none(CodeBuilder code) {
+    code.invokestatic(CD_List, "of", MethodTypeDesc.of(CD_List), true).areturn();
   }
 
   /** {@code return max(lanes.clock().uptimeMillis(), node.loop().wallMillis())} */

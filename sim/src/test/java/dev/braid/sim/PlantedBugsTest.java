@@ -99,6 +99,11 @@ class PlantedBugsTest {
   }
 
   @Test
+  void aReplicaThatNeverFetchesWhatItLacks() throws ReflectiveOperationException {
+    assertCaught(new Mutant().replace("log.replica.Scrubber", "needsRepair", Mutant.NO), "COPIED");
+  }
+
+  @Test
   void childrenThatAreNeverOpened() throws ReflectiveOperationException {
     assertCaught(
         new Mutant().replace("broker.seal.Sealer", "resolve", CodeBuilder::return_), "RECOVERS");

@@ -69,7 +69,7 @@ final class DiskLosses {
     switch (fault) {
       case DAMAGE -> damage(node);
       case READ_ERROR -> makeUnreadable(node);
-      case LATE_REPAIR -> spoilHeaders(node);
+      case LATE_REPAIR -> spoilOutsideMessages(node);
       case ROLLBACK -> rollBack(node);
       case UNMOUNT -> unmount(node, first);
       case DESTROY -> destroy(node);
@@ -94,18 +94,26 @@ final class DiskLosses {
     stale = true;
   }
 
-  /** Such a segment can still be compacted while it awaits its repair. */
-  private void spoilHeaders(Machine node) {
-    if (dice.nextBoolean()) {
+  /**
+   * Spoils the first header of each segment, or adds bytes after its end, which a restart notices
+   * at once. Such a segment can still be compacted while it awaits its repair.
+   */
+  private void spoilOutsideMessages(Machine node) {
+    boolean atEnd = dice.nextBoolean();
+    if (atEnd) {
+      node.kill();
+      processes.restartSoon(node);
+    } else if (dice.nextBoolean()) {
       processes.crash(node); // Its scrubber starts again, and soon.
     }
     for (String folder : node.disk().folders()) {
       Files files = (Files) node.disk().open(folder);
       for (String file : files.list()) {
-        if (file.matches("\\d+\\.log")
+        if ((atEnd ? file.endsWith(".log") : file.matches("\\d+\\.log"))
             && files.size(file.replace(".log", ".index")) > 0
             && files.size(file) > 4) {
-          node.disk().spoil(folder, file, 0, 4, false);
+          int at = atEnd ? (int) files.size(file) : 0;
+          node.disk().spoil(folder, file, at, at + 4, false);
           damaged = true;
           stale = true;
         }

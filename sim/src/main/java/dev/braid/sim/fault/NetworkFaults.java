@@ -1,6 +1,7 @@
 package dev.braid.sim.fault;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
@@ -86,9 +87,10 @@ final class NetworkFaults {
     active.healLater(() -> network.mend(node));
   }
 
+  /** For long enough that a node can restart, and ask for several repairs. */
   void delayListsOfSegments() {
     listDelays++;
-    active.healLater(() -> listDelays--);
+    active.healAfter(3 * SECOND + active.duration(), () -> listDelays--);
   }
 
   /** Mostly just within the time that a repair waits. */

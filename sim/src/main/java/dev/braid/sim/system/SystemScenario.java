@@ -59,7 +59,7 @@ public final class SystemScenario implements Target {
     this.tuning = drawTuning();
     int size = dice.pick(List.of(1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6));
     int zones = dice.pick(List.of(1, 1, 3));
-    LogSettings log = LogScenario.settings(dice);
+    LogSettings log = drawLogSettings();
     world.say(size + " nodes in " + zones + " zones, " + tuning + ", " + log);
     this.cluster = SimCluster.found(world, size, zones, log, tuning);
     this.nemesis = new Nemesis(world, this, plan);
@@ -73,6 +73,20 @@ public final class SystemScenario implements Target {
   /** Whether faults come one at a time, so that no write may fail. */
   private boolean isTimed() {
     return plan.style() == FaultPlan.Style.SINGLE;
+  }
+
+  /** A late answer to a repair matters if segments are merged meanwhile, which takes small ones. */
+  private LogSettings drawLogSettings() {
+    LogSettings any = LogScenario.settings(dice);
+    return plan.mix().contains(Fault.LATE_REPAIR) && dice.nextBoolean()
+        ? new LogSettings(
+            256 << 10,
+            (int) dice.scale(16, 48),
+            any.cacheBytes(),
+            any.copyBytesPerSecond(),
+            any.scrubBytesPerSecond(),
+            any.trustDisk())
+        : any;
   }
 
   private Tuning drawTuning() {
