@@ -22,7 +22,13 @@ In part. Each single way that was known to fill the default heap is closed: [ded
 - Buffers share what that leaves of 85% of the heap, and at least a tenth of it. `BufferLimits` scales them all alike: half-sent requests, what waits between threads, appends that are held, queued or unsynced, relays and tunnels. One pool, charged for each message by every thread, was not needed, and would let one kind starve the rest.
 - A log's room for deduplication gives way to its lanes, by up to a half.
 
-**Still open:** state that was admitted cannot be taken back. If deduplication is full first, and a node is then given all the lanes that it may have, and floods of tiny messages, its state exceeds the default heap by the estimate. Refusing the lanes would let one tenant's producers block another's topic, or a sale; a fixed division would halve the producers that every cluster can have. Nor do the limits on lanes and indexes follow a smaller heap, or more than three replicas. Connections are limited only by their number.
+**Still open:** state that was admitted cannot be taken back. If deduplication is full first, and a node is then given all the lanes that it may have, and floods of tiny messages, its state exceeds the default heap by the estimate. Nor do the limits on lanes and indexes follow a smaller heap, or more than three replicas. One log's sealed lanes are limited only with [the cluster's](sealed-lanes-have-no-limit.md). Connections are limited only by their number.
+
+A real node bears the estimate out. With 2.4 million producers it held 347 MiB after a full collection, and 469 MiB once it also had 23,900 lanes with two groups. It lived, but the copies of a checkpoint and full indexes would take 200 more.
+
+**Tried, and undone:** a fixed division, which always leaves room for a log's lanes. `HeapBudgetTest` then passes. But deduplication has 37 MiB in a log and not 67, and two tests of `DeduplicationSharesTest` fail: 20,000 honest producers are refused beside three greedy topics, or when their node gains a replica. That needs no malice, and the bug needs three limits at once. Four replicas would still not fit.
+
+A larger heap would weaken the promise of 600 MB. Not tried: refusing topics and groups while deduplication holds their room. The controller would have to hear of each log's state, and one tenant's producers could then block another's topic.
 
 ## Cost
 

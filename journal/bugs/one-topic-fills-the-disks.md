@@ -22,7 +22,7 @@ An owner of several topics can still take most of the rest with each: that is [n
 
 ## Cost
 
-Defaults: beside other topics, one topic can use 97% of the disks and not all, or 90% if it has lanes in only one of a node's three logs. It also leaves up to 576 MiB more, so a topic whose retention only just fitted a disk may now be refused before it reaches that size. Format: a new command, and a list at the end of a checkpoint, both written only once a topic is large.
+Defaults: beside other topics, one topic can use 97% of the disks and not all, or 90% if it has lanes in only one of a node's three logs. It also leaves up to 576 MiB more, so a topic whose retention only just fitted a disk may now be refused before it reaches that size, or after a quiet spell. Format: a new command, and a list at the end of a checkpoint, both written only once a topic is large.
 
 ## Test
 
