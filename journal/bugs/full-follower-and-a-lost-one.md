@@ -18,7 +18,7 @@ In part. Once a leader has been unable to commit for 3 s, it says so with its ch
 
 No copy is lost: each deferred entry was committed by the two other replicas, and neither can defer it. A replica that has lost data never defers, and nor does a learner, so a replacement is always whole. The checkpoint still names the deferred files, so health reports them and the scrubber fetches them once there is room outside the reserve. Until then the replica declines the lead, and hands it over.
 
-Each log that rejoins keeps those two segments, and the default reserve allowed a node two and a half, so only two logs of three came back. A leader now closes its segments early while a voter is full, or is behind and has little room (`Leadership.mostOpenBytes`): at a quarter of their size, by default. All of that node's replicas then fit together.
+Each log that rejoins keeps those two segments, and the default reserve allowed a node two and a half, so only two logs of three came back. A leader now closes its segments early while a voter is full, or is behind and has little room (`Leadership.mostOpenBytes`): at a quarter of their size, by default. All of that node's replicas then fit together: in the tester's run on real nodes, all three logs now rejoin.
 
 **Still open:** a leader must have heard in time. If a disk is filled while its node is down, or every leader has changed since a nearly full node went down, the segments that it had open grow to their full size, and three of those do not fit. The last log waits until a delete or a trim frees space, or a node or space is added. Two fixes were rejected. To defer the open segment too would destroy a copy just when only one other is left. To close a segment whenever a voter goes silent would put a checkpoint into every failover.
 

@@ -18,6 +18,8 @@ Unless it is the cluster's only topic, a topic is *large* in a log where it hold
 
 Retention trims whole runs, so a steady topic's size is a sawtooth one segment high, which on small disks was more than that eighth. So a topic that has been trimmed may also grow back by a segment. To leave room for that, a topic of over one segment is large at eight times what is free beyond three segments for each of a node's replicas.
 
+What is free is judged by the log's two roomiest disks. It used to be capped by the leader's own, so a leader with the only small disk refused a topic, and never became full enough to hand over. `RepairsFillTheDiskIT` showed that once more room was kept.
+
 An owner of several topics can still take most of the rest with each: that is [no-quota-by-principal](no-quota-by-principal.md).
 
 ## Cost
@@ -26,4 +28,4 @@ Defaults: beside other topics, one topic can use 97% of the disks and not all, o
 
 ## Test
 
-`MajorityAliveTest.oneTopicsProducerStopsNoOtherTopic`, `LargerTopicTest`, `FewSegmentsFreeTest`.
+`MajorityAliveTest.oneTopicsProducerStopsNoOtherTopic`, `LargerTopicTest`, `FewSegmentsFreeTest`. The tester's run on real nodes now saves every payment.

@@ -18,6 +18,7 @@ import dev.braid.sim.cluster.SimProducer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,6 +110,18 @@ class FewSegmentsFreeTest {
     cluster.world().runFor(SECOND);
 
     assertThat(sends).allMatch(Sent::isSaved);
+  }
+
+  @Test
+  void aLeaderWithTheOnlySmallDiskRefusesNoTopic() {
+    start(1);
+    cluster.admin().createTopic("payments", 1, FIXED);
+    cluster.admin().createTopic("clicks", 1, FIXED);
+    cluster.world().runFor(10 * SECOND);
+    SimNode leader = cluster.leaderOf(cluster.admin().openLanes("payments").getFirst().log());
+    leader.machine().disk().leaveFree(RESERVE + 8L * SEGMENT);
+
+    assertThat(write("payments", 300)).allMatch(Sent::isSaved);
   }
 
   private void start(int logsPerNode) {

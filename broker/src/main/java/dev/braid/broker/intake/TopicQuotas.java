@@ -99,7 +99,7 @@ final class TopicQuotas {
 
   /** It follows the free space at once. If there is none, the intake says that instead. */
   private long quotaNow(Usage usage) {
-    long free = term.replica().availableBytes();
+    long free = term.replica().quorumBytes();
     long regrowth = usage.trimmed ? Math.min(segmentBytes(), free) : 0;
     long grown = usage.baselineBytes + free / GROWTH_DIVISOR + regrowth;
     return free == 0 || isAlone()
@@ -191,7 +191,7 @@ final class TopicQuotas {
       term.lanes().all().forEach(lane -> count(lane, now));
       byTopic.values().forEach(usage -> usage.storedBytes += refused.of(usage.topic.id()));
       byTopic.values().forEach(usage -> usage.quotaBytes = quotaOf(usage));
-      byTopic.values().forEach(usage -> reviewBaseline(usage, term.replica().availableBytes()));
+      byTopic.values().forEach(usage -> reviewBaseline(usage, term.replica().quorumBytes()));
       oldestFirst =
           byTopic.values().stream().sorted(Comparator.comparingInt(it -> it.topic.id())).toList();
       for (int rank = 0; rank < oldestFirst.size(); rank++) {
@@ -232,7 +232,7 @@ final class TopicQuotas {
   private long quotaOf(Usage usage) {
     TopicSettings settings = usage.topic.settings();
     boolean held = usage.lagMillis > 0 && settings.isExceededBy(usage.lagMillis, usage.storedBytes);
-    long share = (long) ((double) HELD_BYTES_PER_FREE_BYTE * term.replica().availableBytes());
+    long share = (long) ((double) HELD_BYTES_PER_FREE_BYTE * term.replica().quorumBytes());
     return held ? Math.min(settings.quotaBytes(), share) : settings.quotaBytes();
   }
 

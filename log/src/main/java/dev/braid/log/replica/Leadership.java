@@ -29,6 +29,7 @@ final class Leadership {
   private long lastIndexAtTick;
   private boolean quorumHasRoom = true;
   private long availableBytes = Long.MAX_VALUE;
+  private long quorumBytes = Long.MAX_VALUE;
 
   /** The least that any voter which is full or behind could borrow in order to catch up. */
   private long borrowableBytes = Long.MAX_VALUE;
@@ -60,6 +61,11 @@ final class Leadership {
     return availableBytes;
   }
 
+  /** The room on the two roomiest disks. If its own fills first, it hands the log over. */
+  long quorumBytes() {
+    return quorumBytes;
+  }
+
   /**
    * While a quorum of voters has room, the log takes messages and leaves full followers behind.
    * Otherwise it refuses messages, and full followers use their reserves to commit the rest.
@@ -72,14 +78,17 @@ final class Leadership {
     boolean enough = !own.isFull() && 2 * withRoom > voters.size();
     quorumHasRoom = enough || voters.stream().noneMatch(isFull);
     raft.leaveFullFollowersBehind(enough);
-    long roomiestFollower =
+    long[] ofFollowers =
         followers.inSync().stream()
             .map(peer -> raft.follower(peer).space())
             .filter(space -> !space.equals(DiskSpace.UNKNOWN))
             .mapToLong(DiskSpace::availableBytes)
-            .max()
-            .orElse(Long.MAX_VALUE);
-    availableBytes = Math.min(own.availableBytes(), roomiestFollower);
+            .sorted()
+            .toArray();
+    int count = ofFollowers.length;
+    availableBytes =
+        Math.min(own.availableBytes(), count == 0 ? Long.MAX_VALUE : ofFollowers[count - 1]);
+    quorumBytes = Math.max(availableBytes, count < 2 ? 0 : ofFollowers[count - 2]);
     borrowableBytes =
         voters.stream()
             .filter(peer -> enough && (isFull.test(peer) || !followers.inSync().contains(peer)))

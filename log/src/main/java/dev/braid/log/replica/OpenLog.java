@@ -288,6 +288,10 @@ final class OpenLog implements Raft.Owner {
     return leadership.availableBytes();
   }
 
+  long quorumBytes() {
+    return leadership.quorumBytes();
+  }
+
   boolean quorumHasRoom() {
     return leadership.quorumHasRoom();
   }

@@ -363,14 +363,16 @@ public final class Replica {
     return !folder.space().isFull() && open.quorumHasRoom() ? open.availableBytes() : 0;
   }
 
+  public long quorumBytes() {
+    return availableBytes() == 0 ? 0 : open.quorumBytes();
+  }
+
   /** One entry is in flight at a time, so each is decided against committed state. */
   public boolean canPropose() {
     return open != null && open.canPropose();
   }
 
-  /**
-   * The next entry of data to be applied is this one, unless the state machine is deposed first.
-   */
+  /** This is the next entry of data to be applied, unless the state machine is deposed first. */
   public void propose(byte[] body) {
     open.propose(body);
   }
