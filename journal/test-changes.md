@@ -83,6 +83,9 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 
 The slow classes that CI never ran were not part of this work.
 
+`RetainedDataIT` has since passed once, whole and unchanged: on 315c4df3, in 1,170 s, on three cores of a crowded machine. A node of 10.2 GB in 8,233 segments restarted in 3.1 s, and was refilled in 192 s.
+The p99 of saves was 95 ms at rest, 61 in the refill and 155 in compaction, which says more of that machine than of Braid. It takes 30 GB of disk, so CI does not run it.
+
 ### Excuses
 
 Each row's last cell is the test that plants a violation.
@@ -142,6 +145,17 @@ The runner's and the audit's new rules have met only doctored histories, and no 
 | `SheddingTest`, `ForwardingRoomTest`, `PrincipalQueuesTest` | One more `null` for `NodeContext`; the room's size is passed as a supplier; the queues get full limits | Signatures, for [no-memory-budget](bugs/no-memory-budget.md) |
 | `Clicks.enlargeDisks` | **Restored:** deleted, so nobody gives space back after a disk is lost | [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) is fixed as far as the seeds reach. No seed is counted apart |
 | `Clicks.RESERVE_BYTES`, `send` | **Restored:** the reserve is 2 MiB again, and 1.5 may be used. The messages keep their later size, 60 KB | Seed 3794 of 6,000 then failed: [batches-into-the-reserve](bugs/batches-into-the-reserve.md) |
+
+## Round three: storage, third session (not yet checked)
+
+| Test | Change | Why |
+| --- | --- | --- |
+| Seeds with `LATE_REPAIR` | Half have segments small enough to merge. Half the strikes add bytes to each segment and restart the node, and answers stay late for 3 s more. Those seeds tell another story | Stricter: without its fix, 200 of them had missed `repair-during-merge`. `PastBugsTest` now requires it, and `PlantedBugsTest` a missing copy. No seed had failed |
+| `FewSegmentsFreeTest` | Its two old tests lost their marks, and are otherwise the same | Both are fixed. The new test of a node that was down has a marked case |
+| `FewSegmentsFreeTest.norWhileTheOtherKeepsTrying` | Before it was committed, it lost its cases with 1 to 8 segments free beside the steady topic | They failed before the fix, and with a first draft of it. The fix keeps nine segments free, so there the steady topic would be refused before it is steady. That is [its stated cost](bugs/one-topic-fills-the-disks.md) |
+
+**The scripts of lost messages** ran five times each, on 0fa40061 with the three fixes up to 7c0bfd2e, and ended with 0: `repair-during-merge`, `late-mount behind`, `replace-disks-in-turn prompt` and `readmitted-disk`.
+A sixth run of the first ended with 2 before any fault: it could not create its topic on starved cores.
 
 ## Weaker, and now mended
 
