@@ -32,7 +32,7 @@ It leaves out two lost disks that meet in an inquiry, which lose messages with n
 
 ## Cost
 
-- Availability: [bound-without-a-controller](bugs/bound-without-a-controller.md). A replica that returns catches up about 0.5 s later. A copy of a disk that starts beside an outage now supersedes its original, as it does at any other time.
+- Availability: [bound-without-a-controller](bugs/bound-without-a-controller.md). A replica that returns catches up about 0.5 s later. A copy of a disk that starts beside an outage now supersedes its original, as it does at any other time, and [the original cannot then come back](bugs/copy-beside-a-dead-node.md) while the outage lasts.
 - An outage adds about four changes to the directory for each log of the node, and a restart beside it three more. A healthy cluster sends nothing more.
 - Protocol: a change to the directory, and a field in its updates. So it is version 4, and earlier nodes and clients are refused by name.
 - Format: a list at the end of the directory, and of a replica's `epochs`. Old folders open, and cannot go back.

@@ -2,20 +2,26 @@
 
 - Status: open
 - Class: Stops
-- Found by: the fix of [restart-beside-an-outage](restart-beside-an-outage.md), which brought it
+- Found by: the fix of [restart-beside-an-outage](restart-beside-an-outage.md), which brought it; and a tester of that fix
 
 ## How it showed
 
-Replica C has been out for over 2 s, and returns while the controller is stopped or out of reach. If a second replica then fails or restarts, the log waits for the controller. It used to go on with C. Health says "cannot work with node C until the controller answers".
+Replica C has been down for over 2 s, and returns while the controller is stopped or out of reach. If a second replica then fails, or **any replica restarts, even with all three running**, the log waits for the controller. It used to go on.
+Health says "cannot work with node C until the controller answers". The replica that restarted says that it waits to hear from a node that is up.
+
+The plainest way there is a planned stop of the whole cluster, in which one node exits seconds before the rest, and then a start without one of the controller's nodes. On six real nodes a running producer then saved 0 of 120, where it used to save about 60.
+Stopping all at once left bonds too, in 2 of 4 runs on a busy machine.
 
 ## Cause
 
-The other two have [pledged](../pledges.md) not to work with C, and only the controller can release them.
+The other two have [pledged](../pledges.md) not to work with C, nor to witness an epoch that the controller lacks. Only the controller can release them, and a bond outlives a restart.
 
 ## Fix
 
 None is possible while a pledge counts. The controller may be running on the other side of a cut, where an old copy of A uses the pledge beside B.
-It takes three faults, loses nothing, and ends when the controller is back. The stop that the pledge mends took one fault and a restart, and needed an operator. Three of 1,000 seeds showed it.
+It loses nothing, and ends when the controller is back; unless a replica goes down just then, before the others have rejoined. In the planned stop, the controller needs its node or a vouch, as it did before.
+
+Left to try: no pledge by a node that has been asked to stop. That would mend only the stop of all at once.
 
 ## Cost
 
@@ -23,4 +29,4 @@ None.
 
 ## Test
 
-`PledgeTest.aCutThatMovesToBAndTheControllerStopsNoLog`, marked.
+`PledgeTest.aCutThatMovesToBAndTheControllerStopsNoLog` and `…aClusterThatStoppedDuringTheOutageServesWithoutTheController`, marked.

@@ -25,11 +25,11 @@ These still stop:
 | A goes down within about 3 s of C, or within 1 s of its own last start | There is no pledge yet. The time could be shortened, but not to nothing. With B cut off, A and C may or may not have saved a message before both lose power, and an old copy of A's disk looks the same in both cases |
 | C's node answers the controller, but its disk hangs; or the log is between two sets of voters, or its learner is out | Nobody pledges against those |
 
-The simulator's clusters have at most six nodes, and its faults come close together, so most of its stops are of these kinds. Of the first 1,000 seeds, 493 start with over three nodes. An operator was needed in 64 of those, and now in 55. Clusters of three are unchanged.
+The simulator's clusters have at most six nodes, and its faults come close together, so most of its stops are of these kinds. Of the first 1,000 seeds, 493 start with over three nodes. An operator was needed in 64 of those, and now in 55. Clusters of three are unchanged. With the checker and the seeds as they were changed since, it is 114 of the 1,000, and 59 of the 493.
 
 ## Cost
 
-See [pledges.md](../pledges.md#cost). It brought a rarer stop, [bound-without-a-controller](bound-without-a-controller.md).
+See [pledges.md](../pledges.md#cost). It brought two rarer stops, [bound-without-a-controller](bound-without-a-controller.md) and [copy-beside-a-dead-node](copy-beside-a-dead-node.md).
 
 ## Test
 

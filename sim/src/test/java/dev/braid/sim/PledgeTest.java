@@ -140,6 +140,34 @@ class PledgeTest {
     save();
   }
 
+  /** All three run, and the controller waits for one of its own. */
+  @Test
+  @KnownBug("bound-without-a-controller")
+  void aClusterThatStoppedDuringTheOutageServesWithoutTheController() {
+    cluster.nodes().forEach(it -> it.machine().kill());
+    world.network().heal();
+    cluster.nodes().stream().filter(it -> it != controller.getFirst()).forEach(SimNode::start);
+    world.runFor(5 * SECOND);
+
+    save();
+  }
+
+  @Test
+  @KnownBug("copy-beside-a-dead-node")
+  void aStartOnACopyCanBeUndone() {
+    c.destroy();
+    a.machine().kill();
+    SimDisk.Backup own = a.machine().disk().backUp();
+    restartAOn(old);
+    world.runFor(8 * SECOND);
+
+    restartAOn(own);
+    world.runFor(2 * SECOND);
+    cluster.admin().vouch(a);
+
+    save();
+  }
+
   @ParameterizedTest(name = "B's heir: {0}; the controller goes meanwhile: {1}")
   @CsvSource({"EMPTY, false", "COPY, false", "COPY, true"})
   void aReplacedBThatRunsOnClearsNoOldCopy(Heir kind, boolean controllerGoes) {
