@@ -16,7 +16,13 @@ A worker that rejects all that it is given looks the same as one with the wrong 
 
 ## Fix
 
-None is possible while one bad worker is to dead-letter nothing: the two cases make the same calls. Believing the worker was tried, and parked hundreds of sound sub-keys. The messages are reported as stuck. A second sound worker frees the lane, and so does `group dead-letter`.
+None is possible while one bad worker is to dead-letter nothing. Take two runs with the same messages and one worker. In one the messages are poison, and in the other they are sound and the worker has the wrong schema.
+Every call ends alike in both, so Braid does the same in both, and in the second it must dead-letter nothing. Only a call with another message could tell them apart, and there is none to make:
+the children's would break promise 3, and one that was handled before may not exist, and says nothing of a schema that has changed since.
+
+So it is with a sound worker beside a broken one. That makes the same calls as a worker with old code beside a sound one that has lost its database, which [parked 49 sound sub-keys](one-bad-worker-parks.md).
+
+Believing the worker was tried, and parked hundreds of sound sub-keys. The messages are reported as stuck. A second sound worker frees the lane, and so does `group dead-letter`.
 
 ## Cost
 

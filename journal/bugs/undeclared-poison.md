@@ -14,8 +14,10 @@ Only a `PoisonMessageException` counts towards the limit. A handler that was wri
 
 ## Fix
 
-None is possible while an outage is to dead-letter nothing, as that page shows. The two promises contradict each other, and a wrong answer is worse than a stop, so the fix stays.
-The example now calls PostgreSQL's data errors poison, and `group alter --attempts` says what counts.
+None is possible while an outage is to dead-letter nothing. A handler that throws on one message for a time T, and on no other, has met either poison or a row that is locked for T. Braid sees the same calls and the same exceptions in both runs.
+Whenever it parks the poison, a lock that lasts a little longer parks a sound payment. Nor can the children go on without parking it, since promise 3 says that they wait. A wrong answer is worse than a stop, so the fix stays.
+
+The message is reported as stuck, and `group dead-letter` frees the lane. The example now calls PostgreSQL's data errors poison, and `group alter --attempts` says what counts.
 
 ## Cost
 
