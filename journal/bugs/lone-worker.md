@@ -1,6 +1,6 @@
 # lone-worker
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
 
@@ -14,18 +14,19 @@ A worker built a status for each assignment, and until its handler's cost was kn
 
 On the nodes, a tick over 6,667 lanes lasted until the next was due, which left clients half a millisecond between ticks. Each tick also asked again for every recalled slice. So statuses were read too late for a lease, and more slices were recalled.
 
+With those mended, lanes on disk still came at 200 messages a second. `ReadWindow` counted a read of two messages as it does a full one, and allows one at a time while long ticks slow the commits.
+
 ## Fix
 
 Assignments that arrive together get one status. A long tick is followed by as long a rest, and a slice is asked for again once a second.
 
-**Still open:** the worker now goes on steadily, but lanes that must be read from disk take their turns at a few hundred messages a second, on a leader that is mostly busy with its ticks. On a crowded machine, three runs had handled 40,000 after 29 s, 35,171 after 41 s and, with only the worker's part of the fix, 31,770 after 90 s.
-
-In the second session, on three cores, six runs of seven took 77 s or more. In those that were watched, two thirds of the messages came within 8 s, and the rest at a steady 200 a second. A profile found no one cause: `Leader.tick` took 58 to 67% of the samples, spread over balancing and meters, and on the slow leader `BacklogThrottle.giveTurns` 17%. `ReadWindow` also counts a read of two messages as it does a full one. Left to try: a tick that skips idle lanes, and a window in bytes.
+A read of under 16 KiB counts for its part of a turn, down to a 32nd (`BacklogThrottle`). A tick estimates each feed's work once, and not at each comparison of its sort.
+On three cores of a crowded machine, the 40,000 messages then took 13 s and 31 s. Before, six runs of seven took 77 s or more.
 
 ## Cost
 
-A leader with thousands of lanes ticks less often.
+A leader with thousands of lanes ticks less often. A log may have up to 192 short reads under way, where it had 6.
 
 ## Test
 
-`LoneWorkerIT`, which now often passes.
+`LoneWorkerIT`, `ManyBacklogsTest.lanesWithAMessageOrTwoShareTheirTurns`.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.Worker;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.TopicSettings;
@@ -21,14 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  *
  * <p>Trigger: a topic has 20,000 lanes, which is the limit, and its group has one worker, as with
  * {@code braid consume}. There is no fault, and the handler does nothing.
- *
- * <p>Effect: the worker handles a few hundred messages, and then none for a minute or more, with a
- * core busy. It reports no error. Other clients on its thread stand still with it.
- *
- * <p>Cause: {@code WorkerCore.onReply} answers each {@code Assign} with a status, for which {@code
- * Inbox} goes through all its slices two or three times. So taking n slices costs n squared, on the
- * loop. The leases wait behind the assignments and run out, the slices are given up, and the
- * leaders assign them again. The simulator does not see it, since computing is free there.
  */
 @Tag("slow")
 class LoneWorkerIT {
@@ -39,7 +30,6 @@ class LoneWorkerIT {
   /** The smaller topic is the control. */
   @ParameterizedTest(name = "{0} lanes")
   @ValueSource(ints = {4_000, 20_000})
-  @KnownBug(value = "lone-worker", cases = "20000", sometimes = true)
   void oneWorkerReadsTheWholeTopic(int lanes) {
     cluster.start(3, Map.of());
     cluster.admin.createTopic("payments", lanes, TopicSettings.DEFAULT);

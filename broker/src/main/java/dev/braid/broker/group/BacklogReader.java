@@ -112,7 +112,7 @@ final class BacklogReader {
       List<Flow> flows = inRangeOrder(pack);
       long to = Math.min(owedFrom, limit);
       flows.forEach(flow -> flow.onAsked(to, 0));
-      begin(message(flows, from, to, PageRequest.SKIP_ALL), flows, term.node().id());
+      begin(message(flows, from, to, PageRequest.SKIP_ALL), flows, term.node().id(), 0);
       return true;
     }
     Stretch stretch = runs().stretchAt(from).orElse(null);
@@ -132,7 +132,11 @@ final class BacklogReader {
     long to = from + Math.clamp((long) offsetsInPage, 1, offsets);
     List<Flow> flows = inRangeOrder(pack);
     flows.forEach(flow -> flow.onAsked(to, flow.share.bytesPerOffset(stretch)));
-    begin(message(flows, from, to, feed.sinceMillis), flows, node);
+    begin(
+        message(flows, from, to, feed.sinceMillis),
+        flows,
+        node,
+        (to - from) * stretch.messageBytes());
     return true;
   }
 
@@ -140,9 +144,9 @@ final class BacklogReader {
     return pack.stream().sorted(Comparator.comparingLong(flow -> flow.range.start())).toList();
   }
 
-  private void begin(PeerMessage.ReadFor message, List<Flow> flows, int node) {
+  private void begin(PeerMessage.ReadFor message, List<Flow> flows, int node, double bytes) {
     reads.put(message.id(), new Read(message, flows, node, term.nanos()));
-    throttle.onReadBegun(message.id());
+    throttle.onReadBegun(message.id(), bytes);
     if (node == term.node().id()) {
       stretchReader.readAndSend(feed.lane, message, this::onWasRead);
     } else {

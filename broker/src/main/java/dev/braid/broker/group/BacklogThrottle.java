@@ -23,13 +23,22 @@ final class BacklogThrottle {
   /** Between rounds of turns. Planning for forty slices at every report would fill the loop. */
   private static final long REST_NANOS = 2 * Clock.MILLISECOND;
 
+  /** A read of less counts for its part of this, so that many short backlogs share one turn. */
+  private static final double WHOLE_READ_BYTES = 16 << 10;
+
+  /** Even the shortest costs a seek. */
+  private static final int PARTS_OF_A_READ = 32;
+
+  private record Read(long begunAt, int parts) {}
+
   private final Term term;
   private final SequencedSet<BacklogReader> waiting = new LinkedHashSet<>();
 
-  /** When each read under way began, by its ID. */
-  private final Map<Long, Long> reads = new HashMap<>();
+  /** Those under way, by ID. */
+  private final Map<Long, Read> reads = new HashMap<>();
 
   private final ReadWindow window;
+  private int partsUnderWay;
   private long readAt;
   private boolean roundDue;
 
@@ -48,10 +57,11 @@ final class BacklogThrottle {
   }
 
   private void giveTurns() {
-    reads.values().removeIf(at -> term.nanos() - at > LOST_NANOS);
+    reads.values().removeIf(read -> term.nanos() - read.begunAt > LOST_NANOS);
+    partsUnderWay = reads.values().stream().mapToInt(Read::parts).sum();
     for (var round = new ArrayDeque<>(waiting); !round.isEmpty(); ) {
       BacklogReader backlog = round.poll();
-      if (reads.size() < window.size() || backlog.isNearlyLive()) {
+      if (partsUnderWay < PARTS_OF_A_READ * window.size() || backlog.isNearlyLive()) {
         waiting.remove(backlog);
         if (backlog.advance()) {
           waiting.add(backlog);
@@ -62,14 +72,17 @@ final class BacklogThrottle {
     roundDue = false;
   }
 
-  void onReadBegun(long id) {
+  void onReadBegun(long id, double bytes) {
+    int parts = Math.clamp((long) (PARTS_OF_A_READ * bytes / WHOLE_READ_BYTES), 1, PARTS_OF_A_READ);
+    partsUnderWay += parts;
     readAt = isAtRest() ? term.nanos() : readAt;
-    reads.put(id, term.nanos());
+    reads.put(id, new Read(term.nanos(), parts));
   }
 
   void onReadEnded(long id) {
-    Long begunAt = reads.remove(id);
-    long pauseNanos = begunAt == null ? 0 : window.pauseAfter(term.nanos() - begunAt);
+    Read read = reads.remove(id);
+    partsUnderWay -= read == null ? 0 : read.parts;
+    long pauseNanos = read == null ? 0 : window.pauseAfter(term.nanos() - read.begunAt);
     if (pauseNanos > 0) {
       term.schedule(pauseNanos, this::wakeWaiting);
     }

@@ -85,12 +85,12 @@ public final class Feeds {
     return byLane.getOrDefault(lane, Map.of()).values();
   }
 
-  /** The entry in flight has just been committed. */
   /** At each tick: the delay that this log's producers see outside its commits. */
   public void onQueueing(int millis) {
     throttle.onQueueing(millis);
   }
 
+  /** The entry in flight has just been committed. */
   public void onCommitted() {
     throttle.onCommit(term.nanos() - term.proposals().confirmedAt());
   }
@@ -213,11 +213,7 @@ public final class Feeds {
     long now = term.nanos();
     boolean commit = now >= commitAt;
     commitAt = commit ? now + COMMIT_NANOS : commitAt;
-    // The furthest behind chooses its helpers first.
-    List<Feed> byWork = new ArrayList<>(frontier.active());
-    byWork.sort(
-        Comparator.comparingLong(
-            feed -> -feed.flows().stream().mapToLong(Flow::workNanos).max().orElseThrow()));
+    List<Feed> byWork = frontier.byWork(); // The furthest behind chooses its helpers first.
     recalls.tick();
     frontier.takeTurns(gate::ask);
     for (Feed feed : byWork) {

@@ -62,6 +62,18 @@ final class Frontier {
     return activeList;
   }
 
+  /** The same, the furthest behind first. Each one's work is estimated only once. */
+  List<Feed> byWork() {
+    record Behind(Feed feed, long nanos) {}
+    return activeList.stream()
+        .map(
+            it ->
+                new Behind(it, it.flows().stream().mapToLong(Flow::workNanos).max().orElseThrow()))
+        .sorted(Comparator.comparingLong(it -> -it.nanos))
+        .map(Behind::feed)
+        .toList();
+  }
+
   /** A new feed has the next turn, in case it is free to go and another branch holds the front. */
   void add(Feed feed) {
     if (!feed.waitingFor.isEmpty()) {

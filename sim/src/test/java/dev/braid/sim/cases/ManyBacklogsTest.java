@@ -3,7 +3,9 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Range;
+import dev.braid.sim.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -29,5 +31,23 @@ class ManyBacklogsTest {
 
     assertThat(traffic.count() - ledger.group.handled().size())
         .isLessThan(MESSAGES_PER_SECOND / 10);
+  }
+
+  /** At six reads at a time in each log, they would take over 15 s. */
+  @Test
+  void lanesWithAMessageOrTwoShareTheirTurns() {
+    Shop shop = Shop.byHand(3, 1_500);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+    Traffic traffic = shop.merchants(Shop.keysIn(Range.ALL, 3_000)).ofBytes(10).burst(3_000);
+    shop.run(2);
+    shop.cluster.nodes().forEach(node -> node.machine().kill());
+    shop.cluster.nodes().forEach(SimNode::start);
+    shop.run(10);
+    shop.cluster.nodes().forEach(node -> node.machine().disk().readTime(300 * MILLISECOND, 0));
+
+    ledger.hire(1, 20_000);
+    shop.run(6);
+
+    assertThat(traffic.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
   }
 }
