@@ -153,10 +153,12 @@ final class DeadLetters {
         new Parking.Release(release.parked(), release.from()),
         () -> {
           // The group may have been dropped, or have finished the lane, earlier in the same entry.
-          if (feed.cursor() == null || feed.lane.hasPassedOn(feed.group, release.parked())) {
+          if (feed.cursor() == null) {
             done.accept(
                 Result.Failed.of(
                     Problem.Code.INVALID, "the group has left lane " + feed.lane.id()));
+          } else if (feed.lane.hasPassedOn(feed.group, release.parked())) {
+            done.accept(passedOn(feed.lane.heirOf(feed.group, release.parked()).orElseThrow()));
           } else if (parking().find(release.parked()).orElse(parked.get()).replayed()
               < release.from()) {
             done.accept(
@@ -172,6 +174,16 @@ final class DeadLetters {
             done.accept(new Result.Done());
           }
         });
+  }
+
+  private Result passedOn(LaneInfo heir) {
+    return Result.Failed.of(
+        Problem.Code.INVALID,
+        "the group has left lane "
+            + feed.lane.id()
+            + ", and the sub-key is still parked. Release it again in lane "
+            + heir.id()
+            + ", which lists it once the group's workers have finished all of that lane's parents");
   }
 
   /**

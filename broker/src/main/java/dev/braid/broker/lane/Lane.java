@@ -217,13 +217,19 @@ public final class Lane {
 
   /** Whether a child may have inherited a parked sub-key, having nothing more to wait for here. */
   public boolean hasPassedOn(GroupInfo group, long parked) {
+    return heirOf(group, parked).isPresent();
+  }
+
+  /** That child, if so. */
+  public Optional<LaneInfo> heirOf(GroupInfo group, long parked) {
     Cursor cursor = cursor(group.id());
     return seal().stream()
         .flatMap(it -> it.children().stream())
         .filter(
             child ->
                 cursor.parking().within(child.range()).stream().anyMatch(it -> it.id() == parked))
-        .anyMatch(child -> cursor.hasReached(end(), group.awaitedBy(child)));
+        .filter(child -> cursor.hasReached(end(), group.awaitedBy(child)))
+        .findAny();
   }
 
   /** Every group has handled everything below this. */
