@@ -96,7 +96,7 @@ sealed class Flow permits ReplayFlow {
   private Client client;
 
   // handled <= consumed <= sent, and received <= sent: see Request.Progress.
-  private long handled;
+  protected long handled;
   private long consumed;
   private long received;
   private long sent;

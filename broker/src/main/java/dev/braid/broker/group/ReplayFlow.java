@@ -2,6 +2,8 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.PageRequest;
+import dev.braid.broker.lane.Pages;
 import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lane.Slice;
 import dev.braid.broker.lead.Term;
@@ -11,15 +13,18 @@ import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The flow of a slice that replays a released sub-key's dead letters, one page at a time.
  *
  * <p>To its worker it is an ordinary slice, whose offsets are the dead letters' numbers. Its offset
- * in the lane stands still, so the sub-key's live messages wait.
+ * in the lane passes no message of its range, so the sub-key's live messages wait.
  */
 final class ReplayFlow extends Flow {
   private static final long RESEND_NANOS = Clock.SECOND;
+
+  private static final long SCAN_NANOS = Clock.SECOND;
 
   private final Term term;
   private final long parkedId;
@@ -32,6 +37,7 @@ final class ReplayFlow extends Flow {
 
   private Client sentTo;
   private long sentAt;
+  private long scanAt;
 
   ReplayFlow(
       Term term,
@@ -97,6 +103,9 @@ final class ReplayFlow extends Flow {
       return;
     }
     ParkedSubKey parked = parked();
+    if (replayed < parked.letters()) {
+      passEmptyOffsets();
+    }
     page = page != null && replayed < page.to() ? page : null;
     if (isComplete(parked)) {
       term.mark("group.unparked");
@@ -115,6 +124,39 @@ final class ReplayFlow extends Flow {
       sentTo = member().client();
       sentAt = term.nanos();
       sentTo.send(new Reply.Deliver(grant, page, true));
+    }
+  }
+
+  /** Or the group would seem to be owed all of the lane since, and be stopped for its lag. */
+  private void passEmptyOffsets() {
+    long end = feed.lane.end();
+    if (term.nanos() >= scanAt && handled < end && hasLagLimit()) {
+      scanAt = Long.MAX_VALUE;
+      feed.reader()
+          .read(
+              feed.lane,
+              PageRequest.onePage(feed.lane.id(), range, handled, end, feed.sinceMillis),
+              pages -> onScanned(pages.map(Pages::first), end));
+    }
+  }
+
+  private boolean hasLagLimit() {
+    return term.lanes()
+        .catalog()
+        .group(feed.group.id())
+        .filter(it -> it.hold().isLimited())
+        .isPresent();
+  }
+
+  private void onScanned(Optional<Page> found, long end) {
+    scanAt = term.nanos() + SCAN_NANOS;
+    if (found.isEmpty() || term.isOver() || !isActive()) {
+      return;
+    }
+    List<DeadLetterRecord.Item> live = DeadLetterRecord.itemsOf(found.get());
+    handled = live.isEmpty() ? found.get().to() : live.getFirst().offset();
+    if (live.isEmpty() && handled < end) {
+      scanAt = term.nanos();
     }
   }
 

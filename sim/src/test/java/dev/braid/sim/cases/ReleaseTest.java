@@ -1,0 +1,103 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimWorker;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An operator releases a parked order, beside a limit on lag or a merge. */
+class ReleaseTest {
+  private final Shop shop =
+      new Shop(
+          3, 1, TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(2)));
+  private final Crew ledger = shop.ledger(2, MILLISECOND);
+
+  /** The order has no live message, and all the others are handled at once. */
+  @Test
+  void aLongReplayDoesNotGetItsGroupOvertaken() {
+    List<Sent> order = replaySlowlyWithALimit(200);
+    shop.run(40);
+
+    assertThat(ledger.workers).noneMatch(SimWorker::isStopped);
+    assertThat(order).allMatch(ledger::hasHandled);
+    shop.close();
+  }
+
+  /** The checker sees to their order. */
+  @Test
+  void aLiveMessageStillWaitsForTheReplay() {
+    List<Sent> order = replaySlowlyWithALimit(40);
+    shop.run(3);
+    Sent live = shop.producers.getFirst().send("shop", "bad");
+    shop.run(10);
+
+    assertThat(ledger.handledAt(live)).isGreaterThan(ledger.handledAt(order.getLast()));
+    shop.close();
+  }
+
+  @Test
+  void aReleaseThatMustWaitForAMergesOtherParentSaysSo() {
+    LaneInfo root = shop.startingLanes.getFirst();
+    List<LaneInfo> halves =
+        shop.admin.split(root.id(), 2).stream()
+            .map(half -> half.log() == root.log() ? half : shop.admin.move(half.id(), root.log()))
+            .toList();
+    int index = halves.getFirst().range().contains(Position.of("shop", "bad")) ? 0 : 1;
+    LaneInfo parent = halves.get(index);
+    List<Sent> order = park(parent, 2);
+    ledger.workers.forEach(worker -> worker.setPaused(true));
+    shop.run(1);
+    shop.merchants(Shop.keysIn(halves.get(1 - index).range(), 1)).burst(1);
+    shop.run(1);
+    LaneInfo child = shop.admin.merge(halves);
+    shop.run(8);
+
+    assertThat(release(parent)).asString().contains("Release it again in lane " + child.id());
+    ledger.workers.forEach(worker -> worker.setPaused(false));
+    shop.run(3);
+    assertThat(release(child)).isEqualTo(new Result.Done());
+    shop.close();
+    assertThat(order).allMatch(ledger::hasHandled);
+  }
+
+  private List<Sent> replaySlowlyWithALimit(int letters) {
+    LaneInfo lane = shop.startingLanes.getFirst();
+    shop.everyone().at(10);
+    List<Sent> order = park(lane, letters);
+    shop.admin.call(new Operation.LimitGroup(Shop.TOPIC, "ledger", 4_000), Result.Done.class);
+    ledger.workers.forEach(
+        worker ->
+            worker.delaying(it -> it.message().subKey().equals("bad") ? 150 * MILLISECOND : 0));
+    assertThat(release(lane)).isEqualTo(new Result.Done());
+    return order;
+  }
+
+  /** The handler is then mended. */
+  private List<Sent> park(LaneInfo lane, int letters) {
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "orders.dead", 2), Result.Done.class);
+    ledger.rejectOn(delivery -> delivery.message().subKey().equals("bad"));
+    List<Sent> order = shop.merchant("shop").ofOneOrder("bad").burst(letters).sends();
+    shop.cluster.await(
+        "they are dead letters",
+        () -> shop.cursorOf(lane).parked().stream().anyMatch(it -> it.letters() == letters));
+    ledger.throwOn(_ -> false);
+    return order;
+  }
+
+  private Result release(LaneInfo lane) {
+    NodeReport.OfCursor cursor = shop.cursorOf(lane);
+    return shop.admin.call(
+        new Operation.ReleaseSubKey(lane.id(), cursor.group(), cursor.parked().getFirst().id(), 0));
+  }
+}
