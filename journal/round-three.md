@@ -49,8 +49,9 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 
 ### Leads that nobody has reproduced
 
-- `consume --count` counts redeliveries, and `group seek` prints a stack trace for the year 999999999.
+- `group seek` prints a stack trace for the year 999999999.
 
 ### Leads that were refuted
 
 - `Stalled` ignores deferred files, and must: a leader that has deferred some may be the only one, and each is whole on the voter that it invites (`DeferredSegmentsTest.bothFollowersMayDeferInTurn`).
+- `consume --count N` does count a redelivery, and that is no bug: it writes N lines and commits no more than it wrote, and promise 4 allows a repeat. Its help now says so.

@@ -13,6 +13,14 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `WriteProbes`, `KnownStops`, `Bonds` | **A new excuse,** for the open bug `bound-without-a-controller`. Under overlapping faults, a replica counts as down while a running peer says that it is bound against it (or is bound, and this one waits to rejoin), and the faults have left that peer no majority of the controller | It is what [the pledge](pledges.md) costs, and has a marked test. Seeds 392, 520 and 614 failed for it |
 | `PledgeTest`, the cases with old copies | Nodes lose power where they were cut off, and A starts on its old copy once, not twice | Queued frames told the controller of epochs, so two cases passed with their rule removed. Both now fail without it. With the second start, one then failed as it stood: it rolled A back after A and the first B had saved messages, and destroyed that B, so it lost both copies |
 
+## Round three: groups (not yet checked)
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `OversizedEntryTest.theGroupGoesOnToTheChildOfEighteen` | No longer marked, and also asserts that all 1,800 sub-keys are inherited | It passes. [The bug](bugs/parked-too-much.md) is still open, so a new case of 21 parents has the mark |
+| `IsolationPauseIT` | No longer marked | It passes. [The bug](bugs/isolation-pauses-the-slice.md) is still open for a lasting failure, which a new case has marked |
+| A tester's `ReleaseOfParkedIT` | Rewritten for the simulator, as `ReleaseTest`. After a merge it asserts the refusal's words, and that the release then succeeds in the child | [The fix](bugs/release-after-a-merge.md) is a true answer, as the tester allowed |
+
 ## Round three: starts and bursts
 
 | Test | Change | Why |
