@@ -85,6 +85,10 @@ public sealed interface PeerMessage {
   @Tag(8)
   record DialMissed(int by, int to) implements PeerMessage {}
 
+  /** The sender has heard that it missed a dial, and asks for a second opinion. */
+  @Tag(38)
+  record DialBack() implements PeerMessage {}
+
   /** What the sender's own wall clock shows, and the latest era that it has heard of. */
   @Tag(9)
   record WallClock(long millis, int era) implements PeerMessage {}

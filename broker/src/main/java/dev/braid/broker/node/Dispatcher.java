@@ -179,6 +179,7 @@ public final class Dispatcher {
       case PeerMessage.Ping _, PeerMessage.Echo _ -> {} // They have connections of their own.
       case PeerMessage.Unanswered _ -> networkProbe.wake();
       case PeerMessage.DialMissed news -> missedDials.onNews(news);
+      case PeerMessage.DialBack _ -> missedDials.dialBack(from);
       case PeerMessage.WallClock reading -> node.clock().onReading(from, reading);
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);

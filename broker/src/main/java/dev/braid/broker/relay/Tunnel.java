@@ -5,7 +5,6 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeInfo;
-import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -17,9 +16,6 @@ import dev.braid.protocol.wire.Request;
 public final class Tunnel implements Connection.Listener {
   /** A worker that has stopped reading may be sent this much more before it is disconnected. */
   private static final int MAX_EXCESS_BYTES = 8 << 20;
-
-  /** A dial that is unanswered by then is reported. A worker waits at least twice as long. */
-  private static final long DIAL_NANOS = 500 * Clock.MILLISECOND;
 
   private final NodeContext node;
   private final int to;
@@ -43,7 +39,7 @@ public final class Tunnel implements Connection.Listener {
     this.target = node.peers().connect(to.address(), this);
     target.send(PeerMessage.CODEC.encode(new PeerMessage.Tunnelled(principal)));
     node.marks().hit("relay.tunnel_opened");
-    node.loop().schedule(DIAL_NANOS, this::reportIfDialling);
+    node.loop().schedule(MissedDials.DIAL_NANOS, this::reportIfDialling);
   }
 
   private void reportIfDialling() {

@@ -81,9 +81,14 @@ class NoNewConnectionsTest {
     shop.close();
   }
 
-  @Test
-  void aCommandIsAnswered() {
+  /** It may ask the same node for a tunnel every time, which depends on the order of its seeds. */
+  @ParameterizedTest(name = "after {0} other commands")
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aCommandIsAnswered(int earlier) {
     Shop shop = Shop.byHand(3, 1);
+    for (int i = 0; i < earlier; i++) {
+      shop.admin.view();
+    }
     shop.run(10);
     Machine leader = shop.cluster.leaderOf(Ids.CONTROLLER_LOG).machine();
     shop.world.network().blockDials("no new connections", (_, to) -> to == leader);
