@@ -283,7 +283,12 @@ final class Failures {
   void inherit(PeerMessage.Hung hung) {
     Flow flow = feed.flowAt(hung.position());
     Failure it = hung.failure();
-    if (flow.nextOffset() == it.offset() && hung.replayed() == flow instanceof ReplayFlow) {
+    // A slice stays at a message that has been parked, until a worker passes it.
+    boolean parked =
+        !hung.replayed() && feed.deadLetters.parkedIn(flow.range).contains(it.subKey());
+    if (flow.nextOffset() == it.offset()
+        && hung.replayed() == flow instanceof ReplayFlow
+        && !parked) {
       if (of(flow).isEmpty()) {
         var uncounted =
             new Failure(it.offset(), it.id(), it.subKey(), it.attempts(), 0, it.error());

@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
@@ -122,6 +123,34 @@ class HungCallsTest {
 
     assertThat(others.sends()).allMatch(ledger::hasHandled);
     assertThat(shop.cursorOf(lane).stuck()).hasSize(1);
+  }
+
+  @Test
+  void aNewLeaderDoesNotHoldBackAMessageThatHasBeenParked() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.ledger(2, MILLISECOND);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", DeadLetterPolicy.MANUAL),
+        Result.Done.class);
+    ledger.workers.forEach(
+        worker -> worker.delaying(it -> it.message().subKey().equals("bad") ? FOR_GOOD : 0));
+    ledger.throwOn(it -> it.message().subKey().equals("bad"));
+    Sent poison = shop.producers.getFirst().send("shop", "bad");
+    shop.run(70);
+    LaneInfo lane = shop.startingLanes.getFirst();
+    shop.admin.call(
+        new Operation.DeadLetterMessage(lane.id(), shop.cursorOf(lane).group(), poison.id()),
+        Result.Done.class);
+    shop.admin.split(lane.id(), 2);
+    shop.run(2);
+    shop.cluster.leaderOf(lane.log()).machine().losePower();
+    shop.run(5);
+
+    ledger.hire(1, MILLISECOND);
+    Traffic others = shop.everyone().burst(100);
+    shop.run(20);
+
+    assertThat(others.sends()).allMatch(ledger::hasHandled);
   }
 
   /** The old worker is alive and within its timeout, though it is about to stop. */
