@@ -68,7 +68,7 @@ public final class Inbox {
     this.reports = reports;
     this.timer = new HandlerTimer(limits);
     this.scheduler = new Scheduler(limits, timer);
-    this.admission = new PageAdmission(limits, scheduler, slices.values());
+    this.admission = new PageAdmission(scheduler, slices.values());
     shareBuffer();
   }
 

@@ -31,10 +31,9 @@ final class PageAdmission {
   /** In the order in which they were granted. */
   private final Collection<HeldSlice> slices;
 
-  PageAdmission(HandlerLimits limits, Scheduler scheduler, Collection<HeldSlice> slices) {
-    // So that a buffer that is full of pages still has room to fill calls from them.
-    this.bufferBytes = limits.bufferBytes() - 2 * Scheduler.decodingBytes(limits);
-    this.room = new RoomQueue(bufferBytes, scheduler::heldBytes);
+  PageAdmission(Scheduler scheduler, Collection<HeldSlice> slices) {
+    this.bufferBytes = scheduler.admittedBytes();
+    this.room = new RoomQueue(scheduler);
     this.scheduler = scheduler;
     this.slices = slices;
   }

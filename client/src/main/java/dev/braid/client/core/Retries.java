@@ -36,6 +36,13 @@ final class Retries {
   private final PriorityQueue<Pending> backingOff =
       new PriorityQueue<>(Comparator.comparingLong(message -> message.retryAt));
 
+  /** The size of the messages that have failed alone, in all slices. */
+  private long failingBytes;
+
+  long failingBytes() {
+    return failingBytes;
+  }
+
   static boolean isAtLimit(HeldSlice slice) {
     return slice.failingSubKeys >= MAX_FAILING_SUB_KEYS;
   }
@@ -103,7 +110,8 @@ final class Retries {
     }
   }
 
-  private static void countAsFailing(Pending message, int sign) {
+  private void countAsFailing(Pending message, int sign) {
+    failingBytes += (long) sign * message.bytes;
     message.slice.failingSubKeys += sign;
     message.slice.failingBytes += (long) sign * message.bytes;
   }
@@ -167,6 +175,7 @@ final class Retries {
   }
 
   void forget(HeldSlice slice) {
+    failingBytes -= slice.failingBytes;
     suspects.removeIf(message -> message.slice == slice);
     backingOff.removeIf(message -> message.slice == slice);
   }

@@ -3,7 +3,6 @@ package dev.braid.client.core;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Keeps pages within a limit, and the slices whose next page did not fit in order. Guarded by its
@@ -18,13 +17,11 @@ final class RoomQueue {
     boolean askedFor;
   }
 
-  private final long limitBytes;
-  private final LongSupplier heldBytes;
+  private final Scheduler scheduler;
   private final Map<HeldSlice, Dropped> waiting = new LinkedHashMap<>();
 
-  RoomQueue(long limitBytes, LongSupplier heldBytes) {
-    this.limitBytes = limitBytes;
-    this.heldBytes = heldBytes;
+  RoomQueue(Scheduler scheduler) {
+    this.scheduler = scheduler;
   }
 
   /** A slice that is waiting already keeps its place. */
@@ -57,7 +54,7 @@ final class RoomQueue {
   boolean hasRoom(HeldSlice slice, int bytes) {
     HeldSlice first = first();
     long kept = first == null || first == slice ? 0 : waiting.get(first).bytes;
-    return fitsBeside(heldBytes.getAsLong() + kept, bytes);
+    return fitsBeside(scheduler.heldBytes() + kept, bytes);
   }
 
   /** Whether a waiting slice's page would fit, if so much else were held. */
@@ -67,7 +64,7 @@ final class RoomQueue {
 
   /** A page that is over the limit is taken alone. */
   private boolean fitsBeside(long otherBytes, int bytes) {
-    return otherBytes == 0 || otherBytes + bytes <= limitBytes;
+    return otherBytes == 0 || otherBytes + bytes <= scheduler.admittedBytes();
   }
 
   /** Forgets slices that have been returned, or whose leaders have stopped sending. */
@@ -80,7 +77,7 @@ final class RoomQueue {
   /** Asks, once, for each of the pages that would now fit together. */
   void askAgain(Consumer<HeldSlice> ask) {
     HeldSlice first = first();
-    long held = heldBytes.getAsLong();
+    long held = scheduler.heldBytes();
     long taken = held + (first == null ? 0 : waiting.get(first).bytes);
     for (Map.Entry<HeldSlice, Dropped> next : waiting.entrySet()) {
       Dropped page = next.getValue();

@@ -64,9 +64,18 @@ final class Scheduler {
     this.timer = timer;
   }
 
-  /** The room that is left for reading one message, which is held twice until its page ends. */
-  static int decodingBytes(HandlerLimits limits) {
-    return Math.min(MAX_DECODING_BYTES, limits.bufferBytes() / 8);
+  /**
+   * The room that is left for reading one message, which is held twice until its page ends. It is a
+   * part of what failing messages leave, since they have been read.
+   */
+  private int decodingBytes() {
+    long left = Math.max(0, limits.bufferBytes() - retries.failingBytes());
+    return (int) Math.min(MAX_DECODING_BYTES, left / 8);
+  }
+
+  /** No page is taken beyond this, so that a full buffer still has room to fill calls. */
+  int admittedBytes() {
+    return limits.bufferBytes() - 2 * decodingBytes();
   }
 
   void limitSlicesTo(long bytes) {
@@ -168,7 +177,7 @@ final class Scheduler {
 
   /** Only if another call is about to free some. */
   private boolean awaitsRoomToRead(HeldSlice slice, List<Pending> call) {
-    return heldBytes > limits.bufferBytes() - decodingBytes(limits)
+    return heldBytes > limits.bufferBytes() - decodingBytes()
         && slice.unblocked.isEmpty()
         && (running > timedOut || !call.isEmpty());
   }

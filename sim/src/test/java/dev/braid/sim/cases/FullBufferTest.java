@@ -30,6 +30,22 @@ class FullBufferTest {
     assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
   }
 
+  @ParameterizedTest(name = "{0} bytes")
+  @ValueSource(ints = {786_000, 800_000, 1_000_000})
+  void oneThatFitsTheBufferDelaysNoOtherKey(int bytes) {
+    Shop shop = Shop.byHand(3, 1);
+    var limits = new HandlerLimits(1, 1, SimWorker.HANDLER_TIMEOUT_NANOS, 1 << 20);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT).hire(1, limits, 0, MILLISECOND);
+    ledger.throwOn(it -> it.message().key().equals("buggy"));
+    shop.producers.getFirst().send("buggy", "order", bytes);
+    Traffic others = shop.everyone().ofBytes(100).at(10);
+    shop.run(40);
+    ledger.throwOn(_ -> false);
+    shop.close();
+
+    assertThat(others.deliveriesTo(ledger).longest()).isLessThan(3_000);
+  }
+
   /** They take turns in the buffer, so each is evicted after two attempts. */
   @ParameterizedTest(name = "{0} workers")
   @ValueSource(ints = {1, 2, 3})
