@@ -76,6 +76,38 @@ class NewerThanTheBackupTest {
     cluster.awaitWhole();
   }
 
+  /** It was in no backup, but the directory remembers its disk. It has booted once since. */
+  @Test
+  void soDoesOneThatWasRetiredBeforeTheBackup() {
+    SimNode retired = cluster.addNode();
+    cluster.awaitWhole();
+    cluster.admin().call(new Operation.DrainNode(retired.id(), true));
+    cluster.world().runFor(20 * SECOND);
+    retired.machine().kill();
+    cluster.await("it is unlisted", () -> founders.getFirst().broker().view().nodes().size() == 3);
+    cluster.world().runFor(3 * SECOND);
+    founders.forEach(node -> node.machine().kill());
+    var backups = founders.stream().map(it -> it.machine().disk().backUp()).toList();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.world().runFor(5 * SECOND);
+    cluster.admin().createTopic("abandoned", 3, TopicSettings.DEFAULT);
+    cluster.world().runFor(5 * SECOND);
+    cluster.nodes().forEach(node -> node.machine().kill());
+    for (int i = 0; i < founders.size(); i++) {
+      founders.get(i).machine().disk().restore(backups.get(i));
+      founders.get(i).start();
+    }
+    cluster.world().runFor(5 * SECOND);
+
+    retired.machine().onPanic(panics::add);
+    retired.start();
+    cluster.world().runFor(15 * SECOND);
+
+    assertThat(panics).singleElement().isInstanceOf(WrongFolderException.class);
+    assertThat(founders).allMatch(SimNode::isReady);
+    assertThat(cluster.admin().view().topics()).map(TopicInfo::name).doesNotContain("abandoned");
+  }
+
   private List<SimDisk.Backup> backUp() {
     founders.forEach(node -> node.machine().kill());
     var backups = founders.stream().map(it -> it.machine().disk().backUp()).toList();

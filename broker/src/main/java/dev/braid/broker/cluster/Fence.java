@@ -120,9 +120,14 @@ public final class Fence {
   }
 
   public boolean isStranger(PeerMessage.Introduce sender) {
-    long admitted = incarnationOf(sender.node().id());
+    int node = sender.node().id();
+    long admitted = incarnationOf(node);
+    boolean isOurs =
+        admitted == 0
+            ? isFounder(node)
+            : admitted == sender.incarnation() && !directory.isRetired(node, admitted);
     return sender.clusterId() == clusterId()
-        && (admitted == 0 ? !isFounder(sender.node().id()) : admitted != sender.incarnation())
+        && !isOurs
         && directory.history().lacks(sender.point());
   }
 
