@@ -8,7 +8,6 @@ import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimNetwork;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 
@@ -22,6 +21,9 @@ final class Majorities {
   private final SimNetwork network;
   private final BiPredicate<SimNode, Integer> leftOut;
 
+  /** Kept, since every node may start again with none. Null until it is asked for. */
+  private ClusterView newest;
+
   /** The test says which nodes are to count as down for a log, whatever their state. */
   Majorities(SimCluster cluster, Nemesis nemesis, BiPredicate<SimNode, Integer> leftOut) {
     this.leftOut = leftOut;
@@ -32,10 +34,11 @@ final class Majorities {
 
   /** The newest directory that any node has had. */
   ClusterView view() {
-    return cluster.nodes().stream()
-        .map(node -> node.broker().view())
-        .max(Comparator.comparingLong(ClusterView::version))
-        .orElseThrow();
+    for (SimNode node : cluster.nodes()) {
+      ClusterView view = node.broker().view();
+      newest = newest == null || view.version() > newest.version() ? view : newest;
+    }
+    return newest;
   }
 
   /** While its members change, both the old and the new must have one, and all of them together. */
