@@ -14,7 +14,6 @@ import dev.braid.sim.fault.Fault;
 import dev.braid.sim.fault.FaultPlan;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeTransform;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -29,7 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The simulator is only worth what it catches. Each test plants a bug, and runs ordinary seeds. */
 class PlantedBugsTest {
   private static final int MOST_SEEDS = 3_000;
-  private static final ClassDesc REPLICA = ClassDesc.of("dev.braid.log.replica.Replica");
 
   @Test
   void anAcknowledgementBeforeTheSync() throws ReflectiveOperationException {
@@ -162,30 +160,19 @@ class PlantedBugsTest {
   }
 
   /** It looks like restart-beside-an-outage, but the replica that waits has not just restarted. */
-  @Test
-  void aReplicaThatInquiresAgainWheneverAPeerGoesDown() throws ReflectiveOperationException {
-    Mutant doubting =
-        inquiringOnARefusal(
-            Opcode.IFNE,
-            code -> code.invokevirtual(REPLICA, "isCaughtUp", MethodTypeDesc.of(CD_boolean)));
-    assertCaughtUnder(FaultPlan.Style.LONG, Fault.KILL, doubting, "BRIEF");
-  }
+  @ParameterizedTest(name = "{0} {1}")
+  @CsvSource({"BURST, DESTROY, RECOVERS", "LONG, KILL, BRIEF"})
+  void aReplicaThatInquiresAgainWhenAPeerGoesDown(
+      FaultPlan.Style style, Fault fault, String invariant) throws ReflectiveOperationException {
+    ClassDesc replica = ClassDesc.of("dev.braid.log.replica.Replica");
+    Consumer<CodeBuilder> distrustIfCaughtUp =
+        code ->
+            code.aload(0)
+                .invokevirtual(replica, "isCaughtUp", MethodTypeDesc.of(CD_boolean))
+                .ifThen(then -> then.aload(0).invokevirtual(replica, "distrust", MTD_void));
+    Mutant doubting = new Mutant().prepend("log.replica.Replica", "onRefused", distrustIfCaughtUp);
 
-  /** Only once, so that a vouch would end the stop: reading its folder again sets that field. */
-  @Test
-  void aReplicaThatInquiresAgainBesideADestroyedNode() throws ReflectiveOperationException {
-    Mutant doubting =
-        inquiringOnARefusal(Opcode.IFEQ, code -> code.getfield(REPLICA, "termWhileEmpty", CD_int));
-    assertCaughtUnder(FaultPlan.Style.BURST, Fault.DESTROY, doubting, "RECOVERS");
-  }
-
-  private static Mutant inquiringOnARefusal(Opcode test, Consumer<CodeBuilder> ofReplica) {
-    Consumer<CodeBuilder> distrust =
-        code -> {
-          ofReplica.accept(code.aload(0));
-          code.ifThen(test, then -> then.aload(0).invokevirtual(REPLICA, "distrust", MTD_void));
-        };
-    return new Mutant().prepend("log.replica.Replica", "onRefused", distrust);
+    assertCaughtUnder(style, fault, doubting, invariant);
   }
 
   private static void assertCaughtUnder(
