@@ -158,7 +158,7 @@ The runner's and the audit's new rules have met only doctored histories, and no 
 
 | Test | Change | Why |
 | --- | --- | --- |
-| Seeds with `LATE_REPAIR` | Half have segments small enough to merge. Half the strikes add bytes to each segment and restart the node, and answers stay late for 3 s more. Those seeds tell another story | Stricter: without its fix, 200 of them had missed `repair-during-merge`. `PastBugsTest` now requires it, and `PlantedBugsTest` a missing copy. No seed had failed |
+| Seeds with `LATE_REPAIR` | Half have segments small enough to merge. Half the strikes add bytes to each segment and restart the node, and answers stay late for 3 s more. Those seeds tell another story | Stricter: without its fix, 200 of them had missed `repair-during-merge`. `PastBugsTest` now requires it, among the rare ones that CI leaves out, and `PlantedBugsTest` a missing copy. No seed had failed |
 | `FewSegmentsFreeTest` | Its two old tests lost their marks, and are otherwise the same | Both are fixed. The new test of a node that was down has a marked case |
 | `FewSegmentsFreeTest.norWhileTheOtherKeepsTrying` | Before it was committed, it lost its cases with 1 to 8 segments free beside the steady topic | They failed before the fix, and with a first draft of it. The fix keeps nine segments free, so there the steady topic would be refused before it is steady. That is [its stated cost](bugs/one-topic-fills-the-disks.md) |
 

@@ -151,7 +151,7 @@ enum PastBug {
     return switch (this) {
       case READ_ERROR_TAKEN_FOR_A_POWER_CUT, DELETED_PARENT_TAKEN_FOR_FINISHED, TWO_VOTERS -> true;
       case ENDLESS_ELECTIONS, LATE_VOUCH_IGNORED, SLOW_FOUNDING -> true;
-      case RELAY_NEVER_REPLACED -> true;
+      case RELAY_NEVER_REPLACED, LATE_ANSWER_TO_A_REPAIR -> true;
       default -> false;
     };
   }
