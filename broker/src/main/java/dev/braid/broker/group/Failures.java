@@ -159,9 +159,21 @@ final class Failures {
         && (earlier.worker == flow.worker || feed.team().member(earlier.worker) == null);
   }
 
-  /** The flow was returned unasked, as it is when a failing message takes too much of a buffer. */
+  /**
+   * The flow was returned unasked, as it is when a failing message takes too much of a buffer. That
+   * may be before its attempts there are up, every time, so it changes workers now.
+   */
   void onEviction(Flow flow) {
-    of(flow).filter(_ -> mayIsolate(flow)).ifPresent(message -> isolate(flow, message, 0));
+    of(flow)
+        .ifPresent(
+            message -> {
+              long other = anotherFor(flow, hasUsedItsAttempts(message));
+              if (mayIsolate(flow)) {
+                isolate(flow, message, other);
+              } else {
+                feed.move(flow, other);
+              }
+            });
   }
 
   /** Below this offset, the flow's messages must each have a call of their own. */
@@ -328,8 +340,7 @@ final class Failures {
   private void decide(Flow flow, Failing message) {
     boolean workerAtFault = flow.member().health() == HandlerHealth.FAILING;
     boolean used = hasUsedItsAttempts(message);
-    // A worker that has lately been failing gets no other work, but still has its say.
-    long other = feed.team().another(flow.worker, used, term.node().host().random());
+    long other = anotherFor(flow, used);
     boolean believedAlone = other == 0 && !workerAtFault && flow.member().hasEverSucceeded();
     if (used
         && (message.rejecters.size() > 1 || believedAlone)
@@ -343,6 +354,11 @@ final class Failures {
       term.mark("group.failure_moved");
       feed.move(flow, other);
     }
+  }
+
+  /** A worker that has lately been failing gets no other work, but still has its say. */
+  private long anotherFor(Flow flow, boolean hasUsedItsAttempts) {
+    return feed.team().another(flow.worker, hasUsedItsAttempts, term.node().host().random());
   }
 
   private boolean hasUsedItsAttempts(Failing message) {

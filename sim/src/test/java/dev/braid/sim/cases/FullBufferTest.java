@@ -46,6 +46,28 @@ class FullBufferTest {
     assertThat(others.deliveriesTo(ledger).longest()).isLessThan(3_000);
   }
 
+  /** It is evicted before its third attempt, and one worker is always the lighter. */
+  @Test
+  void oneThatFillsTheBufferStillGoesToASecondWorker() {
+    Shop shop = Shop.byHand(3, 4);
+    var limits = new HandlerLimits(1, 1, SimWorker.HANDLER_TIMEOUT_NANOS, 1 << 20);
+    Crew ledger =
+        shop.crew("ledger", GroupSettings.DEFAULT)
+            .hire(1, limits, 0, 20_000)
+            .hire(1, limits, 0, 10 * MILLISECOND);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 3), Result.Done.class);
+    shop.everyone().ofBytes(100).at(100);
+    shop.run(5);
+    ledger.throwOn(it -> it.message().key().equals("buggy"));
+    shop.producers.getFirst().send("buggy", "order", 1_048_500);
+    shop.run(20);
+    ledger.rejectOn(it -> it.message().key().equals("buggy"));
+    shop.run(40);
+
+    assertThat(shop.marks("group.parked")).isEqualTo(1);
+  }
+
   /** They take turns in the buffer, so each is evicted after two attempts. */
   @ParameterizedTest(name = "{0} workers")
   @ValueSource(ints = {1, 2, 3})
