@@ -47,7 +47,10 @@ final class ConsumeCommand implements Callable<Integer> {
       description = "In a new group, a lane waits only for its own range of its parents.")
   boolean relaxed;
 
-  @Option(names = "--count", paramLabel = "N", description = "Stops after writing this many messages, counting any that is delivered again.")
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description = "Stops after writing this many messages, counting any that is delivered again.")
   long count = Long.MAX_VALUE;
 
   @Option(
