@@ -18,8 +18,8 @@ Nothing told the abandoned history from the restored one. The others took node 4
 
 Each term of the controller now begins with a random number, and the directory keeps the last 1,024 (`History`). A disk that is not admitted, and has a term that a node lacks, is ignored by that node (`Fence.isStranger`). The controller commits an entry, to be sure that it still leads, and tells the disk's node to stop. The runbook says to empty such folders.
 
-A first fix went by whether the node had ever been admitted, and missed the second case. The next missed a node that was retired before the backup, and had booted since: the directory remembers its disk, which now counts as not admitted.
-By a tester's reading, one that is still listed as down at the backup, and is left out of it, is not caught: it is an uneven backup.
+A first fix went by whether the node had ever been admitted, and missed the second case. The next missed a node that was retired before the backup, and had booted since: the directory remembers its disk, which now counts as not admitted once it has been drained.
+By a tester's reading, one that is down at the backup but was not drained, and is left out of it, is not caught: it is an uneven backup.
 
 A node that has had no answer from the controller for 10 s does take a stranger's directory, since it may be the one that is behind, with nobody else to ask. So the harm is still possible if such a folder is first started in so long an outage of the controller. A disk that the restored cluster still counts as its own, and is not restored, makes an [uneven backup](uneven-backup.md).
 

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster is restored from a backup, but for one folder, which is left as it was. */
 class NewerThanTheBackupTest {
@@ -77,14 +78,18 @@ class NewerThanTheBackupTest {
   }
 
   /** It was in no backup, but the directory remembers its disk. It has booted once since. */
-  @Test
-  void soDoesOneThatWasRetiredBeforeTheBackup() {
+  @ParameterizedTest(name = "it is still listed: {0}")
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatWasRetiredBeforeTheBackup(boolean listed) {
     SimNode retired = cluster.addNode();
     cluster.awaitWhole();
     cluster.admin().call(new Operation.DrainNode(retired.id(), true));
     cluster.world().runFor(20 * SECOND);
     retired.machine().kill();
-    cluster.await("it is unlisted", () -> founders.getFirst().broker().view().nodes().size() == 3);
+    if (!listed) {
+      cluster.await(
+          "it is unlisted", () -> founders.getFirst().broker().view().nodes().size() == 3);
+    }
     cluster.world().runFor(3 * SECOND);
     founders.forEach(node -> node.machine().kill());
     var backups = founders.stream().map(it -> it.machine().disk().backUp()).toList();

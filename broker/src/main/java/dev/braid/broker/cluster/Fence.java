@@ -122,13 +122,17 @@ public final class Fence {
   public boolean isStranger(PeerMessage.Introduce sender) {
     int node = sender.node().id();
     long admitted = incarnationOf(node);
-    boolean isOurs =
-        admitted == 0
-            ? isFounder(node)
-            : admitted == sender.incarnation() && !directory.isRetired(node, admitted);
     return sender.clusterId() == clusterId()
-        && !isOurs
-        && directory.history().lacks(sender.point());
+        && directory.history().lacks(sender.point())
+        && (admitted == 0 ? !isFounder(node) : admitted != sender.incarnation() || isDrained(node));
+  }
+
+  /** It holds nothing, so no backup need have had it. */
+  private boolean isDrained(int node) {
+    return directory.node(node).filter(it -> !it.draining()).isEmpty()
+        && directory.logs().stream()
+            .flatMap(log -> log.replicas().stream())
+            .noneMatch(it -> it.node() == node);
   }
 
   /** Of a node that has yet to be admitted. */
