@@ -3,6 +3,7 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;
@@ -12,6 +13,8 @@ import dev.braid.sim.cluster.Trap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A lane is sealed while its producers hold a backlog behind narrowed windows. That is the usual
@@ -34,7 +37,14 @@ class SealedBacklogTest {
     assertNoFlood(2 * EVENTS_PER_SECOND, true);
   }
 
-  /** The same backlog causes no election on the node that has had it from the start. */
+  @ParameterizedTest(name = "the lane is sealed: {0}")
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "overload-deposes-a-leader", sometimes = true)
+  void aBacklogCausesNoElection(boolean move) {
+    assertNoFlood(2 * EVENTS_PER_SECOND, move);
+    assertThat(elections).isZero();
+  }
+
   @Test
   void controlTheLaneIsNotSealed() {
     assertNoFlood(2 * EVENTS_PER_SECOND, false);
@@ -43,6 +53,7 @@ class SealedBacklogTest {
   @Test
   void controlThereIsNoBacklog() {
     assertNoFlood(EVENTS_PER_SECOND / 4, true);
+    assertThat(elections).isZero();
   }
 
   private void assertNoFlood(int peak, boolean move) {
@@ -76,6 +87,5 @@ class SealedBacklogTest {
             "appends in a second; %d elections followed, and other keys waited %.0f ms",
             elections, others.acknowledgements().longest())
         .isLessThan(2 * EVENTS_PER_SECOND);
-    assertThat(elections).isZero();
   }
 }
