@@ -22,7 +22,7 @@ A repair gives up if its own segments now reach beyond the peer's answer. And an
 - A peer sends what its committed state retains (`RetainedRuns`) with each list of segments and each checkpoint. Only that lets a replica drop what it has not seen trimmed. A full replica compacts its own files by it, and no longer takes a peer's.
 - `Audit` compares the bytes that the lanes retain with those that the index files list. A replica with a hole logs an error, reports it to health, and fetches it from each peer in turn.
 
-The simulator has a fault for late answers to repairs (`LATE_REPAIR`). Every seed checks that no replica ever had a hole, and that each voter's disk has every retained message (`Copies`). As first written, that fault did not find this bug in 200 seeds with the fix removed. It now can, but rarely (`PastBug.LATE_ANSWER_TO_A_REPAIR`): one search found it within 107 such seeds, and one on a later commit missed it in 600.
+The simulator has a fault for late answers to repairs (`LATE_REPAIR`). Every seed checks that no replica ever had a hole, and that each voter's disk has every retained message (`Copies`). As first written, that fault did not find this bug in 200 seeds with the fix removed. It now can, but rarely (`PastBug.LATE_ANSWER_TO_A_REPAIR`): one search found it within 107 such seeds, and one on a later commit missed it in 1,200. `RepairDuringMergeTest` is what reliably holds the fix.
 
 ## Cost
 
