@@ -63,7 +63,8 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `Refunds.settle` | It sped up the slow worker | The worker keeps its cost. Recovery has a minute, and the handler's own time for each message as it is handled, which alone can be 50 s. An idle handler gets no more |
 | `CrowdingTest.aHeavyLane…` | Its disks lost their slow fsyncs | **Replaced.** They are back, and waits are counted in entries: 7 and 12, which are the steady case's 300 and 500 ms. The old 600 ms could not be met: one fsync takes up to 420 ms, and the other three entries 190. A wait of 669 ms was 4 entries, as on steady disks. A second reader showed that counting misses a pause after a slow fsync, so no two commits may be 500 ms apart |
 | `SplittingTest.aKeyThatKeepsGrowing…`, `aCrowdOfWarmKeysIsCut…` | Lower limits for a lane | `SplittingOnDefaultsTest` has both with no limit lowered, on workers of 50 µs. The crowd is the same load, 20 times as fast. The key grows until it is three levels deep, on **one node**, which takes about 220,000 messages a second. On three nodes the splits are wider: 300,000 a second made two levels and 36 lanes, and 840,000 for a moment still no third. The old tests stay. Their loads no longer need those lanes on the defaults, since slices carry slow workers |
-| `HandlerCallsTest.aBacklogStays…` | It allowed two messages over | The old bound, which fails on seed 5: [buffer-overrun](bugs/buffer-overrun.md). Marked, with a larger case. The looser bound is a test of its own |
+| `HandlerCallsTest.aBacklogStays…` | It allowed two messages over | Restored, with a larger case. It showed [buffer-overrun](bugs/buffer-overrun.md), which is fixed, so it has no mark |
+| `SlowHandlersTest`'s rows of 20 ms | They assert nothing | Unchanged. That was agreed before they were run |
 | `SweepTest.deadWorkers…` | 0.6 s of work in 0.7 became 0.75 in 1 | **Deleted, as wrong.** The old bound fails with no death at all (290 messages against 300; with a death, 289), since slices are unequal. `deathsCost…` has the same faults and the old 100 ms, against an unharmed twin, and now ends with every check |
 | `LateFixesTest` | It was outside the build | In `sim` since the first session |
 
@@ -80,8 +81,9 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `InterruptedMergeTest.aKeyThatIsStillBusy…` | In 1 seed of 12 the key split early, and only five ways. Each part then had 0.12 of a worker, and only lanes under 0.1 merge | **Made two.** One has the old workload, and asks for no move. In the other, such a key is split once more by hand, and both assertions stand |
 | `RetiredLanesTest`'s control | Its sale began within milliseconds of the merge. A node that had heard only that the lanes had moved home sent producers there, to be refused again | **Changed:** it waits until every node knows of the merge. The bound is the same |
 | `SlowNetworkTest` (two) | [shed-log-keeps-a-lossy-leader](bugs/shed-log-keeps-a-lossy-leader.md), in 2 seeds of 40. We first took the test for wrong and eased it, which a second reader caught | Fixed, and the test is restored. **A seed in 40 to 75 still fails:** [lossy-leader-stays](bugs/lossy-leader-stays.md) |
-| `StalledRepairTest.aNodeOfAFullCluster…`, `CompactionTest.aFullFollower…`, `LateFixesTest` | Not traced here. They already passed on seeds 2 to 5 after the first session's fixes | Unchanged |
-| `DrainPaceTest.commitsThatAreSlow…`, `SweepTest.slicesThatAHiccup…` | **Not found.** They pass on seeds 1 to 5, but nothing was done for them, so that may be luck | Unchanged |
+| `StalledRepairTest.aNodeOfAFullCluster…`, `CompactionTest.aFullFollower…`, `LateFixesTest` | Not traced. They have passed since the first session's fixes for full disks | Unchanged. The first two pass seeds 1 to 20 |
+| `SweepTest.slicesThatAHiccup…` | **Not found** | Unchanged. It passes seeds 1 to 20 |
+| `DrainPaceTest.commitsThatAreSlow…` | **Not found** | Unchanged, and **it fails seed 10** of the first 20: 5.31 s against 5.25. No promise names that figure |
 | `SplittingTest.severalSalesAtOnce…`, `shortBursts…` | The splitting rules, which 0e752a7e and bf02eb13 changed | Unchanged, and passing on seeds 2 to 5 since |
 | `RepeatedSalesTest.smallSales…` | A second sale in a lane that the first had just left was split half a second late | Unchanged. See 2462a35e, and the test beside it |
 | `HeldBurstTest.aBatchOfOneKey…` | [held-burst](bugs/held-burst.md) was only partly fixed: 7 seeds of 20 failed | Fixed. The test is unchanged, and has a new one beside it |
@@ -90,7 +92,22 @@ A review of c79de7e listed where tests, checkers and documents had given way. No
 | `ReliefTest.aSuddenLoadOfOverTwice…` | [late-relief](bugs/late-relief.md) | **Open, and marked.** It fails on its own seed, and passes on seeds 2 to 9. Its body is unchanged |
 | `RelayTest.whenEveryRelayIsLate…` | With six relays, 165 to 402 sends went twice in 12 seeds, against a bound of 376. [late-answer-ends-the-back-off](bugs/late-answer-ends-the-back-off.md) | Fixed. The test is unchanged |
 
-The slow classes that CI never ran were not part of this work.
+### What CI never ran
+
+Each class ran once, unchanged, on 315c4df3, on three cores that other work was using too. So the times are long, and a failure of timing says little. Nothing was run again.
+
+| Class | Result | In `.ci/slow-classes` |
+| --- | --- | --- |
+| `ResentAfterFailureIT`, `EndlessElectionsTest`, `ManyLanesIT`, `HostileClientIT`, `ResentPagesIT` | Passed, in 53, 57, 69, 75 and 95 s | Yes |
+| `KeptStatusIT`, `RecreatedTopicIT`, `WideMergeIT`, `FanOutIT`, `SlowCallIT` | Passed, in 129, 140, 141, 182 and 198 s | Yes |
+| `SharedRelayIT` | Passed, in 113 s | No: it judges real time |
+| `ManyProducersIT` | Passed, in 216 s | No: it writes 5 GB |
+| `DearRequestsIT` | **Failed 1 of 5.** Beside long lists in refused calls, a payment waited 9.5 s, and the median 1 s. Not traced | No: it judges real time |
+| `IdleGroupIT` | **Failed 2 of 3.** The p99 was 91 ms beside a forgotten group, and 756 beside a new one with a worker. With no group it was up to 60. Not traced | No: it judges real time |
+| `CheckpointGrowthIT` | **No result:** it timed out after 15 minutes, sharing its cores with an audit | No |
+| `RetainedDataIT` | Below | No: it writes 30 GB |
+
+The seven rare mutants, the long soak and fuzzing beyond the corpus were not run. The runs of `audit/run` and `bench chaos` are under Excuses.
 
 `RetainedDataIT` has since passed once, whole and unchanged: on 315c4df3, in 1,170 s, on three cores of a crowded machine. A node of 10.2 GB in 8,233 segments restarted in 3.1 s, and was refilled in 192 s.
 The p99 of saves was 95 ms at rest, 61 in the refill and 155 in compaction, which says more of that machine than of Braid. It takes 30 GB of disk, so CI does not run it.
@@ -102,7 +119,8 @@ Each row's last cell is the test that plants a violation.
 | Checker | What it excused | Now | Test |
 | --- | --- | --- | --- |
 | `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. The time for which [restart-beside-an-outage](bugs/restart-beside-an-outage.md) leaves one of its logs with no majority is taken off its wait, as `Restarts` says (next row) | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
-| `KnownStops`, `WriteProbes` | Any stop beside a destroyed node; a whole write, for one look at a waiting replica | `Restarts` matches a replica only if its process has restarted, has not had its peers in reach for 2 s on end since, and waits for one that is out of reach now. So is a peer whose disk is slow or full, or is lost while no controller can admit its successor (seed 3478). Every stopped log must match, but for one that waits for a stopped controller to found it (seed 1382). Only the matched nodes are vouched for | `PlantedBugsTest.aReplicaThatInquiresAgain…`, whose seeds pass under the old rules |
+| `KnownStops`, `WriteProbes` | Any stop beside a destroyed node; a whole write, for one look at a waiting replica | `Restarts` matches a replica only if its process has restarted, has not had its peers in reach for 2 s on end since, and waits for one that is out of reach now. So is a peer whose disk is slow or full, or is lost while no controller can admit its successor (seed 3478). Every stopped log must match, but for one that waits for a stopped controller to found it (seed 1382). Only the matched nodes are vouched for | `PlantedBugsTest.aReplicaThatInquiresAgain…`. The old rules passed its late write (seed 49329). They fail its stop too, since it returns after a vouch; one that does not, planted by hand, passed the old rules and failed these (seeds 9641 and 17616) |
+| `Majorities.view` | Nothing: it failed seed 61 wrongly. With every volume unmounted it knew of no log, and so of none without a majority | It keeps the newest directory | |
 | The seeds | They judge neither promise 6 nor 9 | `BystanderSeedsTest` does, on 12 seeds each (100 passed once): random sales and merges, and eight kinds of nuisance by other clients. It has **no fault of a node**, and computing is free. The campaign of faults still judges neither, since its disks and networks alone can take 50 ms | By hand: with no quick alarm in `Heat` or `FloodDetector`, 4 seeds of 12 fail; with no catch of a malformed frame, 6 |
 | The check's G2.1 | A gap before any message that was acknowledged after a failure, if its producer calls `resume` | Only if it was also sent within 0.25 s of that failure or later, and not delivered before it. A tester read the first half of this | `selftest.py` |
 | `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |
@@ -116,7 +134,13 @@ Each row's last cell is the test that plants a violation.
 | Audit: `Timing.waitOf` | A quick refusal | It misses promise 6, and waits until that producer's next save in the lane. `onlyItsOwnProducerResumes…` got a fault to explain its failed send | `CheckerTest` |
 | `audit/run` | All times, unless `--timed` | None, unless `--untimed` | |
 
-The runner's and the audit's new rules have met only doctored histories, and no run with faults.
+The runner's and the audit's new rules have now met real faults, on three crowded cores, which cannot carry the usual loads.
+
+| Run | Result |
+| --- | --- |
+| `audit/run` | It found [held-across-a-gap](bugs/held-across-a-gap.md). It also failed `BRIEF` and `QUIET`, from before the first fault. No run has yet shown that a healthy cluster can pass its times |
+| `bench chaos --minutes 4 --seed 1`, with 20 faults | Safe. It failed for a wait of 26 s that began before any fault, and rightly excused none of that |
+| 200 messages a second on five brokers, under a pause, a bridge, a full disk, two pauses at once and a kill | Safe. It excused 8 s for just the three logs that had no majority, and the longest wait left was 0.8 s. Other keys missed 50 ms in 4 seconds of 100 |
 
 ### Promises
 
@@ -125,7 +149,8 @@ The runner's and the audit's new rules have met only doctored histories, and no 
 | "needs an operator to add space", "then counts as rolled back", "If a sub-key's messages can be equal", "can fill `bufferBytes`" | Went with their bugs |
 | "a zone that is lost just after an election", "starved of CPU", "not always met", "with spare CPU and disk", "hundreds of slow workers", "only partly built", the wait for both replicas, the README's "Short of CPU", `bufferBytes` | Taken back. Each promise names the known issue that breaks it |
 | "Being fenced revokes a vouch" | **Kept.** A vouch is about a disk's past, and another disk has acted since. Honouring it could lose messages |
-| "everything recovered" | Says that an operator vouched |
+| "everything recovered" | Gone. The page says that some seeds need an operator |
+| The same exceptions in `docs/promises.md` | Deleted with their bugs. No promise changed. Those that are left are in the documents, and the check does not grant them |
 
 ## Round three: writes
 
@@ -189,7 +214,7 @@ This page once called these three mended. A later reader found each still weaker
 | 016b108 | `LEASED` lets a lease outlive its slice, if the worker was never sent that offset | Narrower. Sound, since it cannot handle what it was not sent; and `PlantedBugsTest` still catches a slice that changes hands under its lease |
 | c3b3ea9 | Ownership is sampled every 25 ms, not 10 | Coarser. The same commit checks each leader's lanes too, and looks for rival owners |
 | c3b3ea9 | The log's own scenario replaces its connections every 2 s, silent or not | A black hole now lasts 2 s at most there. That redialling is the test's; the node's is tested by the whole system's seeds |
-| 59c02fc | When a run has destroyed a node, the operator vouches for the others' disks | Such a run does not show recovery with no operator. That is a [stated limit](../docs/guarantees.md); other runs are unchanged |
+| 59c02fc | When a run has destroyed a node, the operator vouches for the others' disks | Since narrowed to one open bug: see [above](#excuses) |
 | 0f266c1 | The key that must split three levels deep grows 200-fold, not 80-fold, on slower workers | A changed workload, with the same assertions, before the test was first shared. The old ramp needed only two levels |
 | after 160b3a9 | `PageTest`, `MonitoringTest` and one of `PortTest` are skipped where Chromium or Prometheus is missing | So that `mvn verify` passes on a fresh machine. `.ci/run` installs them, and fails if any test is skipped |
 | after 160b3a9 | `console.http` may use Netty, and the console `net` | Not a fault test. The product changed on purpose: see [the console](console.md) |

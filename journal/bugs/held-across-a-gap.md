@@ -25,3 +25,5 @@ Such a send fails, and needs a `resend` or a `resume` of its own.
 ## Test
 
 `FailedSendsOrderTest.aSendFromBeforeAFailureIsReportedNeverFollowsItsGap`.
+
+`audit/run` was run again with the fix, and 162,000 of its 626,000 sends failed. A search of that history found no such message, where the same search of the first found all 7. The audit's own checker did not finish on it in the time that we had.
