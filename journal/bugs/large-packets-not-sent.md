@@ -14,11 +14,13 @@ Only the echo of a probe was large, so a node tested only the way in. As a follo
 
 ## Fix
 
-The ping is as large as its echo, so the node finds either fault, and declines the lead until it is mended. A node that has just lost a log also probes with jumbo frames for a second.
+A node that has just lost a log, or has heard a complaint, probes both ways with jumbo frames for a second. So it finds either fault, and declines the lead until that is mended.
+
+At first every large ping was padded. That broke `ScaleTest`'s bound on what an idle controller sends.
 
 ## Cost
 
-10 KB a second more out of each node that is not idle. Protocol: `Ping` carries its padding, in version 4.
+A follower with this fault may be handed a log once, and stall it for one election. Protocol: `Ping` carries its padding, in version 4.
 
 ## Test
 

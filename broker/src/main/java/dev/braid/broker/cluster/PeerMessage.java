@@ -62,14 +62,14 @@ public sealed interface PeerMessage {
   record OfLog(int log, long fromGeneration, long toGeneration, long epoch, LogMessage message)
       implements PeerMessage {}
 
-  /** Asks for an echo as large, on the same connection: either way may drop large packets. */
+  /** Asks for an echo with so much padding, on the same connection. Its own tests the way out. */
   @Tag(3)
-  record Ping(byte[] padding) implements PeerMessage {
+  record Ping(int echoBytes, byte[] padding) implements PeerMessage {
     /** It fills a jumbo frame. */
     static final int MOST_BYTES = 9_000;
 
     public Echo echo(boolean stalled) {
-      return new Echo(stalled, new byte[Math.min(padding.length, MOST_BYTES)]);
+      return new Echo(stalled, new byte[Math.clamp(echoBytes, 0, MOST_BYTES)]);
     }
   }
 

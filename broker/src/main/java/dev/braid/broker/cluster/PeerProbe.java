@@ -11,8 +11,9 @@ import java.util.ArrayDeque;
  * and no later packet prompts TCP to resend a lost one. So a loss delays them just as it does a
  * quiet client.
  *
- * <p>Now and then, just after a small echo, it sends a large ping, for a large echo. If that never
- * comes, the peer is alive and the way there or back drops large packets.
+ * <p>Now and then, just after a small echo, it asks for a large one. If that never comes, the peer
+ * is alive and the way drops large packets. A node that has cause for doubt asks for the largest,
+ * and pads its ping too.
  */
 final class PeerProbe implements Connection.Listener {
   private static final long PROMPT_NANOS = 50 * Clock.MILLISECOND;
@@ -80,9 +81,9 @@ final class PeerProbe implements Connection.Listener {
     if (connection == null) {
       dial();
     } else {
-      connection.send(
-          PeerMessage.CODEC.encode(
-              new PeerMessage.Ping(new byte[askedForLarge ? paddingBytes : 0])));
+      int echoBytes = askedForLarge ? paddingBytes : 0;
+      byte[] padding = new byte[echoBytes == PeerMessage.Ping.MOST_BYTES ? echoBytes : 0];
+      connection.send(PeerMessage.CODEC.encode(new PeerMessage.Ping(echoBytes, padding)));
     }
   }
 
