@@ -39,7 +39,7 @@ public final class Units {
               ? now.minus(parseDuration(text))
               : OffsetDateTime.parse(text).toInstant();
       return Math.max(GroupSettings.BEGINNING, time.toEpochMilli());
-    } catch (DateTimeParseException e) {
+    } catch (DateTimeParseException | ArithmeticException e) {
       throw new IllegalArgumentException(
           "'" + text + "' is not beginning, end, a time with its zone, or an age such as 15m", e);
     }
