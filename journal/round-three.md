@@ -47,9 +47,45 @@ Of 10,000 seeds none broke safety. That stop needed an operator in 1,321, and tw
 **Not shown.** Only a reader has attacked `stuck-relay-queue`, `healthy-nodes-give-way` and the last change to `held-burst`, and nobody `close-from-a-stage` or the limit on a harmless burst.
 A reviewer found that `KnownStops` asks for no restart, so another stop beside a destroyed node could pass as the known one.
 
+## The third session
+
+**The check** ran all 31 timetables, and 4 new ones, on 315c4df3: 3.8 million messages. Nothing was lost, reordered or stored twice. The machine had three times as much work as cores. It broke 5 promises.
+
+| promise | why |
+| --- | --- |
+| B14 (5 s) | [The restart beside an outage](bugs/restart-beside-an-outage.md), up to 16 s; [backlogs on saturated cores](bugs/sealed-backlog.md), up to 15 s and only partly traced; [relays-beside-a-clone](bugs/relays-beside-a-clone.md), fixed since; and 3 writes of 5.1 s in `narrow`, of which the machine stalled for 1.2 s |
+| B16, B17 (50 ms) | [others-over-50-ms](bugs/others-over-50-ms.md), in 219 of 666 seconds |
+| G1.11 | [timestamps-go-back](bugs/timestamps-go-back.md) |
+| B4 (a storm splits again) | In `eras`, a lane at 98% of its limit stayed whole for 4 s. It split within the brief's minute. The rule is unchanged |
+
+**A new loss** came from following the runbook: [a folder that is newer than the backup](bugs/node-newer-than-the-backup.md) destroyed the restored cluster. Testers got round the first two fixes.
+
+**The second pledge** [stays](pledges.md). A tester lost no message with it in 1,106 schedules. Of 460 that ran with and without it, 95 kept a leader only with it, and 6 only without. It brought two stops, and does nothing for a cluster of three.
+
+**What changed for users** in the whole round is [in one list](../docs/changes.md). The protocol is version 4.
+
+### What the fixes cost
+
+c79de7e and 315c4df3 ran in turn on one VM of 32 cores, with seed 1. These are all the runs. All were safe, and no send failed. The third session's fixes have not been timed.
+
+| | longest write, ms | other keys' p99 in their worst second, ms | broker CPU, s per million | client CPU |
+| --- | --- | --- | --- | --- |
+| `flash-sale`, c79de7e | 271, 62, 65 | **103**, 30, 31 | 42.1, 41.0, 40.1 | 44.8, 42.4, 41.6 |
+| 315c4df3 | 117, 63, 78 | **71**, 40, 46 | 43.0, 41.3, 42.7 | 47.5, 44.6, 47.0 |
+| `failover-at-peak`, c79de7e | 1,485, 1,122, 988 | **108**, 38, **90** | 51.7, 49.4, 51.2 | 44.3, 42.5, 44.2 |
+| 315c4df3 | 1,127, 1,090, 1,123 | **69**, **67**, **74** | 52.8, 51.8, 52.9 | 47.6, 46.8, 47.9 |
+
+So clients take about 8% more CPU, and brokers 3 to 4%. In the two sales that missed 50 ms, the host stole a tenth of the CPU or more. Each failover run missed it in as many seconds as it logged slow syncs.
+In two sales of each version the hot key was still over 50 ms after its first second, which fails that workload too.
+
 ### Leads that nobody has reproduced
 
-- `group seek` prints a stack trace for the year 999999999.
+- In `narrow`, a node that could send only 500 kbit a second took 6.7 s to give way.
+- In `mounts`, on saturated cores, acknowledgements fell from 7,762 to 393 a second while a backlog stood.
+- On starved cores `DearRequestsIT` had a write of 9.5 s, `IdleGroupIT` a p99 of 756 ms, and `CheckpointGrowthIT` timed out. `DrainPaceTest` misses its bound by 1% on seed 10.
+- Beside a topic with a retention of 1 s, a backlog of 600 lanes took 17 s to read, and not 5. Merges by hand often fail as "too busy" on a busy machine.
+- With the default buffer, 30 failing messages of 1 MB delay other keys by up to 3.7 s.
+- Nobody has tried two rolled-back disks of the controller against a pledge that was released.
 
 ### Leads that were refuted
 
