@@ -6,14 +6,14 @@ who did not write the change check it.
 **How.** We read every line removed or altered, in any commit, in `system-tests`, `sim`, `log-tests`, `audit` and the bench's
 checker and chaos run. Pure additions, renames and formatting are not listed.
 
-## Round three: pledges (not yet checked)
+## Round three: pledges (checked at the end of this page)
 
 | Test | Change | Why |
 | --- | --- | --- |
 | `WriteProbes`, `KnownStops`, `Bonds` | **A new excuse,** for the open bug `bound-without-a-controller`. Under overlapping faults, a replica counts as down while a running peer says that it is bound against it (or is bound, and this one waits to rejoin), and the faults have left that peer no majority of the controller | It is what [the pledge](pledges.md) costs, and has a marked test. Seeds 392, 520 and 614 failed for it |
 | `PledgeTest`, the cases with old copies | Nodes lose power where they were cut off, and A starts on its old copy once, not twice | Queued frames told the controller of epochs, so two cases passed with their rule removed. Both now fail without it. With the second start, one then failed as it stood: it rolled A back after A and the first B had saved messages, and destroyed that B, so it lost both copies |
 
-## Round three: groups (not yet checked)
+## Round three: groups (checked at the end of this page)
 
 | Test | Change | Why |
 | --- | --- | --- |
@@ -32,7 +32,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `SealedBacklogTest`, the two cases with a backlog | **Weaker:** that there is no election is now asserted by a marked test, on the same load. The bound on appends still must hold | It failed when the traces moved, for [a bug](bugs/overload-deposes-a-leader.md) that 315c4df3 has too |
 | `SheddingTest.aNewLeaderShedsOnlyIf…` | It expects no shedding for 2 s, and not 4; and then within 0.1 s, and not 2 | [That wait was the bug](bugs/sudden-overload.md) |
 
-## Round three: the check's B4 and B6 (not yet checked)
+## Round three: the check's B4 and B6 (checked at the end of this page)
 
 | Test | Change | Why |
 | --- | --- | --- |
@@ -50,7 +50,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `PlantedBugsTest`, "an outage counts against a message" | It is planted in `Inbox.blamesMessage` | That now decides what counts |
 ## What became of each eased test, excuse and promise
 
-A review of c79de7e listed where tests, checkers and documents had given way. Nobody else has checked this section yet.
+A review of c79de7e listed where tests, checkers and documents had given way. A [second reader](#round-three-third-session-a-second-reader) has gone through it.
 
 ### Tests
 
@@ -180,7 +180,7 @@ The runner's and the audit's new rules have now met real faults, on three crowde
 | `Clicks.enlargeDisks` | **Restored:** deleted, so nobody gives space back after a disk is lost | [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) is fixed as far as the seeds reach. No seed is counted apart |
 | `Clicks.RESERVE_BYTES`, `send` | **Restored:** the reserve is 2 MiB again, and 1.5 may be used. The messages keep their later size, 60 KB | Seed 3794 of 6,000 then failed: [batches-into-the-reserve](bugs/batches-into-the-reserve.md) |
 
-## Round three: storage, third session (not yet checked)
+## Round three: storage, third session (checked at the end of this page)
 
 | Test | Change | Why |
 | --- | --- | --- |
@@ -619,3 +619,40 @@ After this reading, `Shoppers` got its old producers back, with the one that res
 | **No row:** `ViewsTest`, `SharedMachineTest`, `CredentialsIT`, `AccessIT`, `SimAdmin`, `DocumentTest` | As strict or stricter | A machine for each node in the fixture; signatures; more assertions |
 
 In the other changed files, the removed lines are marks, comments and imports. I read every hunk that removes code, but not every pure addition, nor `RetryInAFullBufferIT` and `healthy-after-a-failed-restart.sh` against their testers' versions.
+
+## Round three, third session: a second reader
+
+Someone who wrote none of it read what 315c4df3 to 34ee2840 removes or alters in tests and checkers, and the new marks. `bench`, `audit` and `workloads` did not change.
+**I ran only** `check/selftest.py` and the three trials that say "Run". The rest is read, and I did not repeat the figures in the rows above. Of the new tests I read those that are named here, and not all.
+
+| Change | Verdict |
+| --- | --- |
+| `Restarts`, `KnownStops`, `WriteProbes` | Narrower than before, but **wider than the bug now is**. They do not ask whether a pledge should have ended the wait, so a seed in which one fails is counted apart. Run: with the old `KnownStops` back, `aReplicaThatInquiresAgain…` still passes beside a destroyed node, so no kept test holds that narrowing |
+| `Bonds` | A new excuse, for a listed bug, and its row is true. No test plants a violation. It excuses a bond that should have been released long before the controller went |
+| `PledgeTest` | Its row is true. Run: with the second start, one case of five fails. If the first B is kept, that log waits for an intact disk. So that case was wrong, but **the other four pass with the second start, and should have it back**. The class is slow, and CI does not run it |
+| The check's B4 | Weaker for a storm that leaves no lane at 90%, and stricter by the surge: fair. **"Must add a level" is not quite true.** Run: a surge passes with no split in it if its lanes already differ in depth. The self-test's damage makes them equal first. Such a key is two deep, as the old rule asked |
+| The check's B6 | Looser only where the old rule could not judge. Fair |
+| **No row:** the check's J11 (2cf57b86) | A failure may be final from the first request to delete, not the last. Fair, for the new timetable that repeats a delete |
+| `NoticingTest` | With both forms, as strict as a correct test can be |
+| `SheddingTest` | It follows a changed constant, and pins it more closely. Nothing now forbids needless moves between 2 and 5 s after an election, which is that fix's stated cost |
+| `StoreTest`, `Refunds`, `Majorities.view`, `LostMapFetchIT`, `OversizedEntryTest`, `FewSegmentsFreeTest`, disks lost in the founding | As strict or stricter, and their rows are true |
+| `ClocksGoBackTest` | As strict for skipped messages. **Weaker for service:** a case that passed, and a marked one, now expect a refusal. The promise changed with them, and that exception is no known issue |
+| `SealedBacklogTest` | **Weaker than it need be.** One seed in 36 fails, but the mark covers both cases and accepts any result. An election on every seed would pass CI |
+| `LATE_REPAIR` | Stricter. Its mutant became "rare" after a search had missed it, which its row leaves out |
+| `SplittingOnDefaultsTest` | Its one node is fitted to the result, as its row admits. Three levels on the defaults are not shown for a replicated log |
+| `BystanderSeedsTest`, `LargeSendCopiesTest`, `IsolationPauseTest`, the other new marks | No bound seems fitted. Each mark names an open, listed bug |
+| **No row:** marks removed from `LoneWorkerIT`, `NoNewConnectionsTest`, `MajorityAliveTest`, `OverlappingOutagesTest` and `ReliefTest.aBrokerThatIsFilled…` | Stricter. The bodies are the same |
+
+**Pages that say "fixed", and describe a part that is left,** with no known issue for it:
+
+- [node-newer-than-the-backup](bugs/node-newer-than-the-backup.md), a loss: "the harm is still possible" after 10 s without a controller.
+- [held-across-a-gap](bugs/held-across-a-gap.md): a send just before the callback may still follow the gap. [buffer-overrun](bugs/buffer-overrun.md): two cases still hold more.
+- [burst-across-a-step](bugs/burst-across-a-step.md): 1 run in 40, not traced. [large-send-is-hedged](bugs/large-send-is-hedged.md): smaller sends. [sealed-lanes-have-no-limit](bugs/sealed-lanes-have-no-limit.md): in a cluster that is three quarters full.
+- From earlier sessions, found by a search for such words: [hung-behind-a-failure](bugs/hung-behind-a-failure.md), [full-queues-are-unfair](bugs/full-queues-are-unfair.md), [overtaken-commands](bugs/overtaken-commands.md) and [large-segments-on-full-disks](bugs/large-segments-on-full-disks.md).
+
+**The eased tests.** Each row of that review now has an account above. For rows whose code has not changed, I relied on the last reader and on searches of the code.
+The tests are restored, replaced or marked, with the reservations here. The excuses are narrower, and the sentences are taken back. **The work is not finished:**
+
+- `DrainPaceTest` fails seed 10, with no cause, page or mark. No cause was found for `SweepTest.slicesThatAHiccup…`, `StalledRepairTest` or `CompactionTest`. No run of all scripted tests on five seeds is recorded.
+- `DearRequestsIT` and `IdleGroupIT` failed, and `CheckpointGrowthIT` timed out. None is traced or marked. Nor is the check's B4 in `eras`. Six of the sixteen slow classes are outside CI, and the rare mutants were not run.
+- No healthy run has passed the audit's narrowed times. No seed with faults judges promise 6 or 9.
