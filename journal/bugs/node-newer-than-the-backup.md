@@ -21,7 +21,8 @@ Each term of the controller now begins with a random number, and the directory k
 A first fix went by whether the node had ever been admitted, and missed the second case. The next missed a node that was retired before the backup, and had booted since: the directory remembers its disk, which now counts as not admitted once it has been drained.
 By a tester's reading, one that is down at the backup but was not drained, and is left out of it, is not caught: it is an uneven backup.
 
-A node that has had no answer from the controller for 10 s does take a stranger's directory, since it may be the one that is behind, with nobody else to ask. So the harm is still possible if such a folder is first started in so long an outage of the controller. A disk that the restored cluster still counts as its own, and is not restored, makes an [uneven backup](uneven-backup.md).
+A node that has had no answer from the controller for 10 s does listen to a stranger, since it may be the one that is behind. But no node takes a directory that does not follow on from its own (`Update.forksFrom`), and none of the old history does once the restored controller has been elected.
+Before that no client may run, and at worst the restore must be done again. A disk that the restored cluster still counts as its own, and is not restored, makes an [uneven backup](uneven-backup.md). Its node now stops, even if the controller has passed its version.
 
 ## Cost
 

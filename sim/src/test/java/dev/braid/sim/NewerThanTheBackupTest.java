@@ -54,6 +54,24 @@ class NewerThanTheBackupTest {
     cluster.awaitWhole();
   }
 
+  /** A node that has long had no controller listens to anyone. */
+  @Test
+  void norIsItsDirectoryTakenInAnOutageOfTheController() {
+    SimNode added = addANodeAndRestoreTheOthers();
+    added.machine().onPanic(panics::add);
+    founders.forEach(SimNode::start);
+    cluster.world().runFor(5 * SECOND);
+    List<SimNode> down = founders.subList(0, 2);
+    down.forEach(node -> node.machine().kill());
+    added.start();
+    cluster.world().runFor(30 * SECOND);
+    down.forEach(SimNode::start);
+    cluster.world().runFor(15 * SECOND);
+
+    assertThat(panics).singleElement().isInstanceOf(WrongFolderException.class);
+    assertThat(founders).allMatch(SimNode::isReady);
+  }
+
   /** Its machine was down during the restore, and a new one took its ID. */
   @Test
   void soDoesAMachineThatTheRestoreMissed() {

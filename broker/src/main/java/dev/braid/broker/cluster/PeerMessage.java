@@ -122,6 +122,7 @@ public sealed interface PeerMessage {
    * The changes that follow version {@code since}, or else the whole directory.
    *
    * @param controller the node that leads it, as far as the sender knows
+   * @param terms all of them with the whole directory, and otherwise that of {@code since}
    * @param quietest from the controller: the logs that could best take children
    */
   @Tag(11)
@@ -137,16 +138,25 @@ public sealed interface PeerMessage {
       implements PeerMessage {
     public static Update from(
         Directory directory, long since, int controller, List<Load> quietest) {
-      Optional<List<Change>> changes = directory.changesSince(Math.min(since, directory.version()));
+      long base = Math.min(since, directory.version());
+      Optional<List<Change>> changes = directory.changesSince(base);
       return new Update(
           directory.clusterId(),
           controller,
           since,
           changes.orElse(List.of()),
           changes.isPresent() ? Optional.empty() : Optional.of(directory.image()),
-          changes.isPresent() ? List.of() : directory.history().terms(),
+          changes.isPresent() ? List.of(directory.history().at(base)) : directory.history().terms(),
           changes.isPresent() ? List.of() : directory.arbitrations().all(),
           quietest);
+    }
+
+    /** Whether it is of another history than this directory, and so does not follow on from it. */
+    public boolean forksFrom(Directory own) {
+      History theirs = new History();
+      theirs.restore(terms);
+      long known = image.map(it -> it.view().version()).orElseGet(() -> terms.getFirst().version());
+      return theirs.lacks(own.history().at(Math.min(known, own.version())));
     }
   }
 

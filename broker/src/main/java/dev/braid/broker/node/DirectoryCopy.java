@@ -1,5 +1,6 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.RolledBackException;
 import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
@@ -297,6 +298,11 @@ public final class DirectoryCopy {
 
   void onUpdate(int from, PeerMessage.Update update) {
     if (update.clusterId() != fence.clusterId()) {
+      return;
+    } else if (update.forksFrom(directory)) {
+      if (from == update.controller()) {
+        throw new RolledBackException(Ids.CONTROLLER_LOG, "this node has another history");
+      }
       return;
     } else if (from == update.controller()) {
       if (!isAnswered()) {
