@@ -11,7 +11,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | Test | Change | Why |
 | --- | --- | --- |
 | `WriteProbes`, `KnownStops`, `Bonds` | **A new excuse,** for the open bug `bound-without-a-controller`. Under overlapping faults, a replica counts as down while a running peer says that it is bound against it (or is bound, and this one waits to rejoin), and the faults have left that peer no majority of the controller | It is what [the pledge](pledges.md) costs, and has a marked test. Seeds 392, 520 and 614 failed for it |
-| `PledgeTest`, the cases with old copies | Nodes lose power where they were cut off, and A starts on its old copy once, not twice | Queued frames told the controller of epochs, so two cases passed with their rule removed. Both now fail without it. With the second start, one then failed as it stood: it rolled A back after A and the first B had saved messages, and destroyed that B, so it lost both copies |
+| `PledgeTest`, the cases with old copies | Nodes lose power where they were cut off, and A starts on its old copy once, not twice | Queued frames told the controller of epochs, so two cases passed with their rule removed. Both now fail without it. With the second start, one then failed as it stood: it rolled A back after A and the first B had saved messages, and destroyed that B, so it lost both copies. The other four have their second start back |
 
 ## Round three: groups (checked at the end of this page)
 
@@ -29,7 +29,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `ClocksGoBackTest.aStartInTheFutureStillMeansTheEnd`, marked | It asserts a refusal at two days ahead, and the end at two hours | The same |
 | `NoticingTest.aBurstCausesNoSealWhereverItFallsInAStep` | **caf43c10 eased it after it failed seed 4, and left no row:** bursts of random size, about 48, became exactly 50. That workload is restored. A split is now accepted only after a burst of over 50 messages. The eased form stays beside it, and accepts none | The first form was wrong for a third of its bursts. Over 50 ms of work breaks the lane-mates' promise, and may [rightly split the lane](bugs/burst-across-a-step.md). The first form passes seeds 1 to 8 today, by chance |
 | `StoreTest.theScrubRepairsAClosedSegmentFromAPeer` | It damages each of its two files until that has changed, where it asked only that one had | The traces moved, and both random chunks were overwritten with the bytes that they had. It failed before the system was asked anything |
-| `SealedBacklogTest`, the two cases with a backlog | **Weaker:** that there is no election is now asserted by a marked test, on the same load. The bound on appends still must hold | It failed when the traces moved, for [a bug](bugs/overload-deposes-a-leader.md) that 315c4df3 has too |
+| `SealedBacklogTest`, the two cases with a backlog | **Weaker:** that there is no election is now asserted by a marked test, on the same load. Two seeds of three must still have none. The bound on appends still must hold | It failed when the traces moved, for [a bug](bugs/overload-deposes-a-leader.md) that 315c4df3 has too |
 | `SheddingTest.aNewLeaderShedsOnlyIf…` | It expects no shedding for 2 s, and not 4; and then within 0.1 s, and not 2 | [That wait was the bug](bugs/sudden-overload.md) |
 
 ## Round three: the check's B4 and B6 (checked at the end of this page)

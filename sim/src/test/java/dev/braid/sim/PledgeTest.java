@@ -178,7 +178,9 @@ class PledgeTest {
     }
     trySaving();
 
-    meetOnAnOldCopy(heir, c);
+    // In the last case A and B save messages, so a second rollback and B's end would lose both
+    // copies.
+    meetOnAnOldCopy(kind == Heir.COPY && controllerGoes ? 1 : 2, heir, c);
 
     b.destroy();
     assertThatNothingIsLost();
@@ -194,7 +196,7 @@ class PledgeTest {
     cluster.admin().vouch(a);
     trySaving();
 
-    meetOnAnOldCopy(c);
+    meetOnAnOldCopy(2, c);
 
     assertThatNothingIsLost();
   }
@@ -212,7 +214,7 @@ class PledgeTest {
     world.network().isolate(b.machine());
     trySaving();
 
-    meetOnAnOldCopy(c);
+    meetOnAnOldCopy(2, c);
 
     assertThatNothingIsLost();
   }
@@ -257,14 +259,16 @@ class PledgeTest {
   }
 
   /** A starts on the old copy beside the first B and the controller. The others are down. */
-  private void meetOnAnOldCopy(SimNode... others) {
+  private void meetOnAnOldCopy(int starts, SimNode... others) {
     a.machine().losePower();
     Stream.of(others).forEach(it -> it.machine().losePower());
     controller.stream().filter(it -> !it.isRunning()).forEach(SimNode::start);
     world.network().heal();
     world.network().partition(List.of(b.machine()), nodeMachinesBut(List.of(a, b)));
-    restartAOn(old);
-    trySaving();
+    for (int i = 0; i < starts; i++) {
+      restartAOn(old);
+      trySaving();
+    }
     Stream.of(others).forEach(SimNode::start);
   }
 

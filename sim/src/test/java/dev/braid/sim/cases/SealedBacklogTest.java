@@ -2,10 +2,13 @@ package dev.braid.sim.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Request;
 import dev.braid.sim.cluster.SimProducer;
@@ -26,15 +29,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SealedBacklogTest {
   private static final int EVENTS_PER_SECOND = 4_000;
 
-  private final Shop shop = Shop.byHand(6, 6);
-  private final LaneInfo lane = shop.startingLaneOf("hot");
-  private final LaneInfo elsewhere =
-      shop.startingLanes.stream().filter(it -> it.log() != lane.log()).findFirst().orElseThrow();
   private int elections;
 
   @Test
   void aBacklogStaysInItsProducersWhenItsLaneIsSealed() {
-    assertNoFlood(2 * EVENTS_PER_SECOND, true);
+    int runsWithElections = 0;
+    for (int seed = 1; seed <= 3; seed++) {
+      assertNoFlood(seed, 2 * EVENTS_PER_SECOND, true);
+      runsWithElections += Integer.signum(elections);
+    }
+    assertThat(runsWithElections).isLessThan(2);
   }
 
   @ParameterizedTest(name = "the lane is sealed: {0}")
@@ -57,6 +61,16 @@ class SealedBacklogTest {
   }
 
   private void assertNoFlood(int peak, boolean move) {
+    assertNoFlood(1, peak, move);
+  }
+
+  private void assertNoFlood(long seed, int peak, boolean move) {
+    TopicSettings byHand = TopicSettings.DEFAULT.withSplitting(false);
+    Shop shop = new Shop(seed, 6, 6, byHand, LogSettings.DEFAULT, Tuning.DEFAULT);
+    LaneInfo lane = shop.startingLaneOf("hot");
+    LaneInfo elsewhere =
+        shop.startingLanes.stream().filter(it -> it.log() != lane.log()).findFirst().orElseThrow();
+    elections = 0;
     List<SimProducer> producers =
         Stream.generate(() -> shop.cluster.startProducer(Shop.TOPIC, ProducerOptions.DEFAULT))
             .limit(100)
