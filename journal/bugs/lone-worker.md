@@ -20,7 +20,7 @@ With those mended, lanes on disk still came at 200 messages a second. `ReadWindo
 
 Assignments that arrive together get one status. A long tick is followed by as long a rest, and a slice is asked for again once a second.
 
-A read of under 16 KiB counts for its part of a turn, down to a 32nd (`BacklogThrottle`). A tick estimates each feed's work once, and not at each comparison of its sort.
+A read from a run of under 16 KiB counts for its part of a turn, down to a 32nd (`BacklogThrottle`). A tick estimates each feed's work once, and not at each comparison of its sort.
 On three cores of a crowded machine, the 40,000 messages then took 13 s and 31 s. Before, six runs of seven took 77 s or more.
 
 ## Cost

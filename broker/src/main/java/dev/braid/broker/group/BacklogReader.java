@@ -132,11 +132,7 @@ final class BacklogReader {
     long to = from + Math.clamp((long) offsetsInPage, 1, offsets);
     List<Flow> flows = inRangeOrder(pack);
     flows.forEach(flow -> flow.onAsked(to, flow.share.bytesPerOffset(stretch)));
-    begin(
-        message(flows, from, to, feed.sinceMillis),
-        flows,
-        node,
-        (to - from) * stretch.messageBytes());
+    begin(message(flows, from, to, feed.sinceMillis), flows, node, stretch.runBytes());
     return true;
   }
 
@@ -144,7 +140,7 @@ final class BacklogReader {
     return pack.stream().sorted(Comparator.comparingLong(flow -> flow.range.start())).toList();
   }
 
-  private void begin(PeerMessage.ReadFor message, List<Flow> flows, int node, double bytes) {
+  private void begin(PeerMessage.ReadFor message, List<Flow> flows, int node, long bytes) {
     reads.put(message.id(), new Read(message, flows, node, term.nanos()));
     throttle.onReadBegun(message.id(), bytes);
     if (node == term.node().id()) {

@@ -72,7 +72,8 @@ final class BacklogThrottle {
     roundDue = false;
   }
 
-  void onReadBegun(long id, double bytes) {
+  /** The bytes are the most that it can return: a mean would hide a few large messages. */
+  void onReadBegun(long id, long bytes) {
     int parts = Math.clamp((long) (PARTS_OF_A_READ * bytes / WHOLE_READ_BYTES), 1, PARTS_OF_A_READ);
     partsUnderWay += parts;
     readAt = isAtRest() ? term.nanos() : readAt;

@@ -6,8 +6,9 @@ package dev.braid.broker.lane;
  *
  * @param number consecutive within a segment, so that replicas can take turns
  * @param messageBytes the mean size of a message near it
+ * @param runBytes the size of the run that it is part of, which no read of it exceeds
  */
-public record Stretch(long number, long end, double messageBytes) {
+public record Stretch(long number, long end, double messageBytes, long runBytes) {
   /** Enough for a disk to read at its best, and too little to hold up the loop that sends it. */
   public static final int BYTES = 2 << 20;
 
@@ -23,10 +24,11 @@ public record Stretch(long number, long end, double messageBytes) {
     return new Stretch(
         run.segment() + turn,
         Math.min(run.endOffset(), run.firstOffset() + (turn + 1) * items),
-        messageBytes);
+        messageBytes,
+        run.bytes());
   }
 
   Stretch endingAt(long offset) {
-    return new Stretch(number, offset, messageBytes);
+    return new Stretch(number, offset, messageBytes, runBytes);
   }
 }
