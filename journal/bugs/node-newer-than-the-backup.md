@@ -19,6 +19,7 @@ Nothing told the abandoned history from the restored one. The others took node 4
 Each term of the controller now begins with a random number, and the directory keeps the last 1,024 (`History`). A disk that is not admitted, and has a term that a node lacks, is ignored by that node (`Fence.isStranger`). The controller commits an entry, to be sure that it still leads, and tells the disk's node to stop. The runbook says to empty such folders.
 
 A first fix went by whether the node had ever been admitted, and missed the second case. The next missed a node that was retired before the backup, and had booted since: the directory remembers its disk, which now counts as not admitted once it has been drained.
+And a folder that did not know the restored controller's disk ignored its notice to stop. That notice is now taken from a stranger too, and any node reports a stranger to the controller.
 By a tester's reading, one that is down at the backup but was not drained, and is left out of it, is not caught: it is an uneven backup.
 
 A node that has had no answer from the controller for 10 s does listen to a stranger, since it may be the one that is behind. But no node takes a directory that does not follow on from its own (`Update.forksFrom`), and none of the old history does once the restored controller has been elected.

@@ -73,25 +73,29 @@ class NewerThanTheBackupTest {
   }
 
   /** Its machine was down during the restore, and a new one took its ID. */
-  @Test
-  void soDoesAMachineThatTheRestoreMissed() {
+  @ParameterizedTest(name = "it was node {0}")
+  @ValueSource(ints = {1, 3})
+  void soDoesAMachineThatTheRestoreMissed(int id) {
     List<SimDisk.Backup> backups = backUp();
     founders.forEach(node -> node.machine().kill());
-    for (int i = 0; i < 2; i++) {
-      founders.get(i).machine().disk().restore(backups.get(i));
-      founders.get(i).start();
+    SimNode missed = founders.get(id - 1);
+    for (SimNode node : founders) {
+      if (node != missed) {
+        node.machine().disk().restore(backups.get(node.id() - 1));
+        node.start();
+      }
     }
-    SimNode missed = founders.getLast();
     SimNode heir = cluster.replace(missed);
     cluster.awaitWhole();
+    cluster.await("the controller is at home", () -> cluster.nodes().getFirst().leads(0));
     missed.machine().onPanic(panics::add);
     missed.start();
     cluster.world().runFor(5 * SECOND);
+    assertThat(panics).singleElement().isInstanceOf(WrongFolderException.class);
     heir.machine().kill();
     cluster.world().runFor(6 * SECOND);
     heir.start();
 
-    assertThat(panics).singleElement().isInstanceOf(WrongFolderException.class);
     cluster.awaitWhole();
   }
 

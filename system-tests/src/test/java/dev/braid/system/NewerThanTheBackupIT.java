@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder that is newer than a backup does not harm the cluster that is restored from it. */
@@ -24,5 +25,16 @@ class NewerThanTheBackupIT {
   void soItIsIfAMachineThatWasMissedBootsLater(String which, @TempDir Path folder)
       throws Exception {
     Script.passes("machine-missed-by-a-restore", which, folder);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "retired-node-after-a-restore, trigger",
+    "stranger-never-stops, added",
+    "stranger-never-stops, missed"
+  })
+  void andInTheWaysThatGotRoundEarlierFixes(String script, String which, @TempDir Path folder)
+      throws Exception {
+    Script.passes(script, which, folder);
   }
 }

@@ -163,8 +163,11 @@ public final class Fence {
     if (!isSameCluster(sender)) {
       return sender.clusterId() == 0 && isJoining(message);
     } else if (isStranger(sender)) {
-      return controllerLost
-          && (message instanceof PeerMessage.Introduce || message instanceof PeerMessage.Update);
+      // To a folder from before a restore, the restored controller may be a stranger too.
+      return message instanceof PeerMessage.OtherHistory
+          || (controllerLost
+              && (message instanceof PeerMessage.Introduce
+                  || message instanceof PeerMessage.Update));
     }
     if (message instanceof PeerMessage.OfLog it && it.message() instanceof LogMessage.Testimony) {
       return mayTestify(sender, it.log());

@@ -164,6 +164,10 @@ public sealed interface PeerMessage {
   @Tag(77)
   record Fenced(long incarnation) implements PeerMessage {}
 
+  /** To the controller, which a stranger that has sent a heartbeat here may be unable to find. */
+  @Tag(79)
+  record Stranger(Introduce node) implements PeerMessage {}
+
   /** From the controller, to a disk whose directory is of another history. */
   @Tag(78)
   record OtherHistory(int node, long incarnation) implements PeerMessage {}

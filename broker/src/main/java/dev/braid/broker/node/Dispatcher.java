@@ -184,6 +184,11 @@ public final class Dispatcher {
       case PeerMessage.Heartbeat heartbeat -> directoryCopy.onHeartbeat(from, heartbeat);
       case PeerMessage.Update update -> directoryCopy.onUpdate(from, update);
       case PeerMessage.Fenced fenced -> directoryCopy.onReplacedBy(fenced.incarnation());
+      case PeerMessage.Stranger stranger ->
+          replicas
+              .controller()
+              .filter(Controller::isLeading)
+              .ifPresent(it -> it.onStranger(stranger.node()));
       case PeerMessage.OtherHistory notice -> directoryCopy.onOtherHistory(notice);
       case PeerMessage.QuorumRead question ->
           replicas.controller().ifPresent(it -> it.onQuorumRead(from, question));
@@ -196,7 +201,7 @@ public final class Dispatcher {
   }
 
   void onStranger(PeerMessage.Introduce stranger) {
-    replicas.controller().filter(Controller::isLeading).ifPresent(it -> it.onStranger(stranger));
+    node.peers().send(directoryCopy.controller(), new PeerMessage.Stranger(stranger));
   }
 
   private void onForward(int from, PeerMessage.Forward forward) {
