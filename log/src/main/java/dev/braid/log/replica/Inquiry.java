@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -62,6 +63,9 @@ final class Inquiry {
 
   /** This disk's epoch before it took a new one. */
   private long formerEpoch;
+
+  /** The witness for which a pledge has stood in; or null. */
+  private ReplicaId pledgedFor;
 
   private long askAt;
   private boolean warned;
@@ -185,6 +189,13 @@ final class Inquiry {
     return lost.isEmpty()
         ? "and waits to hear from nodes " + missing.stream().map(ReplicaId::node).toList()
         : "and nodes " + lost + " lost data too: it waits for an intact disk to come back";
+  }
+
+  /** A pledge may tell of entries that only the witness that is out has. */
+  Optional<String> describeCatchingUp() {
+    return Optional.ofNullable(pledgedFor)
+        .map(
+            it -> "restarted, and without a leader waits to hear from nodes " + List.of(it.node()));
   }
 
   void forget(int node) {
@@ -311,6 +322,7 @@ final class Inquiry {
           && testimonies.putIfAbsent(absent, pledge.testimony()) == null) {
         if (missing(own, directive).isEmpty() && Pledges.allHave(newest(own), pledge.voters())) {
           context.marks().hit("log.cleared_by_pledge");
+          pledgedFor = absent;
           return true;
         }
         testimonies.remove(absent);

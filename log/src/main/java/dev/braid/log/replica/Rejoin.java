@@ -6,6 +6,7 @@ import dev.braid.log.ReplicaContext;
 import dev.braid.log.store.Recovery;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,6 +85,11 @@ final class Rejoin {
     } else {
       open.testify(to, nonce, trust.isLost(), epochs);
     }
+  }
+
+  /** What it may still be waiting for once it has joined. */
+  Optional<String> describeJoined(boolean caughtUp) {
+    return pledges.describe().or(() -> inquiry.describeCatchingUp().filter(_ -> !caughtUp));
   }
 
   /** Why it has yet to join, in an operator's words. */

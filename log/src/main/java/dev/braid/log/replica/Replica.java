@@ -440,7 +440,7 @@ public final class Replica {
     } else if (refill != null) {
       return report(NodeReport.Role.CATCHING_UP, refill.describe());
     } else if (open != null && open.hasJoined()) {
-      return open.report(isCaughtUp() && !trust.isMarked(), rejoin.pledges.describe());
+      return open.report(isCaughtUp() && !trust.isMarked(), rejoin.describeJoined(isCaughtUp()));
     } else if (open != null && awaitsFounders()) {
       return report(NodeReport.Role.WAITING, "has the new log, and waits for its other founders");
     }

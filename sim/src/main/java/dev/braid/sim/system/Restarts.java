@@ -63,7 +63,9 @@ final class Restarts {
     Set<Integer> awaited = new HashSet<>();
     for (OfReplica replica : node.broker().report().replicas()) {
       Matcher names = AWAITED.matcher(replica.detail());
-      if (replica.log() == log && replica.role() == Role.WAITING && names.find()) {
+      if (replica.log() == log
+          && (replica.role() == Role.WAITING || replica.role() == Role.CATCHING_UP)
+          && names.find()) {
         List.of(names.group(1).split(", ")).forEach(id -> awaited.add(Integer.valueOf(id)));
       }
     }
