@@ -58,7 +58,7 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 | G1.11 | [timestamps-go-back](bugs/timestamps-go-back.md) |
 | B4 (a storm splits again) | In `eras`, a lane at 98% of its limit stayed whole for 4 s. It split within the brief's minute. The rule is unchanged |
 
-**A new loss** came from following the runbook: [a folder that is newer than the backup](bugs/node-newer-than-the-backup.md) destroyed the restored cluster. Testers got round the first two fixes.
+**A new loss** came from following the runbook: [a folder that is newer than the backup](bugs/node-newer-than-the-backup.md) destroyed the restored cluster. Testers and a reviewer got round the first three fixes. The last has only been read.
 
 **The second pledge** [stays](pledges.md). A tester lost no message with it in 1,106 schedules. Of 460 that ran with and without it, 95 kept a leader only with it, and 6 only without. It brought two stops, and does nothing for a cluster of three.
 
@@ -85,6 +85,9 @@ In two sales of each version the hot key was still over 50 ms after its first se
 - On starved cores `DearRequestsIT` had a write of 9.5 s, `IdleGroupIT` a p99 of 756 ms, and `CheckpointGrowthIT` timed out. `DrainPaceTest` misses its bound by 1% on seed 10.
 - Beside a topic with a retention of 1 s, a backlog of 600 lanes took 17 s to read, and not 5. Merges by hand often fail as "too busy" on a busy machine.
 - With the default buffer, 30 failing messages of 1 MB delay other keys by up to 3.7 s.
+- By a reading: nodes that were missed by a restore, and still have a controller of their own, can stop restored nodes. A late update is compared with a node's history only at its start. An empty node may take a stranger's directory from its seeds.
+- By a reading: a client that fills a node's connections and then asks for tunnels may make it hand over its logs. With 32 slices isolated, an eviction can move a shared slice to a failing worker.
+- A reviewer lists [pages that say "fixed" though a part is left](test-changes.md#round-three-third-session-a-second-reader), and three gaps in the checkers.
 - Nobody has tried two rolled-back disks of the controller against a pledge that was released.
 
 ### Leads that were refuted

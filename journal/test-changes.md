@@ -29,8 +29,9 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `ClocksGoBackTest.aStartInTheFutureStillMeansTheEnd`, marked | It asserts a refusal at two days ahead, and the end at two hours | The same |
 | `NoticingTest.aBurstCausesNoSealWhereverItFallsInAStep` | **caf43c10 eased it after it failed seed 4, and left no row:** bursts of random size, about 48, became exactly 50. That workload is restored. A split is now accepted only after a burst of over 50 messages. The eased form stays beside it, and accepts none | The first form was wrong for a third of its bursts. Over 50 ms of work breaks the lane-mates' promise, and may [rightly split the lane](bugs/burst-across-a-step.md). The first form passes seeds 1 to 8 today, by chance |
 | `StoreTest.theScrubRepairsAClosedSegmentFromAPeer` | It damages each of its two files until that has changed, where it asked only that one had | The traces moved, and both random chunks were overwritten with the bytes that they had. It failed before the system was asked anything |
-| `SealedBacklogTest`, the two cases with a backlog | **Weaker:** that there is no election is now asserted by a marked test, on the same load. Two seeds of three must still have none. The bound on appends still must hold | It failed when the traces moved, for [a bug](bugs/overload-deposes-a-leader.md) that 315c4df3 has too |
-| `Restarts`, the seeds' match for [restart-beside-an-outage](bugs/restart-beside-an-outage.md) | **Wider, after seed 2740 failed; no second reader yet.** A replica that has joined on a pledge, and has yet to catch up, counts as waiting for the witness that is out. The other conditions are the same | It is the same stop, which a vouch ends. Without the pledge that replica would have been waiting, and matched |
+| `SealedBacklogTest`, the two cases with a backlog | **Weaker:** that there is no election is now asserted by a marked test, on the same load. With the seal, two seeds of three must still have none. The bound on appends still must hold | It failed when the traces moved, for [a bug](bugs/overload-deposes-a-leader.md) that 315c4df3 has too |
+| `Restarts`, the seeds' match for [restart-beside-an-outage](bugs/restart-beside-an-outage.md) | **Wider, after seed 2740 failed.** A replica that has joined on a pledge counts as waiting for the witness that is out, if that one's log is ahead of every other and nobody leads. A second reader rejected a first form without those two conditions, and has not seen this one. The replica itself compares the logs, and no scripted test has the case | It is the same stop, which a vouch ends. Without the pledge that replica would have been waiting, and matched |
+| `NewerThanTheBackupTest.soDoesAMachine…` | It also runs with node 1, and first waits for the controller to be on node 1's new machine | That is the case that a tester found. A second reader calls it stricter |
 | `SheddingTest.aNewLeaderShedsOnlyIf…` | It expects no shedding for 2 s, and not 4; and then within 0.1 s, and not 2 | [That wait was the bug](bugs/sudden-overload.md) |
 
 ## Round three: the check's B4 and B6 (checked at the end of this page)

@@ -20,7 +20,7 @@ At first every large ping was padded. That broke `ScaleTest`'s bound on what an 
 
 ## Cost
 
-A follower with this fault may be handed a log once, and stall it for one election. Protocol: `Ping` carries its padding, in version 4.
+A follower with this fault may be handed a log, and stall it for one election. By a reading, that can recur when the peers that it probes change. Protocol: `Ping` carries its padding, in version 4.
 
 ## Test
 

@@ -194,8 +194,15 @@ final class Inquiry {
   /** A pledge may tell of entries that only the witness that is out has. */
   Optional<String> describeCatchingUp() {
     return Optional.ofNullable(pledgedFor)
+        .filter(this::isAheadOfAllOthers)
         .map(
             it -> "restarted, and without a leader waits to hear from nodes " + List.of(it.node()));
+  }
+
+  private boolean isAheadOfAllOthers(ReplicaId witness) {
+    LogMessage.Testimony its = testimonies.get(witness);
+    return its != null
+        && testimonies.values().stream().filter(it -> !it.last().isBehind(its.last())).count() == 1;
   }
 
   void forget(int node) {

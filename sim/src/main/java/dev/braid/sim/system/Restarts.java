@@ -63,9 +63,7 @@ final class Restarts {
     Set<Integer> awaited = new HashSet<>();
     for (OfReplica replica : node.broker().report().replicas()) {
       Matcher names = AWAITED.matcher(replica.detail());
-      if (replica.log() == log
-          && (replica.role() == Role.WAITING || replica.role() == Role.CATCHING_UP)
-          && names.find()) {
+      if (replica.log() == log && isWaiting(replica) && names.find()) {
         List.of(names.group(1).split(", ")).forEach(id -> awaited.add(Integer.valueOf(id)));
       }
     }
@@ -77,6 +75,13 @@ final class Restarts {
         .flatMap(info -> info.replicas().stream())
         .forEach(replica -> awaited.add(replica.node()));
     return !hasHadInReach(node, awaited);
+  }
+
+  /** One that has joined on a pledge may lack entries that only the pledger has. */
+  private boolean isWaiting(OfReplica replica) {
+    return replica.role() == Role.WAITING
+        || (replica.role() == Role.CATCHING_UP
+            && cluster.nodes().stream().noneMatch(it -> it.leads(replica.log())));
   }
 
   private boolean hasHadInReach(SimNode node, Set<Integer> replicas) {
