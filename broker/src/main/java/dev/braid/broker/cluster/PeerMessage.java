@@ -122,7 +122,8 @@ public sealed interface PeerMessage {
    * The changes that follow version {@code since}, or else the whole directory.
    *
    * @param controller the node that leads it, as far as the sender knows
-   * @param terms all of them with the whole directory, and otherwise that of {@code since}
+   * @param terms all of them with the whole directory, that of {@code since} with changes, and none
+   *     with neither
    * @param quietest from the controller: the logs that could best take children
    */
   @Tag(11)
@@ -146,13 +147,22 @@ public sealed interface PeerMessage {
           since,
           changes.orElse(List.of()),
           changes.isPresent() ? Optional.empty() : Optional.of(directory.image()),
-          changes.isPresent() ? List.of(directory.history().at(base)) : directory.history().terms(),
+          changes
+              .map(
+                  it ->
+                      it.isEmpty()
+                          ? List.<History.Point>of()
+                          : List.of(directory.history().at(base)))
+              .orElseGet(directory.history()::terms),
           changes.isPresent() ? List.of() : directory.arbitrations().all(),
           quietest);
     }
 
     /** Whether it is of another history than this directory, and so does not follow on from it. */
     public boolean forksFrom(Directory own) {
+      if (terms.isEmpty()) {
+        return false;
+      }
       History theirs = new History();
       theirs.restore(terms);
       long known = image.map(it -> it.view().version()).orElseGet(() -> terms.getFirst().version());
