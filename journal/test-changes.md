@@ -32,6 +32,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `SealedBacklogTest`, the two cases with a backlog | **Weaker:** that there is no election is now asserted by a marked test, on the same load. With the seal, two seeds of three must still have none. The bound on appends still must hold | It failed when the traces moved, for [a bug](bugs/overload-deposes-a-leader.md) that 315c4df3 has too |
 | `Restarts`, the seeds' match for [restart-beside-an-outage](bugs/restart-beside-an-outage.md) | **Wider, after seed 2740 failed.** A replica that has joined on a pledge counts as waiting for the witness that is out, if that one's log is ahead of every other and nobody leads. A second reader rejected a first form without those two conditions, and has not seen this one. The replica itself compares the logs, and no scripted test has the case | It is the same stop, which a vouch ends. Without the pledge that replica would have been waiting, and matched |
 | `NewerThanTheBackupTest.soDoesAMachine…` | It also runs with node 1, and first waits for the controller to be on node 1's new machine | That is the case that a tester found. A second reader calls it stricter |
+| `DiskFaults.isSlowOrFull` | **Changed after seed 558 failed; no second reader yet.** A slow disk counts as mended once the syncs that it began while slow have ended | One began 0.5 s before the faults ended, and took 6.4 s. A second replica had been wiped, so the log had one sound disk, and the checker counted two |
 | `SheddingTest.aNewLeaderShedsOnlyIf…` | It expects no shedding for 2 s, and not 4; and then within 0.1 s, and not 2 | [That wait was the bug](bugs/sudden-overload.md) |
 
 ## Round three: the check's B4 and B6 (checked at the end of this page)

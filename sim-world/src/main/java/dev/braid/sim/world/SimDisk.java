@@ -45,6 +45,7 @@ public final class SimDisk implements Disk {
   private Consumer<byte[]> onDurable = bytes -> {};
   private long stalledUntil;
   private long syncNanos = 400_000;
+  private long syncsEndAt;
   private long readNanos;
   private long syncNanosPerRead;
   private boolean steady;
@@ -101,7 +102,14 @@ public final class SimDisk implements Disk {
 
   long drawSyncNanos(Dice from, int share) {
     long typical = syncNanos() / share;
-    return steady ? from.between(typical / 2, typical * 3 / 2) : from.around(typical);
+    long nanos = steady ? from.between(typical / 2, typical * 3 / 2) : from.around(typical);
+    syncsEndAt = Math.max(syncsEndAt, world.now() + nanos);
+    return nanos;
+  }
+
+  /** When the last of the syncs that have begun will end. */
+  public long syncsEndAt() {
+    return syncsEndAt;
   }
 
   /** Each read takes this much longer, and while it lasts, syncs take {@code syncNanos} longer. */
