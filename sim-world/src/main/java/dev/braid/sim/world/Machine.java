@@ -53,6 +53,7 @@ public final class Machine {
     check(!isUp(), this + " is already running");
     world.say("boot " + this);
     powered = true;
+    disk.onBoot();
     process = new SimProcess(world, this, dice.fork());
     return new Host(process, process, dice.fork());
   }

@@ -46,6 +46,7 @@ public final class SimDisk implements Disk {
   private long stalledUntil;
   private long syncNanos = 400_000;
   private long syncsEndAt;
+  private long slowerSyncsEndAt;
   private long readNanos;
   private long syncNanosPerRead;
   private boolean steady;
@@ -91,6 +92,7 @@ public final class SimDisk implements Disk {
 
   /** The typical time that a sync takes. Writes and reads take a fraction of it. */
   public void syncTime(long nanos) {
+    slowerSyncsEndAt = nanos < syncNanos ? syncsEndAt : slowerSyncsEndAt;
     syncNanos = nanos;
   }
 
@@ -107,9 +109,15 @@ public final class SimDisk implements Disk {
     return nanos;
   }
 
-  /** When the last of the syncs that have begun will end. */
-  public long syncsEndAt() {
-    return syncsEndAt;
+  /** Whether its process still waits for a sync that began before the disk became faster. */
+  public boolean isInASlowerSync() {
+    return machine.isUp() && world.now() < slowerSyncsEndAt;
+  }
+
+  /** A new process waits for no sync of an earlier one. */
+  void onBoot() {
+    syncsEndAt = 0;
+    slowerSyncsEndAt = 0;
   }
 
   /** Each read takes this much longer, and while it lasts, syncs take {@code syncNanos} longer. */

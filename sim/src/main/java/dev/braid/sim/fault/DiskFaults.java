@@ -8,9 +8,7 @@ import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Slows and fills disks, and fails their syncs. None of this loses what was synced. */
 final class DiskFaults {
@@ -23,9 +21,6 @@ final class DiskFaults {
 
   /** Each node once for every fault that slows or fills its disk. */
   private final List<Machine> hampered = new ArrayList<>();
-
-  /** A slow disk is mended only once the syncs that it began while slow have ended. */
-  private final Map<Machine, Long> slowUntil = new HashMap<>();
 
   DiskFaults(World world, Target target, Dice dice, ActiveFaults active, ProcessFaults processes) {
     this.world = world;
@@ -41,12 +36,7 @@ final class DiskFaults {
     long nanos = dice.scale(10 * MILLISECOND, SECOND);
     world.say(node + " takes " + nanos / MILLISECOND + " ms to sync");
     node.disk().syncTime(nanos);
-    hamperUntil(
-        node,
-        () -> {
-          node.disk().syncTime(syncNanos);
-          slowUntil.put(node, node.disk().syncsEndAt());
-        });
+    hamperUntil(node, () -> node.disk().syncTime(syncNanos));
   }
 
   /** Another program takes nearly all the free space, and later gives back what it took. */
@@ -67,7 +57,7 @@ final class DiskFaults {
   }
 
   boolean isSlowOrFull(Machine node) {
-    return hampered.contains(node) || world.now() < slowUntil.getOrDefault(node, 0L);
+    return hampered.contains(node) || node.disk().isInASlowerSync();
   }
 
   void failSync(Machine node) {

@@ -25,7 +25,8 @@ import java.util.function.BiPredicate;
  * Promise 5: producers, direct and through relays, whose writes are timed. The fault of one node or
  * link excuses nothing. Under any other, a write must be saved within 5 s, at the first attempt or
  * a later one, if its logs have a majority all that time. Where faults overlap, each that strikes
- * or heals may cause a failover of its own, so the writes that count are those after the last.
+ * or heals may cause a failover of its own, so the writes that count are those after the last. The
+ * last writes have none after them, so an excuse only starts their 5 s again.
  */
 final class WriteProbes {
   /** Its lanes are never sealed, so that each write depends on one log. */
@@ -84,11 +85,12 @@ final class WriteProbes {
     long end = world.now() + nanos;
     long gapNanos = stretch > 3 ? Math.min(SECOND, stretch * GAP_NANOS) : GAP_NANOS;
     for (Prober prober : probers) {
-      Runnable probe = () -> new Probe(prober, Shoppers.anyMerchant(dice)).begin();
+      Runnable probe = () -> new Probe(prober, false).begin();
+      Runnable last = () -> new Probe(prober, true).begin();
       world.repeatUntil(end, gapNanos, dice, probe);
       world.after(
           nanos + GAP_NANOS,
-          () -> world.repeatUntil(end + 2 * GAP_NANOS, GAP_NANOS / 10, dice, probe));
+          () -> world.repeatUntil(end + 2 * GAP_NANOS, GAP_NANOS / 10, dice, last));
     }
     unjudged++;
     world.after(nanos + 2 * GAP_NANOS, () -> unjudged--);
@@ -117,8 +119,9 @@ final class WriteProbes {
   /** One write, which is looked at until it is saved or excused. */
   private final class Probe {
     private final Prober prober;
-    private final String key;
-    private final long beganAt = world.now();
+    private final boolean last;
+    private final String key = Shoppers.anyMerchant(dice);
+    private long beganAt = world.now();
     private Sent sent;
     private boolean excused;
 
@@ -127,9 +130,9 @@ final class WriteProbes {
 
     private String bug = Bonds.BUG;
 
-    Probe(Prober prober, String key) {
+    Probe(Prober prober, boolean last) {
       this.prober = prober;
-      this.key = key;
+      this.last = last;
     }
 
     void begin() {
@@ -152,7 +155,7 @@ final class WriteProbes {
       List<LogInfo> logs = logs();
       excused |= !hasAll(majorities, logs) || nemesis.hasAddedAFaultSince(beganAt);
       if (excused && !strict) {
-        unjudged--;
+        excuse();
         return;
       }
       if (!strict && !hasAll(released, logs)) {
@@ -168,12 +171,24 @@ final class WriteProbes {
         marks.add("known bug " + bug);
       }
       if (stoppedNanos >= MOST_WAIT_NANOS) {
-        unjudged--; // The stop may last until an operator comes. Later writes are timed.
+        excuse(); // The stop may last until an operator comes.
         return;
       }
       if (!strict && sent.answer() != Sent.Answer.PENDING) {
         send();
       }
+      world.after(GAP_NANOS, this::look);
+    }
+
+    /** Leaves the timing to later writes, if there are any. */
+    private void excuse() {
+      if (!last) {
+        unjudged--;
+        return;
+      }
+      beganAt = world.now();
+      stoppedNanos = 0;
+      excused = !hasAll(majorities, logs());
       world.after(GAP_NANOS, this::look);
     }
 
