@@ -26,4 +26,4 @@ A group that parks more than that in the parents of one merge stops at their chi
 
 ## Test
 
-`OversizedEntryTest`, `OversizedEntryIT`, `StoreTest.anEntryOverTheLimitIsRecovered`, `BatchTest`. The controller's limit has no test.
+`OversizedEntryTest`, `OversizedEntryIT`, `StoreTest.anEntryOverTheLimitIsRecovered`, `BatchTest`; and `ControllerEntryTest`, in which the controller stops if its limit is removed.
