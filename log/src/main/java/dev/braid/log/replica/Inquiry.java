@@ -64,7 +64,7 @@ final class Inquiry {
   /** This disk's epoch before it took a new one. */
   private long formerEpoch;
 
-  /** The witness for which a pledge has stood in; or null. */
+  /** The witness for which a pledge has stood in, until that one testifies; or null. */
   private ReplicaId pledgedFor;
 
   private long askAt;
@@ -130,6 +130,7 @@ final class Inquiry {
       return;
     }
     testimonies.put(from, testimony);
+    pledgedFor = from.equals(pledgedFor) ? null : pledgedFor;
     List<Members> views = testimony.members();
     if (!counts(testimony) && isVoter(from, views) && isVoter(context.self(), views) && !warned) {
       warned = true;
