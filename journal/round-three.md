@@ -87,7 +87,7 @@ In two sales of each version the hot key was still over 50 ms after its first se
 - With the default buffer, 30 failing messages of 1 MB delay other keys by up to 3.7 s.
 - By a reading: nodes that were missed by a restore, and still have a controller of their own, can stop restored nodes. A late update is compared with a node's history only at its start. An empty node may take a stranger's directory from its seeds.
 - By a reading: a client that fills a node's connections and then asks for tunnels may make it hand over its logs. With 32 slices isolated, an eviction can move a shared slice to a failing worker.
-- A reviewer lists [pages that say "fixed" though a part is left](test-changes.md#round-three-third-session-a-second-reader), and three gaps in the checkers.
+- A reviewer lists [pages that say "fixed" though a part is left](test-changes.md#round-three-third-session-a-second-reader). Three gaps that it found in the checkers are [closed](test-changes.md#round-three-fourth-session-the-seeds-excuses).
 - Nobody has tried two rolled-back disks of the controller against a pledge that was released.
 
 ### Leads that were refuted

@@ -6,6 +6,19 @@ who did not write the change check it.
 **How.** We read every line removed or altered, in any commit, in `system-tests`, `sim`, `log-tests`, `audit` and the bench's
 checker and chaos run. Pure additions, renames and formatting are not listed.
 
+## Round three, fourth session: the seeds' excuses
+
+Each planted violation is in `WriteProbesTest` or `KnownStopsTest`, beside the case that is rightly excused. Each was seen to go uncaught with the wider rule put back.
+
+| Checker | Change | Planted |
+| --- | --- | --- |
+| `WriteProbes` | Stricter. An excuse dropped a write for good, be it a slow sync, a missing majority or a known stop. Later writes are timed in its place, but the last have none. Their 5 s now start again when the excuse ends | Disks that stall for 9 s after each of the three |
+| `DiskFaults.isSlowOrFull` | Stricter. A slow sync ends with its process. A disk still counts as slow until the last such sync of any of its logs has ended | A kill during the sync |
+| `Restarts`, for a replica that has joined on a pledge | Stricter. The checker itself requires that the awaited node's log was longer than that of every replica in reach | A replica that names the pledger, though a running one has every entry |
+| `Restarts`, with `DuePledges`; and so `KnownStops` and `WriteProbes` | Stricter. There is no excuse for the first restart after 4 s in which the third voter was down, and the other two served within the controller's reach. **Still excused:** a third that is cut off or paused, a later restart, and a log whose repair has begun. Seeds repair within 1 to 10 s, so probably few reach this rule | No pledge is made; a pledge is not used |
+| `Bonds` | Stricter. A bond is an excuse only if its node has been down, or a disk lost, since the cluster last had 5 s without a fault | A release that is ignored |
+| `KnownStops` | Unchanged, but a test now fails with its old, wide form | A wait beside a destroyed node, with no restart |
+
 ## Round three: pledges (checked at the end of this page)
 
 | Test | Change | Why |
@@ -30,9 +43,9 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | `NoticingTest.aBurstCausesNoSealWhereverItFallsInAStep` | **caf43c10 eased it after it failed seed 4, and left no row:** bursts of random size, about 48, became exactly 50. That workload is restored. A split is now accepted only after a burst of over 50 messages. The eased form stays beside it, and accepts none | The first form was wrong for a third of its bursts. Over 50 ms of work breaks the lane-mates' promise, and may [rightly split the lane](bugs/burst-across-a-step.md). The first form passes seeds 1 to 8 today, by chance |
 | `StoreTest.theScrubRepairsAClosedSegmentFromAPeer` | It damages each of its two files until that has changed, where it asked only that one had | The traces moved, and both random chunks were overwritten with the bytes that they had. It failed before the system was asked anything |
 | `SealedBacklogTest`, the two cases with a backlog | **Weaker:** that there is no election is now asserted by a marked test, on the same load. With the seal, two seeds of three must still have none. The bound on appends still must hold | It failed when the traces moved, for [a bug](bugs/overload-deposes-a-leader.md) that 315c4df3 has too |
-| `Restarts`, the seeds' match for [restart-beside-an-outage](bugs/restart-beside-an-outage.md) | **Wider, after seed 2740 failed.** A replica that has joined on a pledge counts as waiting for the witness that is out, if that one's log is ahead of every other and nobody leads. A second reader rejected a first form without those two conditions, and has not seen this one. The replica itself compares the logs, and no scripted test has the case | It is the same stop, which a vouch ends. Without the pledge that replica would have been waiting, and matched |
+| `Restarts`, the seeds' match for [restart-beside-an-outage](bugs/restart-beside-an-outage.md) | **Wider, after seed 2740 failed.** A replica that has joined on a pledge counts as waiting for the witness that is out, if that one's log is ahead of every other and nobody leads. A second reader rejected a first form without those two conditions, and of this one said that the checker should compare the logs itself. [It now does](#round-three-fourth-session-the-seeds-excuses) | It is the same stop, which a vouch ends. Without the pledge that replica would have been waiting, and matched |
 | `NewerThanTheBackupTest.soDoesAMachine…` | It also runs with node 1, and first waits for the controller to be on node 1's new machine | That is the case that a tester found. A second reader calls it stricter |
-| `DiskFaults.isSlowOrFull` | **Changed after seed 558 failed; no second reader yet.** A slow disk counts as mended once the syncs that it began while slow have ended | One began 0.5 s before the faults ended, and took 6.4 s. A second replica had been wiped, so the log had one sound disk, and the checker counted two |
+| `DiskFaults.isSlowOrFull` | **Changed after seed 558 failed; a second reader found it less strict, and it is [replaced](#round-three-fourth-session-the-seeds-excuses).** A slow disk counts as mended once the syncs that it began while slow have ended | One began 0.5 s before the faults ended, and took 6.4 s. A second replica had been wiped, so the log had one sound disk, and the checker counted two |
 | `SheddingTest.aNewLeaderShedsOnlyIf…` | It expects no shedding for 2 s, and not 4; and then within 0.1 s, and not 2 | [That wait was the bug](bugs/sudden-overload.md) |
 
 ## Round three: the check's B4 and B6 (checked at the end of this page)
@@ -42,6 +55,7 @@ checker and chaos run. Pure additions, renames and formatting are not listed.
 | The check's B4 | **Replaced.** The storm's 8 s are the same, and are followed by 2 s of 1,400 a second on one 256th of the key's sub-keys. That surge must add a level, and leave the key two deep, in every storm. The old rule still judges the first 8 s, unless no lane took 90% of its limit in the last two. Later sales start 2 s later for each storm | The promise is about a key that stays hot. After a first split of 25 lanes, the busiest took 148 a second of its 400, and was rightly left alone. Now a lane is hot in every storm. `selftest.py` has five damages and two controls |
 | The check's B6 | **Replaced**, only for a lane that the watcher never listed, and that was first used under 1 s before its topic's delete was asked for, or later. A node must have logged its seal. Its messages must lie within its parents' range, and no lane outside its line may own or hold a position among them. B11 and G1.11 now follow its parents too | The watcher asks four times a second, and a deleted topic's lanes leave the directory at once. The old rule failed such a lane whatever it held. Only its exact bounds are unknown, so its neighbours' stand in for them. `selftest.py` has seven damages and a control |
 | The check's G2.1 (9fe999c7) | Stricter. Read by someone who did not write it, who added five damages and a control | They fail if either the acknowledgement or the delivery is left out of the rule, or if its 0.25 s is doubled |
+| The check's J11 (2cf57b86) | **Looser.** A failure may be final from the first request to delete its topic, where it was the last. A second reader calls it fair | A new timetable repeats a delete, and the first request may already take effect. With one request, the rule is the same |
 
 ## Round three: poison messages
 
@@ -187,7 +201,7 @@ The runner's and the audit's new rules have now met real faults, on three crowde
 
 | Test | Change | Why |
 | --- | --- | --- |
-| Seeds with `LATE_REPAIR` | Half have segments small enough to merge. Half the strikes add bytes to each segment and restart the node, and answers stay late for 3 s more. Those seeds tell another story | Stricter: without its fix, 200 of them had missed `repair-during-merge`. `PastBugsTest` now requires it, among the rare ones that CI leaves out, and `PlantedBugsTest` a missing copy. No seed had failed |
+| Seeds with `LATE_REPAIR` | Half have segments small enough to merge. Half the strikes add bytes to each segment and restart the node, and answers stay late for 3 s more. Those seeds tell another story | Stricter: without its fix, 200 of them had missed `repair-during-merge`. `PastBugsTest` now requires it, and `PlantedBugsTest` a missing copy. **Weaker than at first:** it was moved among the rare ones, which CI leaves out, after a search of 600 seeds had missed it (1d454343). Another found it within 107. `RepairDuringMergeTest` still holds the fix in CI. No seed had failed |
 | `FewSegmentsFreeTest` | Its two old tests lost their marks, and are otherwise the same | Both are fixed. The new test of a node that was down has a marked case |
 | `FewSegmentsFreeTest.norWhileTheOtherKeepsTrying` | Before it was committed, it lost its cases with 1 to 8 segments free beside the steady topic | They failed before the fix, and with a first draft of it. The fix keeps nine segments free, so there the steady topic would be refused before it is steady. That is [its stated cost](bugs/one-topic-fills-the-disks.md) |
 
@@ -630,18 +644,18 @@ Someone who wrote none of it read what 315c4df3 to 34ee2840 removes or alters in
 
 | Change | Verdict |
 | --- | --- |
-| `Restarts`, `KnownStops`, `WriteProbes` | Narrower than before, but **wider than the bug now is**. They do not ask whether a pledge should have ended the wait, so a seed in which one fails is counted apart. Run: with the old `KnownStops` back, `aReplicaThatInquiresAgain…` still passes beside a destroyed node, so no kept test holds that narrowing |
-| `Bonds` | A new excuse, for a listed bug, and its row is true. No test plants a violation. It excuses a bond that should have been released long before the controller went |
-| `PledgeTest` | Its row is true. Run: with the second start, one case of five fails. If the first B is kept, that log waits for an intact disk. So that case was wrong, but **the other four pass with the second start, and should have it back**. The class is slow, and CI does not run it |
+| `Restarts`, `KnownStops`, `WriteProbes` | Narrower than before, but **wider than the bug now is**. They do not ask whether a pledge should have ended the wait, so a seed in which one fails is counted apart. Run: with the old `KnownStops` back, `aReplicaThatInquiresAgain…` still passes beside a destroyed node, so no kept test holds that narrowing. **Since [narrowed, and held by a test](#round-three-fourth-session-the-seeds-excuses).** |
+| `Bonds` | A new excuse, for a listed bug, and its row is true. No test plants a violation. It excuses a bond that should have been released long before the controller went. **Since [narrowed, with a planted violation](#round-three-fourth-session-the-seeds-excuses).** |
+| `PledgeTest` | Its row is true. Run: with the second start, one case of five fails. If the first B is kept, that log waits for an intact disk. So that case was wrong, but **the other four pass with the second start, and should have it back**. The class is slow, and CI does not run it. **Both were put right in 82f22952.** |
 | The check's B4 | Weaker for a storm that leaves no lane at 90%, and stricter by the surge: fair. **"Must add a level" is not quite true.** Run: a surge passes with no split in it if its lanes already differ in depth. The self-test's damage makes them equal first. Such a key is two deep, as the old rule asked |
 | The check's B6 | Looser only where the old rule could not judge. Fair |
-| **No row:** the check's J11 (2cf57b86) | A failure may be final from the first request to delete, not the last. Fair, for the new timetable that repeats a delete |
+| **No row:** the check's J11 (2cf57b86) | A failure may be final from the first request to delete, not the last. Fair, for the new timetable that repeats a delete. **It has one now.** |
 | `NoticingTest` | With both forms, as strict as a correct test can be |
 | `SheddingTest` | It follows a changed constant, and pins it more closely. Nothing now forbids needless moves between 2 and 5 s after an election, which is that fix's stated cost |
 | `StoreTest`, `Refunds`, `Majorities.view`, `LostMapFetchIT`, `OversizedEntryTest`, `FewSegmentsFreeTest`, disks lost in the founding | As strict or stricter, and their rows are true |
 | `ClocksGoBackTest` | As strict for skipped messages. **Weaker for service:** a case that passed, and a marked one, now expect a refusal. The promise changed with them, and that exception is no known issue |
 | `SealedBacklogTest` | **Weaker than it need be.** One seed in 36 fails, but the mark covers both cases and accepts any result. An election on every seed would pass CI |
-| `LATE_REPAIR` | Stricter. Its mutant became "rare" after a search had missed it, which its row leaves out |
+| `LATE_REPAIR` | Stricter. Its mutant became "rare" after a search had missed it, which its row leaves out. **It says so now.** |
 | `SplittingOnDefaultsTest` | Its one node is fitted to the result, as its row admits. Three levels on the defaults are not shown for a replicated log |
 | `BystanderSeedsTest`, `LargeSendCopiesTest`, `IsolationPauseTest`, the other new marks | No bound seems fitted. Each mark names an open, listed bug |
 | **No row:** marks removed from `LoneWorkerIT`, `NoNewConnectionsTest`, `MajorityAliveTest`, `OverlappingOutagesTest` and `ReliefTest.aBrokerThatIsFilled…` | Stricter. The bodies are the same |

@@ -23,7 +23,7 @@ These still stop:
 | --- | --- |
 | Both nodes hold the controller, as in **any cluster of three** | Its log has nobody to hold a pledge. The attempt to do without lost messages ([replaced-holder](replaced-holder.md), [pledge-leftovers](pledge-leftovers.md)). Nor can three replicas do it alone: B cannot tell that it has been replaced, so either it never is without its own consent, or it may clear an old copy |
 | A goes down within about 3 s of C, or within 1 s of its own last start | There is no pledge yet. The time could be shortened, but not to nothing. With B cut off, A and C may or may not have saved a message before both lose power, and an old copy of A's disk looks the same in both cases |
-| The pledge tells of an entry that only its maker has, and that one is then lost | A may have acknowledged it, on a newer disk. It says whom it waits for, and a vouch ends that. Seed 2740 of 3e417c9b showed it |
+| The pledge tells of an entry that only its maker has, and that one is then lost | A may have acknowledged it, on a newer disk. It says whom it waits for, and a vouch ends that. Seed 2740 of 3e417c9b showed it, and `KnownStopsTest` has it |
 | C's node answers the controller, but its disk hangs; or the log is between two sets of voters, or its learner is out | Nobody pledges against those |
 
 The simulator's clusters have at most six nodes, and its faults come close together, so most of its stops are of these kinds. Of the first 1,000 seeds, 493 start with over three nodes. An operator was needed in 64 of those, and now in 55. Clusters of three are unchanged. With the checker and the seeds as they were changed since, it is 114 of the 1,000, and 59 of the 493.

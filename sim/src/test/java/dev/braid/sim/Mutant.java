@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** A second copy of every class, with bugs planted in it. The product has no switch for them. */
-final class Mutant extends ClassLoader {
-  static final Consumer<CodeBuilder> YES = code -> code.iconst_1().ireturn();
-  static final Consumer<CodeBuilder> NO = code -> code.iconst_0().ireturn();
+public final class Mutant extends ClassLoader {
+  public static final Consumer<CodeBuilder> YES = code -> code.iconst_1().ireturn();
+  public static final Consumer<CodeBuilder> NO = code -> code.iconst_0().ireturn();
   static final Consumer<CodeBuilder> RUN_FIRST_ARGUMENT =
       code ->
           code.aload(1)
@@ -32,21 +32,21 @@ final class Mutant extends ClassLoader {
 
   private final List<Bug> bugs = new ArrayList<>();
 
-  Mutant() {
+  public Mutant() {
     super(ClassLoader.getPlatformClassLoader());
   }
 
   /** Gives a method another body. The type is named from {@code dev.braid} on. */
-  Mutant replace(String type, String method, Consumer<CodeBuilder> body) {
+  public Mutant replace(String type, String method, Consumer<CodeBuilder> body) {
     return change(type, method, startingWith(body, (_, _) -> {}));
   }
 
   /** Makes a method run this code before its own. */
-  Mutant prepend(String type, String method, Consumer<CodeBuilder> first) {
+  public Mutant prepend(String type, String method, Consumer<CodeBuilder> first) {
     return change(type, method, startingWith(first, CodeTransform.ACCEPT_ALL));
   }
 
-  Mutant change(String type, String method, CodeTransform change) {
+  public Mutant change(String type, String method, CodeTransform change) {
     bugs.add(new Bug("dev.braid." + type, method, change));
     return this;
   }
@@ -67,7 +67,7 @@ final class Mutant extends ClassLoader {
 
   /** An instance of this copy's version of a class, as an interface of the JDK's. */
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-  <T> T create(Class<?> type) throws ReflectiveOperationException {
+  public <T> T create(Class<?> type) throws ReflectiveOperationException {
     return (T) loadClass(type.getName()).getConstructor().newInstance();
   }
 

@@ -17,7 +17,7 @@ public final class SimNode {
   private final Map<String, Long> earlierMarks = new TreeMap<>();
   private Host host;
   private Broker broker;
-  private boolean restarted;
+  private int restarts;
   private boolean stopping;
   private boolean destroyed;
 
@@ -44,7 +44,7 @@ public final class SimNode {
   private void start(int formatNodes, LogSettings log) {
     if (broker != null) {
       addMarks(earlierMarks);
-      restarted = true;
+      restarts++;
     }
     stopping = false;
     host = machine.boot();
@@ -80,7 +80,11 @@ public final class SimNode {
   }
 
   public boolean hasRestarted() {
-    return restarted;
+    return restarts > 0;
+  }
+
+  public int restarts() {
+    return restarts;
   }
 
   public boolean isDestroyed() {

@@ -66,6 +66,11 @@ final class Majorities {
         .anyMatch(node -> logs.stream().allMatch(log -> hasOneFor(node.machine(), log)));
   }
 
+  boolean areSoundAndLinked(List<SimNode> nodes) {
+    List<Machine> machines = nodes.stream().map(SimNode::machine).distinct().toList();
+    return nodes.stream().allMatch(this::isSound) && hasConnected(machines, machines.size());
+  }
+
   private boolean hasConnected(List<Machine> nodes, int needed) {
     if (needed == 0 || nodes.size() < needed) {
       return needed == 0;
@@ -88,7 +93,7 @@ final class Majorities {
     return node.isRunning() && !node.machine().isPaused();
   }
 
-  private List<SimNode> nodesOf(List<ReplicaId> replicas) {
+  List<SimNode> nodesOf(List<ReplicaId> replicas) {
     return cluster.nodes().stream()
         .filter(node -> replicas.stream().anyMatch(it -> it.node() == node.id()))
         .toList();

@@ -58,7 +58,7 @@ public final class Operator {
   Operator(
       SimCluster cluster,
       Nemesis nemesis,
-      Restarts restarts,
+      KnownStops stops,
       Commands commands,
       Orders orders,
       LateGroup audit) {
@@ -71,7 +71,7 @@ public final class Operator {
     this.audit = audit;
     this.mix = dice.swarm(List.of(Action.values()), dice.pick(List.of(0.25, 0.6, 1.0)));
     this.refunds = new Refunds(cluster, commands, dice.fork());
-    this.stops = new KnownStops(cluster, restarts, new Bonds(cluster, nemesis, restarts));
+    this.stops = stops;
   }
 
   /** Runs the world until the topics that it will work on exist. */

@@ -5,12 +5,12 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import dev.braid.broker.node.Broker;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport.OfReplica;
-import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.world.SimNetwork;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -19,15 +19,17 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Recognises the open bug restart-beside-an-outage, and nothing else: a node has restarted, has had
  * no chance since to hear from all of a log's replicas, and waits for one that is out of its reach.
+ * No pledge should have spared it that wait.
  */
 final class Restarts {
   static final String BUG = "restart-beside-an-outage";
 
-  private static final long LOOK_NANOS = 100 * MILLISECOND;
+  static final long LOOK_NANOS = 100 * MILLISECOND;
 
   /** A replica that has had all the others in reach for this many looks must have rejoined. */
   private static final int LOOKS_TO_REJOIN = 20;
@@ -37,6 +39,13 @@ final class Restarts {
   private final SimCluster cluster;
   private final Nemesis nemesis;
   private final SimNetwork network;
+  private final DuePledges pledges;
+
+  /** By node, its process at the last look. */
+  private final Map<Integer, Broker> processes = new HashMap<>();
+
+  /** By node, its replicas as its earlier processes left them. */
+  private final Map<Integer, List<OfReplica>> earlier = new HashMap<>();
 
   /** For each process that began with a restart, the nodes that it could hear at each look. */
   private final Map<Broker, List<Set<Integer>>> looks = new IdentityHashMap<>();
@@ -45,12 +54,20 @@ final class Restarts {
     this.cluster = cluster;
     this.nemesis = nemesis;
     this.network = cluster.world().network();
+    this.pledges = new DuePledges(cluster, nemesis);
     look();
   }
 
   private void look() {
     looks.keySet().retainAll(cluster.nodes().stream().map(SimNode::broker).toList());
+    pledges.look();
     for (SimNode node : cluster.nodes()) {
+      Broker before = processes.put(node.id(), node.broker());
+      if (before != null && before != node.broker()) {
+        earlier
+            .computeIfAbsent(node.id(), _ -> new ArrayList<>())
+            .addAll(before.report().replicas());
+      }
       if (node.hasRestarted()) {
         looks.computeIfAbsent(node.broker(), _ -> new ArrayList<>()).add(inReachOf(node));
       }
@@ -63,8 +80,11 @@ final class Restarts {
     Set<Integer> awaited = new HashSet<>();
     for (OfReplica replica : node.broker().report().replicas()) {
       Matcher names = AWAITED.matcher(replica.detail());
-      if (replica.log() == log && isWaiting(replica) && names.find()) {
-        List.of(names.group(1).split(", ")).forEach(id -> awaited.add(Integer.valueOf(id)));
+      if (replica.log() == log && names.find()) {
+        Stream.of(names.group(1).split(", "))
+            .map(Integer::valueOf)
+            .filter(other -> mustWait(node, replica, other))
+            .forEach(awaited::add);
       }
     }
     if (!node.hasRestarted() || inReachOf(node).containsAll(awaited)) {
@@ -78,10 +98,34 @@ final class Restarts {
   }
 
   /** One that has joined on a pledge may lack entries that only the pledger has. */
-  private boolean isWaiting(OfReplica replica) {
-    return replica.role() == Role.WAITING
-        || (replica.role() == Role.CATCHING_UP
-            && cluster.nodes().stream().noneMatch(it -> it.leads(replica.log())));
+  private boolean mustWait(SimNode node, OfReplica replica, int awaited) {
+    return switch (replica.role()) {
+      case WAITING -> !pledges.shouldClear(node, replica.log());
+      case CATCHING_UP ->
+          cluster.nodes().stream().noneMatch(it -> it.leads(replica.log()))
+              && hadMoreThanAllInReach(node, replica.log(), awaited);
+      default -> false;
+    };
+  }
+
+  /** By length alone. A longer log of an older term would fail a seed, and not excuse one. */
+  private boolean hadMoreThanAllInReach(SimNode node, int log, int awaited) {
+    Set<Integer> inReach = inReachOf(node);
+    long its =
+        Math.max(
+            lastIndex(log, earlier.getOrDefault(awaited, List.of()).stream()),
+            lastIndex(log, replicasOf(Set.of(awaited))));
+    return its > lastIndex(log, replicasOf(inReach));
+  }
+
+  private Stream<OfReplica> replicasOf(Set<Integer> nodes) {
+    return cluster.nodes().stream()
+        .filter(it -> nodes.contains(it.id()))
+        .flatMap(it -> it.broker().report().replicas().stream());
+  }
+
+  private static long lastIndex(int log, Stream<OfReplica> replicas) {
+    return replicas.filter(it -> it.log() == log).mapToLong(OfReplica::lastIndex).max().orElse(0);
   }
 
   private boolean hasHadInReach(SimNode node, Set<Integer> replicas) {

@@ -48,6 +48,7 @@ public final class SystemScenario implements Target {
   private final SimCluster cluster;
   private final Nemesis nemesis;
   private final Restarts restarts;
+  private final Bonds bonds;
   private boolean founded;
   private boolean hasSpareNode;
 
@@ -64,6 +65,7 @@ public final class SystemScenario implements Target {
     this.cluster = SimCluster.found(world, size, zones, log, tuning);
     this.nemesis = new Nemesis(world, this, plan);
     this.restarts = new Restarts(cluster, nemesis);
+    this.bonds = new Bonds(cluster, nemesis, restarts);
   }
 
   public static Map<String, Long> play(World world) {
@@ -112,7 +114,8 @@ public final class SystemScenario implements Target {
     Orders orders = new Orders(cluster, commands, dice.fork());
     Workers workers = new Workers(cluster, dice.fork());
     LateGroup audit = new LateGroup(cluster, commands, orders, workers, dice.fork());
-    Operator operator = new Operator(cluster, nemesis, restarts, commands, orders, audit);
+    KnownStops stops = new KnownStops(cluster, restarts, bonds);
+    Operator operator = new Operator(cluster, nemesis, stops, commands, orders, audit);
     operator.prepare();
     Optional<Billing> billing =
         dice.chance(0.3)
@@ -121,7 +124,7 @@ public final class SystemScenario implements Target {
     Optional<Clicks> clicks =
         smallDisks ? Optional.of(new Clicks(cluster, dice.fork())) : Optional.empty();
 
-    WriteProbes probes = new WriteProbes(cluster, nemesis, restarts, dice.fork());
+    WriteProbes probes = new WriteProbes(cluster, nemesis, restarts, bonds, dice.fork());
     if (!smallDisks) { // A full cluster refuses writes.
       probes.sendFor(plan.spanNanos(), plan.stretch());
     }

@@ -54,13 +54,12 @@ final class WriteProbes {
   /** A producer, and which logs its write of a key needs. */
   private record Prober(SimProducer producer, BiPredicate<String, LogInfo> needs) {}
 
-  WriteProbes(SimCluster cluster, Nemesis nemesis, Restarts restarts, Dice dice) {
+  WriteProbes(SimCluster cluster, Nemesis nemesis, Restarts restarts, Bonds bonds, Dice dice) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.nemesis = nemesis;
     this.majorities = new Majorities(cluster, nemesis, (_, _) -> false);
     this.rejoined = new Majorities(cluster, nemesis, restarts::holdsBack);
-    Bonds bonds = new Bonds(cluster, nemesis, restarts);
     this.released =
         new Majorities(
             cluster,
