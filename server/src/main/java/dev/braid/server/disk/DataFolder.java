@@ -1,5 +1,6 @@
 package dev.braid.server.disk;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -10,14 +11,25 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
+import java.util.Random;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's data folder, locked against every other node. Its name may come to mean another folder,
  * as when a volume is mounted there, so it is held open and its files are found from that.
  */
 final class DataFolder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+
   private static final String LOCK = ".lock";
+
+  /** Not hidden, since a shell's * must match it. */
+  private static final Pattern START = Pattern.compile("start-[0-9a-f]{16}");
 
   /** As the operator gave it. */
   final Path name;
@@ -43,6 +55,7 @@ final class DataFolder implements AutoCloseable {
     DataFolder data = new DataFolder(name);
     try {
       data.takeLock();
+      data.markStart();
       return data;
     } catch (IOException e) {
       data.close();
@@ -56,6 +69,29 @@ final class DataFolder implements AutoCloseable {
       throw new IOException("another node is using " + name);
     }
     identity = identityOf(path);
+  }
+
+  /**
+   * Each start gives one empty file a new name. So a backup that is copied over a later state of
+   * the folder leaves two. The folder is synced before the node writes anything else.
+   */
+  private void markStart() throws IOException {
+    List<String> marks = Folders.names(path).stream().filter(START.asMatchPredicate()).toList();
+    if (marks.size() > 1) {
+      throw new IOException(
+          name + " is a mix of two copies: empty it, and then restore the backup into it");
+    }
+    Path mark = path.resolve("start-" + HexFormat.of().toHexDigits(new Random().nextLong()));
+    try {
+      if (marks.isEmpty()) {
+        Files.createFile(mark);
+      } else {
+        Files.move(path.resolve(marks.getFirst()), mark, ATOMIC_MOVE);
+      }
+    } catch (IOException e) {
+      // A node must start on a full disk.
+      LOG.warn("cannot mark this start: {}", named(e).toString());
+    }
   }
 
   private boolean tryLock() throws IOException {

@@ -70,6 +70,31 @@ class FileDiskTest {
     }
   }
 
+  @Test
+  void aBackupThatWasCopiedOverALaterFolderIsRefused(@TempDir Path parent) throws Exception {
+    Path data = parent.resolve("data");
+    Path backup = parent.resolve("backup");
+    FileDisk.open(data, Runnable::run, failures::add).close();
+    copyFiles(data, backup);
+    FileDisk.open(data, Runnable::run, failures::add).close();
+    copyFiles(backup, data);
+
+    for (int starts = 0; starts < 2; starts++) {
+      assertThatThrownBy(() -> FileDisk.open(data, Runnable::run, failures::add).close())
+          .hasMessageContaining(data + " is a mix of two copies");
+    }
+    Folders.delete(data);
+    copyFiles(backup, data);
+    FileDisk.open(data, Runnable::run, failures::add).close();
+  }
+
+  private static void copyFiles(Path from, Path to) throws IOException {
+    Files.createDirectories(to);
+    for (String name : Folders.names(from)) {
+      Files.write(to.resolve(name), Files.readAllBytes(from.resolve(name)));
+    }
+  }
+
   /** After a failed fsync, the page cache may hold what the device does not. */
   @Test
   void aSettledFileIsReadFromTheDevice() throws IOException {
