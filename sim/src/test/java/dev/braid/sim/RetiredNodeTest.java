@@ -40,6 +40,21 @@ class RetiredNodeTest {
     cluster.await("it is in service", () -> !node.broker().report().replicas().isEmpty());
   }
 
+  /** Its volume may only have failed to mount, on a machine that is about to be scrapped. */
+  @Test
+  void aNewDiskCallsNoDrainOffWhileItIsListed() {
+    node.start();
+    cluster.await("it is listed", () -> cluster.admin().view().nodes().size() == 5);
+    node.machine().kill();
+    node.machine().disk().wipe();
+    node.start();
+    cluster.world().runFor(30 * SECOND);
+    assertThat(node.broker().report().replicas()).isEmpty();
+
+    drain(false);
+    cluster.await("it is in service", () -> !node.broker().report().replicas().isEmpty());
+  }
+
   private void drain(boolean draining) {
     cluster.admin().call(new Operation.DrainNode(node.id(), draining), Result.Done.class);
   }
