@@ -20,17 +20,22 @@ Each term of the controller now begins with a random number, and the directory k
 
 A first fix went by whether the node had ever been admitted, and missed the second case. The next missed a node that was retired before the backup, and had booted since: the directory remembers its disk, which now counts as not admitted once it has been drained.
 And a folder that did not know the restored controller's disk ignored its notice to stop. That notice is now taken from a stranger too, and any node reports a stranger to the controller.
-By a tester's reading, one that is down at the backup but was not drained, and is left out of it, is not caught: it is an uneven backup.
 
-A node that has had no answer from the controller for 10 s does listen to a stranger, since it may be the one that is behind. But no node takes a directory that does not follow on from its own (`Update.forksFrom`), and none of the old history does once the restored controller has been elected.
-Before that no client may run, and at worst the restore must be done again. A disk that the restored cluster still counts as its own, and is not restored, makes an [uneven backup](uneven-backup.md). Its node now stops, even if the controller has passed its version.
+The fourth session closed what was left:
+
+- A node that had had no controller for 10 s took a stranger's directory, unless it had already heard of the restored controller. It now takes one only from a stranger whose own controller answers. Time alone lets nothing in.
+- No node takes a directory that does not follow on from its own (`Update.forksFrom`). A late update was compared only at its start, and is now compared as far as both go.
+- A node that was down at the backup, and not drained, is still admitted. Its epochs made both other replicas of a log count as lost, with messages that had been acknowledged since the restore.
+  No replica now hears from a disk whose directory is known to be of another history (`Fence.hasForked`). That node stops as in an [uneven backup](uneven-backup.md), whatever its version. If its version is the higher, the controller's leader stops once too.
+
+Two other bugs are open: [a folder whose directory does not show that it is newer](newer-folder-with-an-old-directory.md), and [an abandoned history that still has a controller](abandoned-controller.md).
 
 ## Cost
 
 - **Protocol.** Version 4; earlier clients and nodes are refused by name.
-- A node that has missed both an election of the controller and another's admission ignores that one until any node that it knows has passed that on, or for 10 s if none is left.
+- A node that has missed both an election of the controller and another's admission ignores that one until any node that it knows has passed that on, or for 10 s if none is left. If the controller needs that very node, as when it is on an old copy and both its peers' disks have been replaced since, its folder must be emptied.
 - **Format.** The saved directory and the controller's checkpoints end with the history, and its log has one more kind of change. Old folders open, and cannot go back.
 
 ## Test
 
-`NewerThanTheBackupTest`; on real processes, `NewerThanTheBackupIT`.
+`NewerThanTheBackupTest`, `DownAtTheBackupTest` and `HistoryTest`; on real processes, `NewerThanTheBackupIT`.

@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.WrongFolderException;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -70,6 +71,104 @@ class NewerThanTheBackupTest {
 
     assertThat(panics).singleElement().isInstanceOf(WrongFolderException.class);
     assertThat(founders).allMatch(SimNode::isReady);
+  }
+
+  /** The restored node has yet to hear of the restored controller, so nothing shows the fork. */
+  @Test
+  void norByANodeThatStartsLongBeforeTheOthers() {
+    SimNode added = addANodeAndRestoreTheOthers();
+    added.machine().onPanic(panics::add);
+    added.start();
+    founders.getFirst().start();
+    cluster.world().runFor(30 * SECOND);
+    assertThat(founders.getFirst().broker().view().topics()).isEmpty();
+    founders.subList(1, 3).forEach(SimNode::start);
+    cluster.world().runFor(15 * SECOND);
+
+    assertThat(panics).singleElement().isInstanceOf(WrongFolderException.class);
+    assertThat(founders).allMatch(SimNode::isReady);
+  }
+
+  /** It still remembers which node led its controller. */
+  @Test
+  void norFromOneThatRanOnThroughTheRestore() {
+    List<SimDisk.Backup> backups = backUp();
+    cluster.admin().createTopic("abandoned", 3, TopicSettings.DEFAULT);
+    cluster.addNode();
+    cluster.world().runFor(15 * SECOND);
+    restore(backups);
+    founders.getLast().start();
+    cluster.world().runFor(30 * SECOND);
+
+    assertThat(founders.getLast().broker().view().topics()).isEmpty();
+  }
+
+  /** A node on an old copy looks the same, but the strangers that it meets have a controller. */
+  @Test
+  void anOldCopyFollowsAClusterInWhichItKnowsNoDisk() {
+    SimDisk.Backup old = backUp().getLast();
+    for (SimNode node : founders.subList(0, 2)) {
+      node.machine().kill();
+      node.machine().disk().wipe();
+      node.start();
+      cluster.awaitWhole();
+      cluster.world().runFor(3 * SECOND);
+    }
+    founders.getLast().machine().kill();
+    founders.getLast().machine().disk().restore(old);
+    founders.getLast().start();
+
+    cluster.awaitWhole();
+  }
+
+  /** The added node is one of its seeds, and starts before the restored nodes. */
+  @Test
+  void anEmptyNodeDoesNotPassAStrangersDirectoryOn() {
+    List<SimDisk.Backup> backups = backUp();
+    cluster.admin().createTopic("abandoned", 3, TopicSettings.DEFAULT);
+    SimNode added = cluster.addNode();
+    cluster.world().runFor(15 * SECOND);
+    cluster.updateSeeds();
+    added.machine().kill();
+    restore(backups);
+    added.machine().onPanic(panics::add);
+    added.start();
+    SimNode empty = cluster.addNode();
+    empty.machine().onPanic(panics::add);
+    cluster.world().runFor(5 * SECOND);
+    founders.forEach(SimNode::start);
+    cluster.world().runFor(20 * SECOND);
+
+    assertThat(founders).allMatch(SimNode::isReady);
+    assertThat(cluster.admin().view().topics()).isEmpty();
+    assertThat(added.isRunning()).isFalse();
+  }
+
+  /** The restored nodes have the others among their seeds. */
+  @Test
+  @KnownBug("abandoned-controller")
+  void aRestoredNodeIsNotStoppedByAnAbandonedController() {
+    List<SimDisk.Backup> backups = backUp();
+    founders.forEach(_ -> cluster.addNode());
+    cluster.awaitWhole();
+    cluster.updateSeeds();
+    founders.forEach(node -> cluster.admin().call(new Operation.DrainNode(node.id(), true)));
+    cluster.world().runFor(60 * SECOND);
+    List<SimNode> restored = new ArrayList<>();
+    for (SimNode founder : founders) {
+      founder.machine().kill();
+      restored.add(cluster.replace(founder));
+      restored.getLast().machine().kill();
+      restored.getLast().machine().disk().restore(backups.get(founder.id() - 1));
+      restored.getLast().machine().onPanic(panics::add);
+    }
+    cluster.updateSeeds();
+    for (int starts = 0; starts < 2; starts++) {
+      restored.forEach(SimNode::start);
+      cluster.world().runFor(8 * SECOND);
+      assertThat(panics).isEmpty();
+      restored.forEach(node -> node.machine().kill());
+    }
   }
 
   /** Its machine was down during the restore, and a new one took its ID. */
@@ -155,5 +254,10 @@ class NewerThanTheBackupTest {
       founders.get(i).machine().disk().restore(backups.get(i));
     }
     return added;
+  }
+
+  private void restore(List<SimDisk.Backup> backups) {
+    founders.forEach(node -> node.machine().kill());
+    founders.forEach(node -> node.machine().disk().restore(backups.get(node.id() - 1)));
   }
 }

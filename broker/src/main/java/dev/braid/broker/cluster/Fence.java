@@ -23,7 +23,8 @@ import java.util.random.RandomGenerator;
  *
  * <p><b>Strangers.</b> A disk that is not admitted, and whose directory has a term that this node's
  * {@link History} lacks, is either ahead of this node, or was missed when the cluster was restored
- * from a backup. It is ignored until this node has caught up. The controller tells it which.
+ * from a backup. It is ignored until this node has caught up. The controller tells it which. Even
+ * an admitted disk is kept from the logs if its history is known to be another.
  *
  * <p>The controller's own log may need a disk before it can admit one. So while the controller is
  * silent, a replica of that log promises the incarnation by itself, as a Paxos acceptor would a
@@ -114,7 +115,7 @@ public final class Fence {
     controllerAnswers = answers;
   }
 
-  /** While it is, a stranger may be the only node left to learn the directory from. */
+  /** While it is, a stranger that has a controller may be the only source of the directory. */
   public void setControllerLost(boolean lost) {
     controllerLost = lost;
   }
@@ -125,6 +126,13 @@ public final class Fence {
     return sender.clusterId() == clusterId()
         && directory.history().lacks(sender.point())
         && (admitted == 0 ? !isFounder(node) : admitted != sender.incarnation() || isDrained(node));
+  }
+
+  /** Whether its directory is of another history. Of two nodes, the one that is ahead can tell. */
+  public boolean hasForked(PeerMessage.Introduce sender) {
+    return sender.clusterId() == clusterId()
+        && sender.point().version() <= directory.version()
+        && directory.history().lacks(sender.point());
   }
 
   /** It holds nothing, so no backup need have had it. */
@@ -167,7 +175,12 @@ public final class Fence {
       return message instanceof PeerMessage.OtherHistory
           || (controllerLost
               && (message instanceof PeerMessage.Introduce
-                  || message instanceof PeerMessage.Update));
+                  || (message instanceof PeerMessage.Update it && it.controller() != Ids.NO_NODE)));
+    } else if (hasForked(sender)) {
+      // Its epochs would supersede those of intact replicas.
+      return isJoining(message)
+          || message instanceof PeerMessage.Update
+          || message instanceof PeerMessage.OtherHistory;
     }
     if (message instanceof PeerMessage.OfLog it && it.message() instanceof LogMessage.Testimony) {
       return mayTestify(sender, it.log());

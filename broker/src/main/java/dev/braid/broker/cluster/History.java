@@ -35,6 +35,10 @@ public final class History {
     return nonce != 0 && point.nonce != 0 && nonce != point.nonce;
   }
 
+  public boolean hasTermAfter(long version) {
+    return nonces.higherKey(version) != null;
+  }
+
   /** The first version of each, oldest first. */
   public List<Point> terms() {
     return nonces.entrySet().stream().map(it -> new Point(it.getKey(), it.getValue())).toList();

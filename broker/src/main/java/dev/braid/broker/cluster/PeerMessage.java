@@ -166,6 +166,12 @@ public sealed interface PeerMessage {
       History theirs = new History();
       theirs.restore(terms);
       long known = image.map(it -> it.view().version()).orElseGet(() -> terms.getFirst().version());
+      for (Change change : changes) {
+        known++;
+        if (change instanceof Change.TermBegun begun) {
+          theirs.onTermBegun(known, begun.nonce());
+        }
+      }
       return theirs.lacks(own.history().at(Math.min(known, own.version())));
     }
   }

@@ -267,13 +267,16 @@ public final class DirectoryCopy {
         .filter(Controller::isLeading)
         .ifPresentOrElse(
             it -> it.onHeartbeat(heartbeat),
-            () ->
-                node.peers()
-                    .answer(
-                        heartbeat,
-                        directory,
-                        controller() == node.id() ? Ids.NO_NODE : controller(),
-                        List.of()));
+            () -> node.peers().answer(heartbeat, directory, controllerFor(heartbeat), List.of()));
+  }
+
+  /**
+   * This node may be a stranger to one that is a term behind. That takes a controller's name for
+   * proof that this history is still in use, so it is told only of one that answers.
+   */
+  private int controllerFor(PeerMessage.Heartbeat heartbeat) {
+    boolean unproven = !isAnswered() && directory.history().hasTermAfter(heartbeat.version());
+    return unproven || controller() == node.id() ? Ids.NO_NODE : controller();
   }
 
   /** Two of the controller's replicas that have both moved could not otherwise find each other. */
@@ -300,9 +303,7 @@ public final class DirectoryCopy {
     if (update.clusterId() != fence.clusterId()) {
       return;
     } else if (update.forksFrom(directory)) {
-      if (from == update.controller()) {
-        throw new RolledBackException(Ids.CONTROLLER_LOG, "this node has another history");
-      }
+      onForkedUpdate(from, update);
       return;
     } else if (from == update.controller()) {
       if (!isAnswered()) {
@@ -316,6 +317,12 @@ public final class DirectoryCopy {
       controller = update.controller();
     }
     adopt(update);
+  }
+
+  void onForkedUpdate(int from, PeerMessage.Update update) {
+    if (from == update.controller()) {
+      throw new RolledBackException(Ids.CONTROLLER_LOG, "this node has another history");
+    }
   }
 
   private void adopt(PeerMessage.Update update) {

@@ -200,6 +200,10 @@ public final class Dispatcher {
     }
   }
 
+  void onForkedUpdate(int from, PeerMessage.Update update) {
+    directoryCopy.onForkedUpdate(from, update);
+  }
+
   void onStranger(PeerMessage.Introduce stranger) {
     node.peers().send(directoryCopy.controller(), new PeerMessage.Stranger(stranger));
   }

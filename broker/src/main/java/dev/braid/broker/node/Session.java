@@ -155,6 +155,10 @@ public final class Session implements Client {
       }
       return;
     }
+    if (message instanceof PeerMessage.Update update && fence.hasForked(introduced)) {
+      dispatcher.onForkedUpdate(peer, update); // One with no changes has no terms to show it.
+      return;
+    }
     if (first) {
       node.peers().onDialled(introduced);
     }

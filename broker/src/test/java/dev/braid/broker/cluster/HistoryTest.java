@@ -1,0 +1,33 @@
+package dev.braid.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+  /** The node asked at version 2, and has moved on before the answer comes. */
+  @Test
+  void aLateUpdateIsComparedAsFarAsBothGo() {
+    Directory own = withTerms(7, 8);
+
+    assertThat(updateFrom(withTerms(7, 9, 10)).forksFrom(own)).isTrue();
+    assertThat(updateFrom(withTerms(7, 8, 10)).forksFrom(own)).isFalse();
+    assertThat(updateFrom(withTerms(7, 8)).forksFrom(withTerms(7, 8, 10))).isFalse();
+    assertThat(updateFrom(withTerms(7, 9)).forksFrom(withTerms(7))).isFalse();
+  }
+
+  private static PeerMessage.Update updateFrom(Directory source) {
+    return PeerMessage.Update.from(source, 2, 1, List.of());
+  }
+
+  /** Each has two versions. */
+  private static Directory withTerms(long... nonces) {
+    Directory directory = new Directory();
+    for (long nonce : nonces) {
+      directory.apply(new Change.TermBegun(nonce));
+      directory.apply(new Change.NodeRemoved(99));
+    }
+    return directory;
+  }
+}

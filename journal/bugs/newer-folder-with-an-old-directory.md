@@ -1,0 +1,30 @@
+# newer-folder-with-an-old-directory
+
+- Status: open
+- Class: Loss
+- Found by: a developer's attack on [node-newer-than-the-backup](node-newer-than-the-backup.md), in the fourth session
+
+## How it showed
+
+Node 5 of five is down at a backup. Later it runs for under a second, and is then down until after the others have been restored and have acknowledged messages. Its folder is not emptied, though the runbook says to.
+When it starts, both other replicas of one of its logs count as having lost data, and the log never opens again. Their files are intact, but [no command revives it](../holes.md#no-command-revives-a-log-from-one-copy).
+
+In the simulator it showed after runs of 20, 100 and 400 ms, and not of 1.2 s.
+
+## Cause
+
+A folder is known to be newer than the backup by its directory, which is saved up to a second late. Its replicas save the others' epochs at once. So this folder passes for one from before the backup, and its epochs supersede the restored ones.
+
+## Fix
+
+None yet. Emptying every folder before a restore avoids it.
+
+The restored replicas cannot just ignore those epochs. The folder may also have entries of the abandoned history, in a higher term, and would then overwrite theirs unnoticed.
+
+## Cost
+
+None.
+
+## Test
+
+`DownAtTheBackupTest.norIfItRanTooBrieflyToSaveTheDirectory`, marked.

@@ -1,0 +1,121 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.SimDisk;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * One node of five is down at the backup, runs later, and keeps its folder through the restore. The
+ * restored directory still admits that disk, and the others serve without it on their pledges.
+ */
+class DownAtTheBackupTest {
+  private final SimCluster cluster = SimCluster.start(3);
+  private final World world = cluster.world();
+  private final List<Throwable> panics = new ArrayList<>();
+  private SimNode missed;
+  private List<SimNode> others;
+  private List<SimDisk.Backup> backups;
+  private List<Sent> sends;
+
+  @BeforeEach
+  void backUp() {
+    cluster.addNode();
+    missed = cluster.addNode();
+    world.runFor(30 * SECOND);
+    cluster.awaitWhole();
+    cluster.admin().createTopic("orders", 10, TopicSettings.DEFAULT);
+    missed.machine().kill();
+    world.runFor(6 * SECOND);
+    others = List.copyOf(cluster.nodes().subList(0, 4));
+    killAll();
+    backups = others.stream().map(it -> it.machine().disk().backUp()).toList();
+  }
+
+  @ParameterizedTest(name = "their directory has passed its own: {0}")
+  @ValueSource(booleans = {false, true})
+  void itStopsAndCostsNoMessage(boolean passed) {
+    for (int starts = 0; starts < 3; starts++) {
+      cluster.nodes().forEach(SimNode::start);
+      cluster.awaitWhole();
+      world.runFor(3 * SECOND);
+      killAll();
+    }
+    long version = missed.broker().view().version();
+    restoreAndSave();
+    while (passed && cluster.admin().view().version() <= version) {
+      cluster.admin().call(new Operation.DrainNode(1, false)); // It changes only the version.
+    }
+    assertThat(cluster.admin().view().version() > version).isEqualTo(passed);
+
+    // Its replicas meet theirs before it reaches the controller.
+    world.network().partition(List.of(missed.machine()), List.of(cluster.leaderOf(0).machine()));
+    missed.start();
+    world.runFor(2 * SECOND);
+    world.network().heal();
+    world.runFor(5 * SECOND);
+
+    assertThat(missed.isRunning()).isFalse();
+    assertThat(panics)
+        .hasSize(passed ? 1 : 2) // The controller's leader refuses a newer directory, once.
+        .allMatch(it -> it.getMessage().contains("log 0 is older than the rest of the cluster"));
+    assertThat(cluster.marks()).doesNotContainKey("log.superseded");
+    assertThatNothingIsLost();
+  }
+
+  @Test
+  @KnownBug("newer-folder-with-an-old-directory")
+  void norIfItRanTooBrieflyToSaveTheDirectory() {
+    for (int starts = 0; starts < 3; starts++) {
+      killAll();
+      others.forEach(SimNode::start);
+      world.runFor(4 * SECOND);
+    }
+    missed.start();
+    world.runFor(100 * MILLISECOND);
+    killAll();
+    restoreAndSave();
+
+    missed.start();
+    world.runFor(7 * SECOND);
+
+    assertThatNothingIsLost();
+  }
+
+  private void killAll() {
+    cluster.nodes().forEach(node -> node.machine().kill());
+  }
+
+  private void restoreAndSave() {
+    others.forEach(node -> node.machine().disk().restore(backups.get(node.id() - 1)));
+    others.forEach(SimNode::start);
+    SimProducer producer = cluster.producer("orders");
+    sends = IntStream.range(0, 100).mapToObj(i -> producer.send("m" + i, "")).toList();
+    cluster.await("all are saved", () -> sends.stream().allMatch(Sent::isSaved));
+    cluster.nodes().forEach(node -> node.machine().onPanic(panics::add));
+  }
+
+  private void assertThatNothingIsLost() {
+    missed.machine().kill();
+    missed.machine().disk().wipe();
+    cluster.nodes().stream().filter(node -> !node.isRunning()).forEach(SimNode::start);
+    cluster.awaitWhole();
+    assertThat(cluster.readAll()).containsAll(sends);
+  }
+}
