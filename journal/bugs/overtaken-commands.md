@@ -16,13 +16,15 @@ Trigger: it repeats `EnsureGroup`, each time with a fresh ticket, within its all
 
 ## Fix
 
-`CommandOrder` keeps each subject's turn by its name, so nothing about one topic overtakes a command about another. When a command is overtaken, those that only create, which are all that a consumer may send, wait until its new ticket arrives, for 2 s at most. So a consumer costs an administrator one round trip.
+`CommandOrder` keeps each subject's turn by its name, so nothing about one topic overtakes a command about another. When a command is overtaken, all with later tickets wait until its new ticket arrives, for 2 s at most. So a consumer costs an administrator one round trip.
+
+At first only commands that create waited, so a topic's owner could still keep it from ever being deleted. Overtaken commands now queue, with one place for each principal, so one that sends stale tickets on purpose costs the others 2 s.
 
 We did not simply ignore commands that change nothing. A delete that had timed out could then run after "the group exists" had been answered, which promise 4 forbids.
 
 ## Cost
 
-Availability: if an overtaken administrator goes away, that topic's new groups wait for 2 s. Two administrators of one topic can still overtake each other.
+Availability: if an overtaken administrator goes away, other commands about that topic or node wait for 2 s. All who administer `*`, and all clients of a cluster without credentials, share one place.
 
 ## Test
 

@@ -111,6 +111,7 @@ public final class Rules {
     return allows(principal, Action.ADMINISTER, ALL)
         ? Tenant.UNLIMITED
         : new Tenant(
+            principal,
             topic -> allows(principal, Action.ADMINISTER, topic),
             (topic, group) -> allowsJoining(principal, topic, group));
   }

@@ -15,15 +15,23 @@ public final class Tenant {
   /**
    * The administrator of a whole cluster, or anyone in one without credentials. It has no share.
    */
-  public static final Tenant UNLIMITED = new Tenant(_ -> true, (_, _) -> true);
+  public static final Tenant UNLIMITED = new Tenant("", _ -> true, (_, _) -> true);
 
+  private final String principal;
   private final Predicate<String> holdsTopic;
   private final BiPredicate<String, String> holdsGroup;
 
   /** By the name of a topic, and by those of a topic and a group. */
-  public Tenant(Predicate<String> holdsTopic, BiPredicate<String, String> holdsGroup) {
+  public Tenant(
+      String principal, Predicate<String> holdsTopic, BiPredicate<String, String> holdsGroup) {
+    this.principal = principal;
     this.holdsTopic = holdsTopic;
     this.holdsGroup = holdsGroup;
+  }
+
+  /** Empty for those that have no share. */
+  public String principal() {
+    return principal;
   }
 
   /** For a refusal. */

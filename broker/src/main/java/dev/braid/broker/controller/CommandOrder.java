@@ -4,6 +4,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Ticket;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /**
@@ -13,7 +14,8 @@ import java.util.SequencedMap;
  * waiting will use.
  *
  * <p>A ticket is a round trip old when it arrives, so a stream of commands would overtake each new
- * one too. Those that only create, which any consumer may send, therefore wait for it.
+ * one too. Later tickets therefore wait for it. Each principal has one place in that queue, so that
+ * none can fill it with stale tickets.
  *
  * <p>Tickets are good only in the term that issued them, so none of this is replicated.
  */
@@ -33,7 +35,21 @@ final class CommandOrder {
 
   private static final class Turn {
     long lastExecuted;
-    long keptUntil = Long.MIN_VALUE;
+
+    /** By principal, the new ticket of an overtaken command. The first is the lowest. */
+    final SequencedMap<String, Long> overtaken = new LinkedHashMap<>();
+
+    long keptUntil;
+
+    void keepFor(String principal, long ticket, long now) {
+      keptUntil = overtaken.isEmpty() ? now + PATIENCE_NANOS : keptUntil;
+      overtaken.putIfAbsent(principal, ticket);
+    }
+
+    void passOn(long now) {
+      overtaken.pollFirstEntry();
+      keptUntil = now + PATIENCE_NANOS;
+    }
   }
 
   /** By subject, the least recently used first. As many are kept as receipts are. */
@@ -42,19 +58,30 @@ final class CommandOrder {
   /** The highest ticket of any subject that is no longer kept. */
   private long forgotten;
 
-  /** Says whether the command may be executed now, and if so takes it that it is. */
-  Verdict admit(Operation operation, Ticket ticket, int term, long now) {
+  /**
+   * Says whether the command may be executed now, and if so takes it that it is.
+   *
+   * @param nextTicket the number of the ticket that it will be issued, if it has been overtaken
+   */
+  Verdict admit(
+      Operation operation, String principal, Ticket ticket, long nextTicket, int term, long now) {
     if (ticket.term() != term) {
       return Verdict.OVERTAKEN;
     }
     Turn turn = turnOf(subjectOf(operation));
-    if (onlyCreates(operation) && now < turn.keptUntil) {
-      return Verdict.WAIT;
-    } else if (!onlyCreates(operation) && ticket.number() < turn.lastExecuted) {
-      turn.keptUntil = now + PATIENCE_NANOS;
+    while (!turn.overtaken.isEmpty() && now >= turn.keptUntil) {
+      turn.passOn(turn.keptUntil);
+    }
+    if (!onlyCreates(operation) && ticket.number() < turn.lastExecuted) {
+      turn.keepFor(principal, nextTicket, now);
       return Verdict.OVERTAKEN;
     }
-    turn.keptUntil = Long.MIN_VALUE;
+    Map.Entry<String, Long> first = turn.overtaken.firstEntry();
+    if (first != null && ticket.number() > first.getValue()) {
+      return Verdict.WAIT;
+    } else if (Map.entry(principal, ticket.number()).equals(first)) {
+      turn.passOn(now);
+    }
     turn.lastExecuted = Math.max(turn.lastExecuted, ticket.number());
     return Verdict.EXECUTE;
   }

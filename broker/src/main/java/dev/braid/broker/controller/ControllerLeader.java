@@ -245,7 +245,15 @@ final class ControllerLeader {
 
   /** The answer to a command whose turn it is not. */
   private Optional<Result> outOfTurn(Asked asked, Ticket ticket) {
-    return switch (order.admit(asked.operation, ticket, replica.term(), node.nanos())) {
+    CommandOrder.Verdict verdict =
+        order.admit(
+            asked.operation,
+            asked.tenant.principal(),
+            ticket,
+            receipts.nextNumber(),
+            replica.term(),
+            node.nanos());
+    return switch (verdict) {
       case EXECUTE -> Optional.empty();
       case OVERTAKEN -> {
         node.marks().hit("controller.command_overtaken");
@@ -254,7 +262,8 @@ final class ControllerLeader {
       case WAIT ->
           Optional.of(
               Result.Failed.of(
-                  Problem.Code.UNAVAILABLE, "an earlier command about this topic goes first"));
+                  Problem.Code.UNAVAILABLE,
+                  "an earlier command about this topic or node goes first"));
     };
   }
 

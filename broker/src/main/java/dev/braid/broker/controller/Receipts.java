@@ -52,6 +52,10 @@ public final class Receipts {
     return new Result.Issued(new Ticket(issuer, term, ++issued, random.nextLong()));
   }
 
+  long nextNumber() {
+    return issued + 1;
+  }
+
   /** The answer to a command that must not be executed now. Empty if it is to be executed. */
   public Optional<Result> answerTo(Ticket ticket, long issuer, int term) {
     if (ticket.issuer() != issuer) {

@@ -16,6 +16,7 @@ class CommandOrderTest {
 
   private final CommandOrder order = new CommandOrder();
   private long now;
+  private long issued;
 
   @Test
   void anOvertakenCommandGoesBeforeThoseThatOnlyCreate() {
@@ -50,7 +51,8 @@ class CommandOrderTest {
   }
 
   private CommandOrder.Verdict admit(Operation operation, long number) {
-    return order.admit(operation, new Ticket(1, 1, number, 0), 1, now);
+    issued = Math.max(issued, number);
+    return order.admit(operation, "", new Ticket(1, 1, number, 0), issued + 1, 1, now);
   }
 
   private static Operation ensure(String topic) {

@@ -11,11 +11,18 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
+import dev.braid.protocol.wire.Ticket;
 import dev.braid.sim.cluster.SimCluster;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A principal that may only consume its own topics cannot keep an administrator's commands from
@@ -59,6 +66,51 @@ class OvertakenCommandsTest {
     assertIsExecutedBeside(inSlotOf("node 4"), new Operation.DrainNode(4, true));
   }
 
+  /** It always has a fresh ticket. If hostile, it also keeps being overtaken, with a stale one. */
+  @ParameterizedTest(name = "hostile: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOwnerCannotKeepItsTopicFromBeingDeleted(boolean hostile) {
+    RawClient.enforce(cluster, "allow admin administer *", "allow mallory administer clicks");
+    Operation seek = new Operation.SeekGroup("clicks", "g", 0);
+    RawClient mallory =
+        new RawClient(cluster, "mallory", cluster.leaderOf(Ids.CONTROLLER_LOG)).greet();
+    Deque<Ticket> stale = new ArrayDeque<>();
+    mallory.onReply =
+        reply -> {
+          if (reply instanceof Reply.Answer(long call, Result.Issued issued) && call == 1) {
+            mallory.send(new Request.Call(2, seek, Optional.of(issued.ticket())));
+          } else if (reply instanceof Reply.Answer(_, Result.Issued issued)) {
+            stale.add(issued.ticket());
+          }
+        };
+    mallory.send(new Request.Call(3, seek));
+    repeat(11 * MILLISECOND, () -> mallory.send(new Request.Call(1, seek)));
+    repeat(
+        500 * MILLISECOND,
+        () -> {
+          if (hostile && !stale.isEmpty()) {
+            var other = new Operation.DeleteGroup("clicks", "g" + cluster.world().now());
+            mallory.send(new Request.Call(3, other, Optional.of(stale.poll())));
+          }
+        });
+    cluster.world().network().impair(cluster.admin().machine(), 20 * MILLISECOND, 0);
+
+    assertIsExecutedBeside(mallory, new Operation.DeleteTopic("clicks"));
+  }
+
+  @Test
+  void manyCommandsAboutOneTopicAtOnceAreAllAnswered() {
+    List<Result> results = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      cluster
+          .admin()
+          .start(new Operation.LimitGroup("payments", "ledger", 60_000 + i), results::add);
+    }
+    cluster.world().runFor(5 * SECOND);
+
+    assertThat(results).hasSize(100).allMatch(Result.Done.class::isInstance);
+  }
+
   private static String inSlotOf(String subject) {
     return Stream.iterate(0, i -> i + 1)
         .map(i -> "clicks" + i)
@@ -78,7 +130,11 @@ class OvertakenCommandsTest {
             mallory.send(new Request.Call(1, ensure, Optional.of(issued.ticket())));
           }
         };
-    repeat(() -> mallory.send(new Request.Call(1, ensure)));
+    repeat(MILLISECOND / 2, () -> mallory.send(new Request.Call(1, ensure)));
+    assertIsExecutedBeside(mallory, command);
+  }
+
+  private void assertIsExecutedBeside(RawClient mallory, Operation command) {
     cluster.world().runFor(2 * SECOND);
 
     long began = cluster.world().now();
@@ -94,8 +150,8 @@ class OvertakenCommandsTest {
     assertThat(millis).isLessThan(5_000);
   }
 
-  private void repeat(Runnable call) {
+  private void repeat(long nanos, Runnable call) {
     call.run();
-    cluster.world().after(MILLISECOND / 2, () -> repeat(call));
+    cluster.world().after(nanos, () -> repeat(nanos, call));
   }
 }
