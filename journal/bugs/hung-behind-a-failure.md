@@ -16,10 +16,12 @@ A worker reports only a slice's oldest unhandled message, and a throw only from 
 
 After a timeout, a slice reads no further while its oldest message is in its first attempts (`Retries.awaitsIsolation`). The leader isolates that one, so the message that hangs becomes the oldest of its slice, and is reported. The leader also remembers each worker that a slice has timed out on, and not only the last.
 
+Beyond a lane's 32 isolated slices nothing can be isolated, and the message still took every worker. So a slice with a failing message is now held back until that is isolated, once it has hung two workers and half of the group (`Failures.hidesAHungMessage`).
+
 ## Cost
 
-After a timeout, a slice's other keys wait while a failing message is isolated: for three attempts, or for eight (2.5 s) if it cannot be. Then it is overtaken as before, so beyond a lane's 32 isolated slices a hung message can still go unreported.
+After a timeout, a slice's other keys wait while a failing message is isolated: for three attempts, or for eight (2.5 s) if it cannot be. Beyond 32 isolated slices, the slice waits until one is freed or a hung worker recovers, as the guarantees allow, and only its failing message is reported meanwhile.
 
 ## Test
 
-`HungBehindAFailureIT`.
+`HungBehindAFailureIT`; `HungCallsTest`, beyond the 32.

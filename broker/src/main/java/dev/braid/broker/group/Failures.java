@@ -18,6 +18,7 @@ import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -190,12 +191,21 @@ final class Failures {
    * sent to no other until one of those recovers or is replaced. One proves nothing against it.
    */
   boolean isHeldBack(Flow flow) {
-    return !failing.isEmpty() && of(flow).filter(this::hasHungEnough).isPresent();
+    return !failing.isEmpty()
+        && of(flow)
+            .filter(it -> areEnoughHung(it.hungWorkers) || hidesAHungMessage(flow))
+            .isPresent();
   }
 
-  private boolean hasHungEnough(Failing message) {
+  /** Workers report no message behind a failing one, so the slice waits until that is isolated. */
+  private boolean hidesAHungMessage(Flow flow) {
+    return flow.range.width() > 1 && areEnoughHung(workersOfBatchesAhead(flow));
+  }
+
+  private boolean areEnoughHung(Collection<Long> workers) {
     long hung =
-        message.hungWorkers.stream()
+        workers.stream()
+            .distinct()
             .map(feed.team()::member)
             .filter(it -> isConnected(it, term.nanos()) && !it.status().taking())
             .count();

@@ -14,6 +14,7 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimWorker;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,42 @@ class HungCallsTest {
     shop.run(30);
 
     assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
+  }
+
+  /** The lane has no slice left for the message that throws, so the leader never hears of it. */
+  @Test
+  void oneThatHangsBehindAFailureThatCannotBeIsolatedLeavesAWorker() {
+    Shop shop = Shop.byHand(3, 2);
+    Crew ledger =
+        shop.crew("ledger", GroupSettings.DEFAULT)
+            .hire(4, SimWorker.limits(500, 1), MILLISECOND, 0);
+    ledger.throwOn(it -> it.message().subKey().startsWith("throws"));
+    ledger.workers.forEach(
+        worker -> worker.delaying(it -> it.message().subKey().equals("hangs") ? FOR_GOOD : 0));
+    LaneInfo lane = shop.startingLanes.getFirst();
+    List<String> keys = Shop.keysIn(lane.range(), 33);
+    Traffic usual = shop.everyone().at(100);
+    for (String key : keys.subList(0, 32)) {
+      shop.producers.getFirst().send(key, "throws");
+      shop.run(1);
+    }
+    assertThat(shop.cursorOf(lane).slices()).filteredOn(it -> it.range().width() == 1).hasSize(32);
+    usual.stop();
+    shop.producers.getFirst().send(keys.getLast(), "throws");
+    shop.producers.getFirst().send(keys.getLast(), "hangs");
+    shop.run(200);
+    Traffic others =
+        shop.merchants(Shop.keysIn(shop.startingLanes.getLast().range(), 20)).burst(100);
+    shop.run(10);
+    assertThat(others.sends()).allMatch(ledger::hasHandled);
+
+    // Once the others are mended, it is found.
+    ledger.throwOn(it -> it.message().key().equals(keys.getLast()));
+    shop.run(120);
+    others.burst(100);
+    shop.run(10);
+    assertThat(others.sends()).allMatch(ledger::hasHandled);
+    assertThat(shop.cursorOf(lane).stuck()).hasSize(2);
   }
 
   /** The first failover comes when it has stopped one worker, or two. */
