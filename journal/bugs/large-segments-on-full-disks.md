@@ -16,12 +16,12 @@ Every disk is full, and a topic with three tenths of the bytes is deleted. It sh
 
 ## Fix
 
-A rewrite that is alone on its node may borrow seven eighths of the free space, and is now charged for its index too. The reserve is at least two segments, unless it is given.
+A rewrite that is alone on its node may borrow seven eighths of the free space, and is now charged for its index too. The reserve is at least two segments, and a node that is given less refuses to start.
 
 ## Cost
 
-Defaults: with `segment-bytes` over 128MiB, `disk-reserve-bytes` is twice that. A reserve that is set to less than a segment may still leave a full disk unable to rewrite one.
+Defaults: with `segment-bytes` over 128MiB, `disk-reserve-bytes` is twice that. A node whose settings give a smaller reserve needs them changed.
 
 ## Test
 
-`LargeSegmentsOnFullDisksTest`, `ServerSettingsTest.theReserveFollowsLargeSegments`.
+`LargeSegmentsOnFullDisksTest`, `ServerSettingsTest`.

@@ -57,13 +57,20 @@ public record ServerSettings(
           "a cluster of " + format + " nodes needs " + Math.min(format, 3) + " seeds or more");
     }
     LogSettings log = given.fill(LogSettings.class, LogSettings.DEFAULT);
+    Tuning tuning = given.fill(Tuning.class, Tuning.DEFAULT.withReserveFor(log.segmentBytes()));
+    if (!tuning.equals(tuning.withReserveFor(log.segmentBytes()))) {
+      throw new IllegalArgumentException(
+          "disk-reserve-bytes must be at least twice segment-bytes ("
+              + log.segmentBytes()
+              + "), or a full disk could not rewrite a segment");
+    }
     BrokerSettings broker =
         new BrokerSettings(
             self,
             seeds.orElse(List.of(self.address())),
             format,
             log,
-            given.fill(Tuning.class, Tuning.DEFAULT.withReserveFor(log.segmentBytes())),
+            tuning,
             new HeapBudget(Runtime.getRuntime().maxMemory()));
     int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2);
     int ioThreads = given.integer("io-threads", 1, MOST_IO_THREADS).orElse(byCores);

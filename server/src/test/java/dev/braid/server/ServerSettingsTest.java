@@ -55,6 +55,7 @@ class ServerSettingsTest {
           --id | --id needs a value
           --id=1 --id=2 | --id is given twice
           --segment-bytes=9GiB | --segment-bytes: 9GiB is more than
+          --disk-reserve-bytes=127MiB | at least twice segment-bytes
           --trust-disk=yes | neither true nor false
           --seeds=a:1,b | is not of the form host:port
           --listen=0.0.0.0:7400 | advertised

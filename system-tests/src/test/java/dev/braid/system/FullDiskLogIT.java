@@ -23,7 +23,7 @@ class FullDiskLogIT {
 
   @Test
   void aWaitForSpaceIsNotLoggedAsASlowSync(@TempDir Path aside) throws IOException {
-    cluster.start(1, Map.of("disk-reserve-bytes", "1"));
+    cluster.start(1, Map.of("segment-bytes", "1MiB", "disk-reserve-bytes", "2MiB"));
     cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT);
     LocalNode node = cluster.processes.node(1);
     String data = node.data().toString();
