@@ -33,7 +33,7 @@ final class PageAdmission {
 
   PageAdmission(Scheduler scheduler, Collection<HeldSlice> slices) {
     this.bufferBytes = scheduler.admittedBytes();
-    this.room = new RoomQueue(scheduler);
+    this.room = new RoomQueue(scheduler, slices);
     this.scheduler = scheduler;
     this.slices = slices;
   }

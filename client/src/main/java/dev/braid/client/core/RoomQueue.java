@@ -1,5 +1,6 @@
 package dev.braid.client.core;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -9,7 +10,8 @@ import java.util.function.Consumer;
  * {@link Inbox}.
  *
  * <p>Room is kept for the first of them that holds nothing, or smaller pages could take it for
- * ever. One that holds something has none kept: it may be in its own way.
+ * ever. One that holds something has none kept: it may be in its own way. While failing messages
+ * that cannot yet be evicted are in the way, it is kept only from more of those.
  */
 final class RoomQueue {
   private static final class Dropped {
@@ -18,9 +20,11 @@ final class RoomQueue {
   }
 
   private final Scheduler scheduler;
+  private final Collection<HeldSlice> slices;
   private final Map<HeldSlice, Dropped> waiting = new LinkedHashMap<>();
 
-  RoomQueue(Scheduler scheduler) {
+  RoomQueue(Scheduler scheduler, Collection<HeldSlice> slices) {
+    this.slices = slices;
     this.scheduler = scheduler;
   }
 
@@ -52,9 +56,23 @@ final class RoomQueue {
   }
 
   boolean hasRoom(HeldSlice slice, int bytes) {
-    HeldSlice first = first();
-    long kept = first == null || first == slice ? 0 : waiting.get(first).bytes;
-    return fitsBeside(scheduler.heldBytes() + kept, bytes);
+    return fitsBeside(scheduler.heldBytes() + keptFrom(slice, first()), bytes);
+  }
+
+  private long keptFrom(HeldSlice slice, HeldSlice first) {
+    return first != null
+            && first != slice
+            && (slice.isRetrying() || wouldFit(first, lastingBytes()))
+        ? waiting.get(first).bytes
+        : 0;
+  }
+
+  /** A message that failed under an earlier grant may wait seconds for its second attempt here. */
+  private long lastingBytes() {
+    return slices.stream()
+        .filter(slice -> slice.isRetrying() && !slice.isBackingOff())
+        .mapToLong(slice -> slice.failingBytes)
+        .sum();
   }
 
   /** Whether a waiting slice's page would fit, if so much else were held. */
@@ -78,10 +96,11 @@ final class RoomQueue {
   void askAgain(Consumer<HeldSlice> ask) {
     HeldSlice first = first();
     long held = scheduler.heldBytes();
-    long taken = held + (first == null ? 0 : waiting.get(first).bytes);
+    long taken = held;
     for (Map.Entry<HeldSlice, Dropped> next : waiting.entrySet()) {
       Dropped page = next.getValue();
-      if (fitsBeside(next.getKey() == first ? held : taken, page.bytes)) {
+      if (fitsBeside(
+          next.getKey() == first ? held : taken + keptFrom(next.getKey(), first), page.bytes)) {
         taken += next.getKey() == first ? 0 : page.bytes;
         if (!page.askedFor) {
           page.askedFor = true;

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.HandlerLimits;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimWorker;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +68,41 @@ class FullBufferTest {
     shop.run(40);
 
     assertThat(shop.marks("group.parked")).isEqualTo(1);
+  }
+
+  /**
+   * It fits only in an empty buffer, and the others wait seconds between attempts. With 32 of those
+   * its slice stays whole, and goes with it to the broken worker and back.
+   */
+  @ParameterizedTest(name = "beside {0} failing")
+  @ValueSource(ints = {1, 32})
+  void oneThatWaitsForRoomDelaysNoOtherLane(int failing) {
+    Shop shop = Shop.byHand(3, 2);
+    var limits = new HandlerLimits(1, 1, SimWorker.HANDLER_TIMEOUT_NANOS, 1 << 20);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT).hire(2, limits, 0, MILLISECOND);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 3), Result.Done.class);
+    ledger.rejectOn(it -> it.message().subKey().equals("bad"));
+    ledger.workers.getLast().accepting(_ -> false).throwing(_ -> new Exception("no database"));
+    LaneInfo lane = shop.startingLanes.getFirst();
+    List<String> keys = Shop.keysIn(lane.range(), 60);
+    shop.merchants(keys).ofBytes(100).at(50);
+    Traffic others =
+        shop.merchants(Shop.keysIn(shop.startingLanes.getLast().range(), 20)).ofBytes(100).at(50);
+    for (String key : keys.subList(0, failing)) {
+      shop.producers.getFirst().send(key, "bad");
+      shop.run(2);
+    }
+    assertThat(shop.cursorOf(lane).slices())
+        .filteredOn(it -> it.range().width() == 1)
+        .hasSize(failing);
+    long start = shop.world.now();
+    shop.producers.getFirst().send(keys.getLast(), "bad", 900_000);
+    shop.run(30);
+    ledger.throwOn(_ -> false);
+    shop.close();
+
+    assertThat(others.deliveriesTo(ledger).since(start).longest()).isLessThan(1_000);
   }
 
   /** They take turns in the buffer, so each is evicted after two attempts. */
