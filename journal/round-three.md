@@ -82,7 +82,7 @@ In two sales of each version the hot key was still over 50 ms after its first se
 
 - In `narrow`, a node that could send only 500 kbit a second took 6.7 s to give way.
 - In `mounts`, on saturated cores, acknowledgements fell from 7,762 to 393 a second while a backlog stood.
-- On starved cores `DearRequestsIT` had a write of 9.5 s, `IdleGroupIT` a p99 of 756 ms, and `CheckpointGrowthIT` timed out. `DrainPaceTest` misses its bound by 1% on seed 10.
+- On starved cores `DearRequestsIT` had a write of 9.5 s, `IdleGroupIT` a p99 of 756 ms, and `CheckpointGrowthIT` timed out.
 - Beside a topic with a retention of 1 s, a backlog of 600 lanes took 17 s to read, and not 5. Merges by hand often fail as "too busy" on a busy machine.
 - With the default buffer, 30 failing messages of 1 MB delay other keys by up to 3.7 s.
 - By a reading: a client that fills a node's connections and then asks for tunnels may make it hand over its logs.

@@ -102,7 +102,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. A 
 | `SlowNetworkTest` (two) | [shed-log-keeps-a-lossy-leader](bugs/shed-log-keeps-a-lossy-leader.md), in 2 seeds of 40. We first took the test for wrong and eased it, which a second reader caught | Fixed, and the test is restored. **A seed in 40 to 75 still fails:** [lossy-leader-stays](bugs/lossy-leader-stays.md) |
 | `StalledRepairTest.aNodeOfAFullCluster…`, `CompactionTest.aFullFollower…`, `LateFixesTest` | Not traced. They have passed since the first session's fixes for full disks | Unchanged. The first two pass seeds 1 to 20 |
 | `SweepTest.slicesThatAHiccup…` | **Not found** | Unchanged. It passes seeds 1 to 20 |
-| `DrainPaceTest.commitsThatAreSlow…` | **Not found** | Unchanged, and **it fails seed 10** of the first 20: 5.31 s against 5.25. No promise names that figure |
+| `DrainPaceTest.commitsThatAreSlow…` | [slow-commits-pass-for-queueing](bugs/slow-commits-pass-for-queueing.md), on seed 10 of the first 20 | Fixed. The test is unchanged |
 | `SplittingTest.severalSalesAtOnce…`, `shortBursts…` | The splitting rules, which 0e752a7e and bf02eb13 changed | Unchanged, and passing on seeds 2 to 5 since |
 | `RepeatedSalesTest.smallSales…` | A second sale in a lane that the first had just left was split half a second late | Unchanged. See 2462a35e, and the test beside it |
 | `HeldBurstTest.aBatchOfOneKey…` | [held-burst](bugs/held-burst.md) was only partly fixed: 7 seeds of 20 failed | Fixed. The test is unchanged, and has a new one beside it |

@@ -22,6 +22,9 @@ final class ReadWindow {
   /** How much the reads may add to the queueing that producers saw before them. */
   private static final int TARGET_MILLIS = 2;
 
+  /** Queueing is a difference of two medians, so it errs by this part of a commit. */
+  private static final int ERROR_DIVISOR = 4;
+
   /** For each tick of queueing. The signal changes every second tick, so that halves it. */
   private static final double DECREASE = 0.7;
 
@@ -83,7 +86,8 @@ final class ReadWindow {
 
   /** Returns whether it yielded. */
   boolean onQueueing(int millis) {
-    queueing = millis > usualQueueingMillis + TARGET_MILLIS;
+    double errorMillis = (double) usualNanos / Clock.MILLISECOND / ERROR_DIVISOR;
+    queueing = millis > usualQueueingMillis + Math.max(TARGET_MILLIS, errorMillis);
     size = queueing ? Math.max(LEAST_READS, size * DECREASE) : size;
     return queueing;
   }

@@ -46,6 +46,18 @@ class ReadWindowTest {
     assertThat(window.size()).isGreaterThan(1);
   }
 
+  @Test
+  void theErrorInMeasuringSlowCommitsIsNotQueueing() {
+    for (int commit = 0; commit < 100; commit++) {
+      window.onCommitAtRest(20 * MILLISECOND);
+    }
+    read(40, 4);
+    assertThat(window.size()).isGreaterThan(1);
+
+    read(40, 6);
+    assertThat(window.pauseAfter(READ_NANOS)).isPositive();
+  }
+
   private void read(int ticks, int queueingMillis) {
     for (int tick = 0; tick < ticks; tick++) {
       now += 50 * MILLISECOND;
