@@ -85,7 +85,6 @@ In two sales of each version the hot key was still over 50 ms after its first se
 - On starved cores `DearRequestsIT` had a write of 9.5 s, `IdleGroupIT` a p99 of 756 ms, and `CheckpointGrowthIT` timed out.
 - Beside a topic with a retention of 1 s, a backlog of 600 lanes took 17 s to read, and not 5. Merges by hand often fail as "too busy" on a busy machine.
 - With the default buffer, 30 failing messages of 1 MB delay other keys by up to 3.7 s.
-- By a reading: a client that fills a node's connections and then asks for tunnels may make it hand over its logs.
 - A reviewer lists [pages that say "fixed" though a part is left](test-changes.md#round-three-third-session-a-second-reader). Three gaps that it found in the checkers are [closed](test-changes.md#round-three-fourth-session-the-seeds-excuses).
 - Nobody has tried two rolled-back disks of the controller against a pledge that was released.
 
@@ -94,4 +93,5 @@ In two sales of each version the hot key was still over 50 ms after its first se
 - An empty node must take the directory of any seed, since the controller may need it. If that is a stranger's, it did no harm to the restored nodes (`NewerThanTheBackupTest.anEmptyNodeDoesNotPassAStrangersDirectoryOn`).
 - `Stalled` ignores deferred files, and must: a leader that has deferred some may be the only one, and each is whole on the voter that it invites (`DeferredSegmentsTest.bothFollowersMayDeferInTurn`).
 - With 32 slices isolated, a shared slice does go to a failing worker, whose say a dead letter needs. That is no bug: the guarantees let a 33rd stuck message hold up its slice, which waited as long with no failing worker. Other lanes waited for [another reason](bugs/room-kept-behind-a-back-off.md).
+- A client that fills a node's connections, and then asks for tunnels, moves no log: the node counts a connection as taken before it refuses it (`TunnelLimitTest.aNodeThatIsFullKeepsItsLogs`).
 - `consume --count N` does count a redelivery, and that is no bug: it writes N lines and commits no more than it wrote, and promise 4 allows a repeat. Its help now says so.

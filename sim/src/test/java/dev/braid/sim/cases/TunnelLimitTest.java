@@ -15,6 +15,7 @@ import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,17 @@ class TunnelLimitTest implements Connection.Listener {
 
     assertThat(socketsAddedTo(target, () -> others.forEach(this::flood)))
         .isGreaterThan(first * 3 / 4);
+  }
+
+  /** Its peers' tunnels are refused, which must not pass for a node that takes no connections. */
+  @Test
+  void aNodeThatIsFullKeepsItsLogs() {
+    List<Integer> logs = IntStream.range(0, 6).filter(target::leads).boxed().toList();
+    socketsAddedTo(target, () -> flood(target));
+    for (int i = 0; i < 10; i++) {
+      assertThat(socketsAddedTo(target, () -> others.forEach(this::connect))).isLessThan(4);
+      assertThat(logs).isNotEmpty().allMatch(target::leads);
+    }
   }
 
   private int socketsAddedTo(SimNode node, Runnable action) {
