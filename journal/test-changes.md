@@ -34,6 +34,7 @@ Each planted violation is in `WriteProbesTest` or `KnownStopsTest`, beside the c
 | `IsolationPauseIT` | No longer marked | It passes. [The bug](bugs/isolation-pauses-the-slice.md) is still open for a lasting failure, which a new case has marked |
 | `OvertakenCommandsTest`, `CommandOrderTest` | Their helpers take more arguments. The old cases' loads and assertions are the same | New cases, for [two administrators](bugs/overtaken-commands.md) |
 | `FullDiskLogIT` | Its reserve is 2 MiB with segments of 1 MiB, and was 1 byte. It fills the disk to the last byte, as before | [That reserve is now refused](bugs/large-segments-on-full-disks.md) |
+| `ReleaseTest.aReleaseThatMustWait…` | Its set-up is now a method, with no other change | A marked test shares it, and makes [the tester's first demand](bugs/release-after-a-merge.md) |
 | A tester's `ReleaseOfParkedIT` | Rewritten for the simulator, as `ReleaseTest`. After a merge it asserts the refusal's words, and that the release then succeeds in the child | [The fix](bugs/release-after-a-merge.md) is a true answer, as the tester allowed |
 
 ## Round three: starts and bursts

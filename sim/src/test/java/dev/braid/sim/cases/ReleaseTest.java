@@ -3,6 +3,7 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Position;
@@ -47,6 +48,35 @@ class ReleaseTest {
 
   @Test
   void aReleaseThatMustWaitForAMergesOtherParentSaysSo() {
+    Merge merge = mergeBesideAnUnfinishedLane();
+
+    assertThat(release(merge.parent))
+        .asString()
+        .contains("Release it again in lane " + merge.child.id());
+    ledger.workers.forEach(worker -> worker.setPaused(false));
+    shop.run(3);
+    assertThat(release(merge.child)).isEqualTo(new Result.Done());
+    shop.close();
+    assertThat(merge.order).allMatch(ledger::hasHandled);
+  }
+
+  @Test
+  @KnownBug("release-after-a-merge")
+  void aSubKeyCanBeReleasedWhereItIsListed() {
+    Merge merge = mergeBesideAnUnfinishedLane();
+
+    assertThat(release(merge.parent)).isEqualTo(new Result.Done());
+    ledger.workers.forEach(worker -> worker.setPaused(false));
+    shop.run(3);
+    assertThat(merge.order).allMatch(ledger::hasHandled);
+    assertThat(shop.cursorOf(merge.child).parked()).isEmpty();
+    shop.close();
+  }
+
+  private record Merge(LaneInfo parent, LaneInfo child, List<Sent> order) {}
+
+  /** The order is parked in one parent, and the workers are paused. */
+  private Merge mergeBesideAnUnfinishedLane() {
     LaneInfo root = shop.startingLanes.getFirst();
     List<LaneInfo> halves =
         shop.admin.split(root.id(), 2).stream()
@@ -61,13 +91,7 @@ class ReleaseTest {
     shop.run(1);
     LaneInfo child = shop.admin.merge(halves);
     shop.run(8);
-
-    assertThat(release(parent)).asString().contains("Release it again in lane " + child.id());
-    ledger.workers.forEach(worker -> worker.setPaused(false));
-    shop.run(3);
-    assertThat(release(child)).isEqualTo(new Result.Done());
-    shop.close();
-    assertThat(order).allMatch(ledger::hasHandled);
+    return new Merge(parent, child, order);
   }
 
   private List<Sent> replaySlowlyWithALimit(int letters) {
