@@ -17,12 +17,12 @@ An ID is 63 bits of a hash that anyone can compute, so a producer can search for
 In part. The forger's messages no longer get the IDs of the victim's, so no ledger drops a payment: an ID now holds [a hash of its record](clones-share-ids.md), whose salt cannot be foreseen.
 To match one message's takes 2⁶⁴ more hashes, between its send and its delivery.
 
-What is left is that the two share a lane's sequence numbers, so the victim stops, with an error, as a clone does. For that, these were weighed.
+What is left is that the two share a lane's sequence numbers, so the victim stops, with an error, as a clone does. For that, these were weighed. Only the first was measured, and none was built into a node.
 
-- **More rounds** raise the cost of each connection as much as that of a forgery, and a node pays it for anyone with a right.
+- **More rounds** raise the cost of each connection as much as that of a forgery, and a node pays it for anyone with a right. The 256 rounds take 0.03 ms. With 65,536 a forgery takes 2⁶⁵ hashes, but each proof takes 6.5 ms of the node's loop, so eight connections at once would break promise 6.
 - **Remembering each ID's whole digest** protects a producer only on the nodes that it has connected to since they started.
 - **A keyed hash,** with a secret of the cluster's, would make each guess a request. But a producer could then learn its ID only from a node, and it numbers its sends before it has reached one.
-- **IDs of 128 bits** would do. That changes records, deduplication rows and checkpoints.
+- **IDs of 128 bits** would do. That changes records, deduplication rows and checkpoints. So a fix is possible, and was not attempted.
 
 ## Cost
 

@@ -20,7 +20,10 @@ No copy is lost: each deferred entry was committed by the two other replicas, an
 
 Each log that rejoins keeps those two segments, and the default reserve allowed a node two and a half, so only two logs of three came back. A leader now closes its segments early while a voter is full, or is behind and has little room (`Leadership.mostOpenBytes`): at a quarter of their size, by default. All of that node's replicas then fit together: in the tester's run on real nodes, all three logs now rejoin.
 
-**Still open:** a leader must have heard in time. If a disk is filled while its node is down, or every leader has changed since a nearly full node went down, the segments that it had open grow to their full size, and three of those do not fit. The last log waits until a delete or a trim frees space, or a node or space is added. Two fixes were rejected. To defer the open segment too would destroy a copy just when only one other is left. To close a segment whenever a voter goes silent would put a checkpoint into every failover.
+**Still open:** a leader must have heard in time. If a disk is filled while its node is down, or every leader has changed since a nearly full node went down, the segments that it had open grow to their full size, and three of those do not fit. The last log waits until a delete or a trim frees space, or a node or space is added. To defer the open segment too would destroy a copy just when only one other is left, so that was not built.
+
+**Tried, and not kept:** to take any voter that is behind for full. The marked case then passes, and so do five classes about full disks. But a new leader that has never heard from that voter is still not covered. And every follower that lags, as in a sale, would cost a checkpoint at once and four times as many after,
+just where [sealed-backlog](sealed-backlog.md) is short of CPU. To cover new leaders would put one into every failover too. Neither was timed, or run on the seeds. So a fix is possible, at a cost that nobody has measured.
 
 ## Cost
 

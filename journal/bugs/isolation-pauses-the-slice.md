@@ -19,6 +19,8 @@ For brief failures. While a recalled slice waits for other calls, it goes on ret
 **Still open:** a message that goes on failing must be isolated, and that still pauses the slice for one call, as does any other recall. To remove the pause, a worker must keep its calls under way across a reslice.
 That was thought through, and not built. The successors would have to be bound to that worker in the log, or a new leader could give them to another during those calls; and the worker would have to skip all that had overtaken them. A mistake there repeats or reorders messages, which is worse than the pause.
 
+**Tried, and undone:** a recalled slice reads on until it happens to be out of every call. The marked case then passes, but only because the slice is never returned: after 45 s the message was still not isolated. So it could never change workers or be parked, which is a stop.
+
 ## Cost
 
 A recall may last one retry longer. An `Assign` now cancels a `Revoke`; a worker that ignores that returns the slice, as before.

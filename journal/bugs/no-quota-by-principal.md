@@ -22,7 +22,9 @@ Idle groups behind a seal cost each commit the cube of their number: the leader 
 
 **Also open:** a group counts against every principal whose rules would let it create that group. So once a consumer has taken all that it can, the topic's owner, or an auditor with `consume * group *`, is refused its first group on any topic, though a ninth of the cursors are free. The refusal does not say whose groups fill the share. That stops new groups, as it did before there were shares. Whoever administers `*` can still create them. A fix must record who created each. Charging a group only to the narrowest rule that covers it would not do, since a principal with a wide rule could then fill everyone's share.
 
-Both need an owner in the directory, and a quota for each owner. That is a feature, and was not tried.
+Both need an owner in the directory, and a quota for each owner. That is a feature, and was not built.
+
+**Tried, and undone:** to let a topic's first group ignore the share. The marked cases of overlapping rules then pass, but the same principal is still refused on a topic that has one group, so it mends the test and not the bug. Nothing was tried for disks or idle groups.
 
 ## Cost
 

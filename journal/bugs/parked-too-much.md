@@ -18,7 +18,7 @@ In part. A child that cannot inherit it all now drops the errors first (`Inherit
 
 **Still open:** with longer keys, or in merges of merges that a group has yet to read, the sub-keys themselves may not fit. With keys of the largest size that takes about 60 full parents, or 21 from a worker that lies.
 **Some stop must remain.** To forget a parked sub-key leaves a gap, and to keep every one leaves a cursor unbounded, so a group that parks without end must wait somewhere. It would be better to wait in a parent, where a mended handler frees it.
-But a parent cannot know its share: it may park before the merge exists, and the child between them has inherited nothing when the merge is judged. To give each lane a fixed share at its split would leave the lanes of a deep split next to none, in plain use.
+But a parent cannot know its share: it may park before the merge exists, and the child between them has inherited nothing when the merge is judged. To give each lane a fixed share at its split would leave the lanes of a deep split next to none, in plain use. Neither was built.
 
 ## Cost
 
