@@ -14,7 +14,9 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -55,6 +57,9 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
   private final Set<ThreadedWorker> running;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+  /** Copies of those two. A future forgets a copy that it had no memory to complete. */
+  private final Queue<CompletableFuture<Void>> copies = new ConcurrentLinkedQueue<>();
 
   ThreadedWorker(
       Host host,
@@ -132,6 +137,11 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
       running.remove(this);
       ready.completeExceptionally(loop.failure());
       stopped.completeExceptionally(loop.failure());
+      for (CompletableFuture<Void> copy : copies) {
+        if (!copy.isDone()) {
+          copy.completeExceptionally(new CompletionException(loop.failure()));
+        }
+      }
       sharedLoop.execute(core::abort);
       return true;
     } catch (RejectedExecutionException loopHasEnded) {
@@ -266,12 +276,20 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   @Override
   public CompletableFuture<Void> ready() {
-    return ready.copy();
+    return copyOf(ready);
   }
 
   @Override
   public CompletableFuture<Void> stopped() {
-    return stopped.copy();
+    return copyOf(stopped);
+  }
+
+  private CompletableFuture<Void> copyOf(CompletableFuture<Void> future) {
+    CompletableFuture<Void> copy = future.copy();
+    if (!copy.isDone()) {
+      copies.add(copy);
+    }
+    return future.isDone() ? future.copy() : copy; // It may have been added too late.
   }
 
   @Override
