@@ -84,7 +84,6 @@ In two sales of each version the hot key was still over 50 ms after its first se
 - In `mounts`, on saturated cores, acknowledgements fell from 7,762 to 393 a second while a backlog stood.
 - On starved cores `DearRequestsIT` had a write of 9.5 s, `IdleGroupIT` a p99 of 756 ms, and `CheckpointGrowthIT` timed out.
 - Beside a topic with a retention of 1 s, a backlog of 600 lanes took 17 s to read, and not 5. Merges by hand often fail as "too busy" on a busy machine.
-- With the default buffer, 30 failing messages of 1 MB delay other keys by up to 3.7 s.
 - A reviewer lists [pages that say "fixed" though a part is left](test-changes.md#round-three-third-session-a-second-reader). Three gaps that it found in the checkers are [closed](test-changes.md#round-three-fourth-session-the-seeds-excuses).
 - Nobody has tried two rolled-back disks of the controller against a pledge that was released.
 
@@ -94,4 +93,5 @@ In two sales of each version the hot key was still over 50 ms after its first se
 - `Stalled` ignores deferred files, and must: a leader that has deferred some may be the only one, and each is whole on the voter that it invites (`DeferredSegmentsTest.bothFollowersMayDeferInTurn`).
 - With 32 slices isolated, a shared slice does go to a failing worker, whose say a dead letter needs. That is no bug: the guarantees let a 33rd stuck message hold up its slice, which waited as long with no failing worker. Other lanes waited for [another reason](bugs/room-kept-behind-a-back-off.md).
 - A client that fills a node's connections, and then asks for tunnels, moves no log: the node counts a connection as taken before it refuses it (`TunnelLimitTest.aNodeThatIsFullKeepsItsLogs`).
+- With the default buffer, 30 failing messages of 1 MB do delay other keys, by up to 4.1 s on two busy cores. But only those of their own slice, and only until they are isolated: promise 2 lets a slice wait once it holds a full share of the buffer. Another lane's keys on the same worker waited 142 ms at most.
 - `consume --count N` does count a redelivery, and that is no bug: it writes N lines and commits no more than it wrote, and promise 4 allows a repeat. Its help now says so.
