@@ -21,7 +21,8 @@ The other two have [pledged](../pledges.md) not to work with C, nor to witness a
 None is possible while a pledge counts. The controller may be running on the other side of a cut, where an old copy of A uses the pledge beside B.
 It loses nothing, and ends when the controller is back; unless a replica goes down just then, before the others have rejoined. In the planned stop, the controller needs its node or a vouch, as it did before.
 
-Left to try: no pledge by a node that has been asked to stop. That would mend only the stop of all at once.
+**Tried: no pledge by a node that has been asked to stop.** It was built, and run on simulated clusters of six and nine. If the last node was asked at most 1 s after the first, it left no pledges, where there had been up to 9.
+With 3 s between them it left 6, where there had been 6 and 10. Neither marked test stops a node gracefully, and a node that is restarted early in an outage would lose its pledge. It was not kept.
 
 ## Cost
 

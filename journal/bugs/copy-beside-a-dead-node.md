@@ -15,7 +15,9 @@ The snapshot joins on the pledge, and takes a new epoch. A's own disk then count
 ## Fix
 
 None yet. A copy from since its last start cannot be told from the disk itself, so it must be let in. Going back to the copy ends the stop, and the runbook says to keep it.
-Left to try: let a superseded disk use the latest pledge of its replica. That needs the model extended first.
+
+**Tried: a superseded disk may use the latest pledge of its own replica.** It was built. The marked test passed, and so did the rest of `PledgeTest`. The model, changed alike, held in 2.8 million states.
+But the model has one pledge and two faults, and this case takes a second pledge. No seeds were run. It loosens a rule that guards against loss, for a stop that has a way out, so it was not kept.
 
 ## Cost
 

@@ -23,9 +23,9 @@ Letting the seeds lose disks during the founding showed two more forms:
 
 None. It loses nothing, and a founder that is started again, empty and under its own ID, ends the wait.
 
-- **Doing without the third's testimony** is not safe. Two empty disks cannot tell a new cluster from two unmounted volumes, and would found a second one whenever `--format` was repeated and the intact node was out.
+- **Doing without the third's testimony** was not built, since it is not safe. Two empty disks cannot tell a new cluster from two unmounted volumes, and would found a second one whenever `--format` was repeated and the intact node was out.
   To skip only the second round would close a few milliseconds, and let two machines with one ID each elect a leader beside one other founder.
-- **Tried: the controller's first election waits until every founder has the log,** as those of other logs do. A late founder then cannot pass for wiped.
+- **Built and run: the controller's first election waits until every founder has the log,** as those of other logs do. A late founder then cannot pass for wiped.
   But in the simulator, a founder whose disk hung after it had testified, and which was then destroyed, stopped the founding, and no vouch helped. Today that cluster forms. One stop would only replace another, so it was not kept.
 
 ## Cost

@@ -14,7 +14,7 @@ A replacement passes through four voters, of which the old and the new usually s
 
 ## Fix
 
-None is possible in three zones, without an election rule of our own. MicroRaft changes one voter at a time, so a replacement's first step leaves two voters or four.
+Nothing was built or run in this round; this is an argument. No fix is possible in three zones, without an election rule of our own. MicroRaft changes one voter at a time, so a replacement's first step leaves two voters or four.
 
 - With two, the loss of either one's zone stops the log, with no election needed. [That order was worse](../membership.md).
 - With four, some zone has two of them, wherever the newcomer is put. Losing it leaves two of four, and an election needs three. A path through five voters passes through four.
