@@ -198,6 +198,58 @@ class NewerThanTheBackupTest {
     cluster.awaitWhole();
   }
 
+  /** The spare has the missed machine's own backup, so the two disks have one incarnation. */
+  @Test
+  void aMissedMachineDoesNotTakeThePlaceOfItsRestoredCopy() {
+    List<SimDisk.Backup> backups = backUp();
+    SimNode missed = founders.getLast();
+    founders.forEach(node -> node.machine().kill());
+    SimNode spare = cluster.replace(missed);
+    spare.machine().kill();
+    cluster.nodes().forEach(node -> node.machine().disk().restore(backups.get(node.id() - 1)));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.awaitWhole();
+    while (cluster.admin().view().version() <= missed.broker().view().version()) {
+      cluster.admin().call(new Operation.DrainNode(1, false));
+    }
+    missed.machine().onPanic(panics::add);
+    missed.start();
+    cluster.world().runFor(5 * SECOND);
+    spare.machine().kill();
+    cluster.world().runFor(6 * SECOND);
+    spare.start();
+
+    cluster.awaitWhole();
+    assertThat(panics).hasSize(1);
+  }
+
+  /** Their directories are the higher, so the restored nodes cannot be sure that they forked. */
+  @Test
+  void norDoTwoSupersedeTheirRestoredCopies() {
+    List<SimDisk.Backup> backups = backUp();
+    for (int starts = 0; starts < 3; starts++) {
+      backUp();
+    }
+    founders.forEach(node -> node.machine().kill());
+    List<SimNode> missed = founders.subList(1, 3);
+    missed.forEach(node -> cluster.replace(node).machine().kill());
+    cluster.nodes().forEach(node -> node.machine().disk().restore(backups.get(node.id() - 1)));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.awaitWhole();
+    cluster.world().runFor(2 * SECOND);
+
+    cluster.nodes().forEach(node -> node.machine().onPanic(panics::add));
+    missed.forEach(node -> node.machine().onPanic(panics::add));
+    missed.forEach(SimNode::start);
+    cluster.world().runFor(10 * SECOND);
+    missed.forEach(node -> node.machine().kill());
+    cluster.nodes().forEach(node -> node.machine().kill());
+    cluster.nodes().forEach(SimNode::start);
+
+    cluster.awaitWhole();
+    assertThat(cluster.marks()).doesNotContainKey("log.superseded");
+  }
+
   /** It was in no backup, but the directory remembers its disk. It has booted once since. */
   @ParameterizedTest(name = "it is still listed: {0}")
   @ValueSource(booleans = {false, true})

@@ -182,7 +182,10 @@ public final class Fence {
           || message instanceof PeerMessage.Update
           || message instanceof PeerMessage.OtherHistory;
     }
-    if (message instanceof PeerMessage.OfLog it && it.message() instanceof LogMessage.Testimony) {
+    if (message instanceof PeerMessage.OfLog && directory.history().lacks(sender.point())) {
+      return false; // It is ahead, or of another history. Its next update will show which.
+    } else if (message instanceof PeerMessage.OfLog it
+        && it.message() instanceof LogMessage.Testimony) {
       return mayTestify(sender, it.log());
     } else if (message instanceof PeerMessage.OfLog it
         && it.message() instanceof LogMessage.Inquire) {
