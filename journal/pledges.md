@@ -8,7 +8,8 @@
 2. Only a **release**, committed by the controller, ends a bond. The pledger asks for one when C is back.
 3. A bound replica is a witness to no epoch that the controller has not recorded.
 4. When the pledger or C restarts, the pledge stands in for the other's testimony. The third must testify as intact, the voters must be the same, and the pledge must be of the pledger's latest epoch. A disk that is known to have lost data uses none.
-5. The replica joins only if a directory that has its new epoch still shows the pledge. So it has seen every earlier release, and whoever is released later learns of the epoch.
+5. The replica joins only if a directory that has its new epoch still shows the pledge. So it has seen every earlier release, and whoever is released later learns of the epoch. B [keeps the epoch that it witnessed](bugs/third-clears-two-disks.md).
+6. A controller that may have lost a release [releases every pledge](bugs/released-pledge-returns.md).
 
 No clock or address is part of the argument. The controller's own log has no pledges, nor has any that is wholly on its nodes. So a cluster of three has none.
 
@@ -27,7 +28,7 @@ That one was held in B's memory, where no other node could end it. Now B holds n
 | `pledger` | The original is bound, vouch or no vouch. Its release tells it that the copy has superseded it (5) |
 | `both` | The controller orders the two new epochs. The later copy sees that its witness has been superseded |
 
-[pledge.pml](../models/pledge.pml) has vouches, copies, replaced nodes that run on, and a change of voters. It holds in 1.9 million states, with one pledge and two faults, and Spin rejects its 8 mutants.
+[pledge.pml](../models/pledge.pml) has vouches, copies, replaced nodes that run on, and a change of voters. It holds in 2.8 million states, with one pledge and two faults, and Spin rejects its 9 mutants.
 It leaves out two lost disks that meet in an inquiry, which lose messages with no pledge at all.
 
 ## Cost

@@ -19,6 +19,18 @@ Each planted violation is in `WriteProbesTest` or `KnownStopsTest`, beside the c
 | `Bonds` | Stricter. A bond is an excuse only if its node has been down, or a disk lost, since the cluster last had 5 s without a fault | A release that is ignored |
 | `KnownStops` | Unchanged, but a test now fails with its old, wide form | A wait beside a destroyed node, with no restart |
 
+## Round three, fourth session: released pledges (not yet checked)
+
+All follow from the fix of [released-pledge-returns](bugs/released-pledge-returns.md), which gives up availability.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `PledgeTest.theControllerKeepsPledgesThroughItsOwnRestart` | **Now marked.** Its body is the same | It asks for what lost messages. A new test requires a pledger that runs on to pledge anew |
+| `DuePledges` | **A wider excuse.** No pledge is due once two of the controller's nodes have restarted, or one that has restarted leads it | The controller may then release them |
+| `DownAtTheBackupTest`, new in this session | Sends must be saved once the missed node is back, and not before. Its marked test now requires that node's logs to take nothing without it, and **no longer that they reopen** | They now wait for that node |
+| The same | **Weaker.** Any number of the controller's leaders may stop for a newer directory, and not just one | Two did. It is a race with the missed node's own stop, and its page now says so |
+| `pledge.pml` | A pledge may follow a fault | Stricter. It found [a loss](bugs/third-clears-two-disks.md) |
+
 ## Round three: pledges (checked at the end of this page)
 
 | Test | Change | Why |

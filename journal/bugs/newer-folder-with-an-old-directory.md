@@ -1,6 +1,6 @@
 # newer-folder-with-an-old-directory
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a developer's attack on [node-newer-than-the-backup](node-newer-than-the-backup.md), in the fourth session
 
@@ -17,14 +17,15 @@ A folder is known to be newer than the backup by its directory, which is saved u
 
 ## Fix
 
-None yet. Emptying every folder before a restore avoids it.
+The restored replicas had served without that node on the pledges in the backup. [Those are now released](released-pledge-returns.md), so its logs acknowledge nothing until it is back.
+If it then returns with such a folder, they close as in any [uneven backup](uneven-backup.md), and the restore must be done again.
 
-The restored replicas cannot just ignore those epochs. The folder may also have entries of the abandoned history, in a higher term, and would then overwrite theirs unnoticed.
+Also built and run: a node hears no replica of a later term until it has saved that term. It passed the test, but would have slowed every restart after an election, and was not needed.
 
 ## Cost
 
-None.
+That of [released-pledge-returns](released-pledge-returns.md).
 
 ## Test
 
-`DownAtTheBackupTest.norIfItRanTooBrieflyToSaveTheDirectory`, marked.
+`DownAtTheBackupTest.itsLogsTakeNothingBeforeItsReturn…`.

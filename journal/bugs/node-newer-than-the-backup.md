@@ -26,14 +26,17 @@ The fourth session closed what was left:
 - A node that had had no controller for 10 s took a stranger's directory, unless it had already heard of the restored controller. It now takes one only from a stranger whose own controller answers. Time alone lets nothing in.
 - No node takes a directory that does not follow on from its own (`Update.forksFrom`). A late update was compared only at its start, and is now compared as far as both go.
 - A node that was down at the backup, and not drained, is still admitted. Its epochs made both other replicas of a log count as lost, with messages that had been acknowledged since the restore.
-  No replica now hears from a disk whose directory is known to be of another history (`Fence.hasForked`). That node stops as in an [uneven backup](uneven-backup.md), whatever its version. If its version is the higher, the controller's leader stops once too.
+  No replica now hears from a disk whose directory is known to be of another history (`Fence.hasForked`). That node stops as in an [uneven backup](uneven-backup.md), whatever its version. If its version is the higher, so does each leader of the controller that hears of it first.
+  The same goes for a missed machine whose own backup was restored onto a spare, which a tester found. That one may run on, and keep stopping the controller's leaders, until it is switched off.
+- The same tester closed a log with two such machines, whose versions were the higher, so that nobody could be sure of the fork. No replica now hears from any node whose term its own node lacks.
 
-Two other bugs are open: [a folder whose directory does not show that it is newer](newer-folder-with-an-old-directory.md), and [an abandoned history that still has a controller](abandoned-controller.md).
+[A folder whose directory does not show that it is newer](newer-folder-with-an-old-directory.md) has a page of its own. [An abandoned history that still has a controller](abandoned-controller.md) is an open stop.
 
 ## Cost
 
 - **Protocol.** Version 4; earlier clients and nodes are refused by name.
 - A node that has missed both an election of the controller and another's admission ignores that one until any node that it knows has passed that on, or for 10 s if none is left. If the controller needs that very node, as when it is on an old copy and both its peers' disks have been replaced since, its folder must be emptied.
+- After a missed election of the controller, a node's replicas ignore new connections from those that know of it, until the node has the directory. That usually takes one heartbeat.
 - **Format.** The saved directory and the controller's checkpoints end with the history, and its log has one more kind of change. Old folders open, and cannot go back.
 
 ## Test

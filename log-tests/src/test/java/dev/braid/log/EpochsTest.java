@@ -6,9 +6,13 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.replica.Outage;
 import dev.braid.log.store.Recovery;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.world.SimDisk;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +39,31 @@ class EpochsTest {
     swap(successor);
     cluster.write(1);
     cluster.awaitAgreement();
+  }
+
+  /** A copy has asked both witnesses, and the controller has recorded the original's epoch. */
+  @Test
+  void theThirdOfAPledgeIsAWitnessToOnlyOneOfTwoDisksWithOneCount() {
+    swapped.machine.kill();
+    long original = Epochs.above(swapped.epoch(), new Random(1));
+    long copy = Epochs.above(swapped.epoch(), new Random(2));
+    var bond = new Arbitration.Bond(behind.id, leader.id, 0);
+    var pledge =
+        new Arbitration.Pledge(swapped.id, bond, LogMessage.Testimony.ofEmpty(0, 0, List.of()));
+    var recorded =
+        new Arbitration(
+            Cluster.LOG,
+            List.of(new Epochs.Latest(swapped.id, original)),
+            List.of(new Arbitration.Slot(swapped.id, 0, Optional.of(pledge))));
+
+    for (Node witness : List.of(leader, behind)) {
+      cluster.deliver(new Cluster.Letter(swapped, witness, copy, new LogMessage.Inquire(1)));
+      witness.run(() -> witness.replica.arbitrate(recorded, new Outage(List.of(), true)));
+    }
+    cluster.world.runFor(SECOND);
+
+    assertThat(leader.recordOf(swapped)).isEqualTo(copy);
+    assertThat(behind.recordOf(swapped)).isEqualTo(original);
   }
 
   @Test

@@ -77,6 +77,10 @@ final class Node implements StateMachine {
     host.loop().execute(task);
   }
 
+  long recordOf(Node other) {
+    return context.epochs().of(other.id);
+  }
+
   long epoch() {
     return context.epochs().of(id);
   }

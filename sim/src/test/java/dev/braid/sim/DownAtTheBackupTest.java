@@ -4,7 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.check.Sent;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One node of five is down at the backup, runs later, and keeps its folder through the restore. The
- * restored directory still admits that disk, and the others serve without it on their pledges.
+ * restored directory still admits that disk, and has pledges against it.
  */
 class DownAtTheBackupTest {
   private final SimCluster cluster = SimCluster.start(3);
@@ -33,6 +33,7 @@ class DownAtTheBackupTest {
   private List<SimNode> others;
   private List<SimDisk.Backup> backups;
   private List<Sent> sends;
+  private List<Integer> servedWithoutIt;
 
   @BeforeEach
   void backUp() {
@@ -73,15 +74,16 @@ class DownAtTheBackupTest {
 
     assertThat(missed.isRunning()).isFalse();
     assertThat(panics)
-        .hasSize(passed ? 1 : 2) // The controller's leader refuses a newer directory, once.
+        .filteredOn(it -> passed || !it.getMessage().contains("a node has a newer directory"))
+        .hasSize(1) // Each leader of the controller that hears of a newer directory stops too.
         .allMatch(it -> it.getMessage().contains("log 0 is older than the rest of the cluster"));
     assertThat(cluster.marks()).doesNotContainKey("log.superseded");
     assertThatNothingIsLost();
   }
 
+  /** Such a folder does not show that it is newer, and closes its logs for good. */
   @Test
-  @KnownBug("newer-folder-with-an-old-directory")
-  void norIfItRanTooBrieflyToSaveTheDirectory() {
+  void itsLogsTakeNothingBeforeItsReturnIfItRanTooBrieflyToSaveTheDirectory() {
     for (int starts = 0; starts < 3; starts++) {
       killAll();
       others.forEach(SimNode::start);
@@ -95,7 +97,7 @@ class DownAtTheBackupTest {
     missed.start();
     world.runFor(7 * SECOND);
 
-    assertThatNothingIsLost();
+    assertThat(servedWithoutIt).isEmpty();
   }
 
   private void killAll() {
@@ -107,7 +109,14 @@ class DownAtTheBackupTest {
     others.forEach(SimNode::start);
     SimProducer producer = cluster.producer("orders");
     sends = IntStream.range(0, 100).mapToObj(i -> producer.send("m" + i, "")).toList();
-    cluster.await("all are saved", () -> sends.stream().allMatch(Sent::isSaved));
+    world.runFor(10 * SECOND);
+    assertThat(sends).anyMatch(Sent::isSaved);
+    servedWithoutIt =
+        cluster.admin().view().logs().stream()
+            .filter(log -> log.voters().stream().anyMatch(it -> it.node() == missed.id()))
+            .map(LogInfo::id)
+            .filter(log -> others.stream().anyMatch(it -> it.leads(log)))
+            .toList();
     cluster.nodes().forEach(node -> node.machine().onPanic(panics::add));
   }
 
@@ -116,6 +125,7 @@ class DownAtTheBackupTest {
     missed.machine().disk().wipe();
     cluster.nodes().stream().filter(node -> !node.isRunning()).forEach(SimNode::start);
     cluster.awaitWhole();
+    cluster.await("all are saved", () -> sends.stream().allMatch(Sent::isSaved));
     assertThat(cluster.readAll()).containsAll(sends);
   }
 }

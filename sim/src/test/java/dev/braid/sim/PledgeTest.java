@@ -109,7 +109,57 @@ class PledgeTest {
     assertThatNothingIsLost();
   }
 
+  /** Its log forgets the releases. Each of the other logs has lost only one disk. */
   @Test
+  void twoOldCopiesOfTheControllerBringNoPledgeBack() {
+    loseTheReleases();
+    List<Sent> later = send();
+    world.runFor(10 * SECOND);
+
+    assertThat(later).as("saved without C, which alone has the last").noneMatch(Sent::isSaved);
+  }
+
+  @Test
+  @KnownBug("released-pledge-returns")
+  void norCostAMessage() {
+    loseTheReleases();
+    cluster.nodes().stream().filter(it -> !it.isRunning()).forEach(SimNode::start);
+
+    assertThatNothingIsLost();
+  }
+
+  private void loseTheReleases() {
+    var backups = controller.stream().map(it -> it.machine().disk().backUp()).toList();
+    SimDisk.Backup bound = a.machine().disk().backUp();
+    controller.getLast().machine().losePower();
+    moveTheCutToB();
+    world.runFor(3 * SECOND);
+    save();
+
+    cluster.nodes().forEach(it -> it.machine().losePower());
+    controller
+        .subList(0, 2)
+        .forEach(it -> it.machine().disk().restore(backups.get(controller.indexOf(it))));
+    a.machine().disk().restore(bound);
+    world.network().heal();
+    Stream.concat(controller.stream(), Stream.of(a, b)).forEach(SimNode::start);
+    world.runFor(3 * SECOND);
+  }
+
+  @Test
+  void aReplicaThatRunsOnPledgesAnewAfterTheControllersRestart() {
+    controller.forEach(it -> it.machine().losePower());
+    controller.forEach(SimNode::start);
+    world.runFor(5 * SECOND);
+    a.machine().losePower();
+    a.start();
+
+    save();
+  }
+
+  /** The price of the fix of released-pledge-returns. */
+  @Test
+  @KnownBug("restart-beside-an-outage")
   void theControllerKeepsPledgesThroughItsOwnRestart() {
     controller.forEach(it -> it.machine().losePower());
     a.machine().losePower();

@@ -2,6 +2,7 @@ package dev.braid.broker.cluster;
 
 import dev.braid.log.Arbitration;
 import dev.braid.protocol.model.LogInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +17,18 @@ public final class Arbitrations {
 
   public List<Arbitration> all() {
     return List.copyOf(byLog.values());
+  }
+
+  /** The changes that would release every pledge. */
+  public List<Change> releasesOfAll() {
+    List<Change> changes = new ArrayList<>();
+    for (Arbitration log : byLog.values()) {
+      for (Arbitration.Pledge it : log.pledges()) {
+        var release = new Arbitration.Release(it.from(), it.bond().serial());
+        changes.add(new Change.Arbitrated(log.log(), release));
+      }
+    }
+    return changes;
   }
 
   void restore(List<Arbitration> all) {

@@ -7,6 +7,7 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.log.Arbitration;
+import dev.braid.log.Epochs;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.Archive;
@@ -41,16 +42,24 @@ public final class Controller implements StateMachine {
 
   private final NodeContext node;
   private final Replica replica;
+  private final Epochs epochs;
   private final Runnable onNews;
   private final QuorumReadReplies readReplies;
   private Directory directory = new Directory();
   private Receipts receipts = new Receipts();
 
+  /**
+   * Those of the controller's replicas, when this one last applied a change of the current term.
+   */
+  private List<Epochs.Latest> epochsInStep = List.of();
+
   /** Null unless this replica leads. */
   private ControllerLeader leader;
 
   /** Calls {@code onNews} when this replica takes the lead. */
-  public Controller(NodeContext node, Function<StateMachine, Replica> replicas, Runnable onNews) {
+  public Controller(
+      NodeContext node, Function<StateMachine, Replica> replicas, Epochs epochs, Runnable onNews) {
+    this.epochs = epochs;
     this.node = node;
     this.onNews = onNews;
     this.replica = replicas.apply(this);
@@ -111,6 +120,9 @@ public final class Controller implements StateMachine {
         CHANGES.read(new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES));
     changes.list.forEach(directory::apply);
     changes.receipts.forEach(receipts::add);
+    if (!changes.list.isEmpty() && entry.point().term() == replica.term()) {
+      epochsInStep = epochs.all();
+    }
     readReplies.onApplied();
     if (leader != null) {
       leader.onApplied();
@@ -132,8 +144,16 @@ public final class Controller implements StateMachine {
 
   @Override
   public void onLeading() {
-    leader = new ControllerLeader(node, replica, directory, receipts);
+    leader = new ControllerLeader(node, replica, directory, receipts, mayHaveLostCommits());
     onNews.run();
+  }
+
+  /** Two replicas that have restarted may both be on old copies, and nobody would notice. */
+  private boolean mayHaveLostCommits() {
+    return replica.voters().stream()
+            .filter(voter -> epochs.of(voter) != Epochs.find(voter, epochsInStep))
+            .count()
+        > 1;
   }
 
   @Override

@@ -58,6 +58,7 @@ final class ControllerLeader {
   private final Replica replica;
   private final Directory directory;
   private final Receipts receipts;
+  private final boolean mayHaveLostCommits;
   private final Adoptions adoptions;
   private final StartTimes starts;
   private final Liveness liveness;
@@ -88,7 +89,13 @@ final class ControllerLeader {
   private long highestVersion;
   private long highestCatalogVersion;
 
-  ControllerLeader(NodeContext node, Replica replica, Directory directory, Receipts receipts) {
+  ControllerLeader(
+      NodeContext node,
+      Replica replica,
+      Directory directory,
+      Receipts receipts,
+      boolean mayHaveLostCommits) {
+    this.mayHaveLostCommits = mayHaveLostCommits;
     this.node = node;
     this.replica = replica;
     this.directory = directory;
@@ -175,6 +182,10 @@ final class ControllerLeader {
     if (!begun) {
       begun = true;
       changes.add(new Change.TermBegun(node.host().random().nextLong(1, Long.MAX_VALUE)));
+      if (mayHaveLostCommits) {
+        // Any pledge may have been released. Whoever runs on will pledge anew.
+        changes.addAll(directory.arbitrations().releasesOfAll());
+      }
     }
     if (directory.clusterId() == 0) {
       List<ReplicaId> founders = replica.voters();

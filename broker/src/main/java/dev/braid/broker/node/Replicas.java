@@ -161,7 +161,7 @@ public final class Replicas {
         machine -> new Replica(context, node.disk(), "log-" + log + "-" + generation, machine);
     Replica replica;
     if (log == Ids.CONTROLLER_LOG) {
-      controller = new Controller(node, replicas, directoryCopy::beatSoon);
+      controller = new Controller(node, replicas, context.epochs(), directoryCopy::beatSoon);
       replica = controller.replica();
     } else {
       laneLogs.put(log, new LaneLog(node, log, replicas, roster, directoryCopy, rewrites));

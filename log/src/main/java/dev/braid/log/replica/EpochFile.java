@@ -63,13 +63,28 @@ final class EpochFile {
   /** Whoever is released thereby learns of every epoch that was taken on its pledge. */
   void adopt(Arbitration latest) {
     arbitration = latest;
+    boolean bypassed = isOnlyBypassedBy(latest.pledges());
     for (Epochs.Latest it : latest.epochs()) {
-      changed |= !it.replica().equals(context.self()) && epochs.correct(it.replica(), it.epoch());
+      if (!it.replica().equals(context.self())) {
+        changed |=
+            bypassed
+                ? epochs.correct(it.replica(), it.epoch())
+                : epochs.advance(it.replica(), it.epoch());
+      }
     }
     if (bond.isPresent() && bond.get().serial() < latest.slotOf(context.self()).serial()) {
       bond = Optional.empty();
       changed = true;
     }
+  }
+
+  /**
+   * Of two disks that took the same count, the third must remember which it witnessed, or it would
+   * clear both. Only the witness that a pledge stands in for may take the controller's word.
+   */
+  private boolean isOnlyBypassedBy(List<Arbitration.Pledge> pledges) {
+    return pledges.stream().anyMatch(it -> it.bond().against().equals(context.self()))
+        && pledges.stream().noneMatch(it -> it.bond().third().equals(context.self()));
   }
 
   /**

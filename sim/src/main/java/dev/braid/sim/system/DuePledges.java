@@ -36,7 +36,8 @@ final class DuePledges {
   }
 
   /** For so many looks in a row, {@code out} was down and those two served. */
-  private record Outage(LogInfo log, Life out, List<Life> pledgers, int looks) {}
+  private record Outage(
+      LogInfo log, Life out, List<Life> pledgers, List<Life> controller, int looks) {}
 
   DuePledges(SimCluster cluster, Nemesis nemesis) {
     this.cluster = cluster;
@@ -55,8 +56,12 @@ final class DuePledges {
       Outage before = byLog.get(log.id());
       if (now.isPresent()) {
         Outage it = now.get();
-        int looks = before != null && before.pledgers.equals(it.pledgers) ? before.looks + 1 : 1;
-        byLog.put(log.id(), new Outage(log, it.out, it.pledgers, looks));
+        boolean goesOn = before != null && before.pledgers.equals(it.pledgers);
+        byLog.put(
+            log.id(),
+            goesOn
+                ? new Outage(log, it.out, it.pledgers, before.controller, before.looks + 1)
+                : it);
       } else if (before != null && before.looks < LOOKS_TO_PLEDGE) {
         byLog.remove(log.id());
       }
@@ -79,6 +84,7 @@ final class DuePledges {
     return !out.machine().isUp()
         && outage.out.equals(Life.of(out))
         && cluster.nodes().contains(out)
+        && !mayHaveForgotten(outage.controller)
         && view.log(outage.log.id())
             .filter(it -> it.isSettled() && it.membersIndex() == outage.log.membersIndex())
             .isPresent()
@@ -87,22 +93,35 @@ final class DuePledges {
             .allMatch(it -> cluster.nodes().contains(it) && nemesis.hasSoundDisk(it.machine()));
   }
 
+  /** The controller releases every pledge unless its leader knows that only one has restarted. */
+  private static boolean mayHaveForgotten(List<Life> controller) {
+    List<SimNode> restarted =
+        controller.stream().filter(it -> !it.equals(Life.of(it.node))).map(Life::node).toList();
+    return restarted.size() > 1 || restarted.stream().anyMatch(it -> it.leads(Ids.CONTROLLER_LOG));
+  }
+
   private Optional<Outage> outageOf(LogInfo log, ClusterView view) {
     List<SimNode> voters = serving.nodesOf(log.voters());
     List<SimNode> up = voters.stream().filter(it -> it.machine().isUp()).toList();
+    List<SimNode> controller = serving.nodesOf(view.log(Ids.CONTROLLER_LOG).orElseThrow().voters());
     boolean due =
         voters.size() == 3
             && up.size() == 2
             && log.isSettled()
-            && !serving
-                .nodesOf(view.log(Ids.CONTROLLER_LOG).orElseThrow().voters())
-                .containsAll(voters)
+            && !controller.containsAll(voters)
             && up.stream().allMatch(it -> serves(it, log.id()))
             && haveTheController(up);
     return voters.stream()
         .filter(it -> due && !up.contains(it))
         .findAny()
-        .map(out -> new Outage(log, Life.of(out), up.stream().map(Life::of).toList(), 1));
+        .map(
+            out ->
+                new Outage(
+                    log,
+                    Life.of(out),
+                    up.stream().map(Life::of).toList(),
+                    controller.stream().map(Life::of).toList(),
+                    1));
   }
 
   /** Whether they run on sound disks, and reach each other and a controller that can commit. */

@@ -6,6 +6,7 @@ import static dev.braid.sim.cases.Shop.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.sim.cluster.SimNode;
@@ -69,6 +70,21 @@ class SlowNetworkTest {
     shop.close();
     assertThat(victim.leads(itsLanes.getFirst().log())).isTrue();
     traffic.keySet().forEach(lane -> assertQuiet(lane, itsLanes.contains(lane) ? goneAt : 0));
+  }
+
+  @Test
+  @KnownBug("stutter-hides-a-narrow-uplink")
+  void aLeaderGivesWayThoughItsLoopRunsLate() {
+    startTraffic(shop.producers);
+    impair(victim, Trouble.DELAY);
+    for (int i = 0; i < 12; i++) {
+      victim.machine().pause();
+      shop.run(0.08);
+      victim.machine().resume();
+      shop.run(0.32);
+    }
+
+    assertThat(victim.leads(itsLanes.getFirst().log())).isFalse();
   }
 
   /** In the audit, a sale of a megabyte a second was taken for the cause of the losses. */
