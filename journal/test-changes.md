@@ -688,3 +688,9 @@ The tests are restored, replaced or marked, with the reservations here. The excu
 - `DrainPaceTest` fails seed 10, with no cause, page or mark. No cause was found for `SweepTest.slicesThatAHiccup…`, `StalledRepairTest` or `CompactionTest`. No run of all scripted tests on five seeds is recorded.
 - `DearRequestsIT` and `IdleGroupIT` failed, and `CheckpointGrowthIT` timed out. None is traced or marked. Nor is the check's B4 in `eras`. Six of the sixteen slow classes are outside CI, and the rare mutants were not run.
 - No healthy run has passed the audit's narrowed times. No seed with faults judges promise 6 or 9.
+
+## Round three, fourth session: writes
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `FailedSendsOrderTest.resumingDoesNotGiveUpASendThatIsHeld` | The two held sends must now fail, and are resent before the same last assertion | It required a send from before a `resume` to follow the gap, which the producer cannot tell from [the bug](bugs/held-across-a-gap.md). That they can be resent shows that they were not given up |

@@ -14,16 +14,18 @@ A send that comes while failures are being reported [is held](send-in-a-callback
 
 ## Fix
 
-If a send was held before every failure had been reported, and the sub-key is then resumed, the held sends fail as "not written". They can be resent.
+If a sub-key is resumed while any of its sends is held, the held sends fail as "not written". They can be resent.
+So only a `send` that returns after the `resume` can follow its gap, just as when no callback is running.
 
-A failure counts as reported once its future is complete. So a send in the instant between that and its callback may still follow the gap, as may one during the callback.
+The first fix failed them only if one had come before every failure's future was complete. A send between that and the callback still followed the gap.
+The producer cannot see when a callback begins, so that condition is gone.
 
 ## Cost
 
-Such a send fails, and needs a `resend` or a `resume` of its own.
+Such a send fails, and needs a `resend` or a `resume` of its own. So does another thread's send during the callback that resumes.
 
 ## Test
 
-`FailedSendsOrderTest.aSendFromBeforeAFailureIsReportedNeverFollowsItsGap`.
+`FailedSendsOrderTest`: `aSendFromBeforeAFailureIsReportedNeverFollowsItsGap` and `aSendFromJustBeforeACallbackNeverFollowsItsGap`.
 
-`audit/run` was run again with the fix, and 162,000 of its 626,000 sends failed. A search of that history found no such message, where the same search of the first found all 7. The audit's own checker did not finish on it in the time that we had.
+`audit/run` was run again with the first fix, and 162,000 of its 626,000 sends failed. A search of that history found no such message, where the same search of the first found all 7. The audit's own checker did not finish on it in the time that we had.

@@ -16,7 +16,7 @@ A send waited while its sub-key's failures were being reported, but no callback 
 
 ## Fix
 
-No send waits for a report any more. It is held, without blocking its caller, until the callbacks have run (`FailureReport`). It is then admitted if they resent or gave up all that came before it, and fails like any paused send otherwise. So is a `resend` that is out of turn.
+No send waits for a report any more. It is held, without blocking its caller, until the callbacks have run (`FailureReport`). It is then admitted if they resent all that came before it ([not if they gave it up](held-across-a-gap.md)), and fails like any paused send otherwise. So is a `resend` that is out of turn.
 
 ## Cost
 

@@ -28,10 +28,7 @@ final class FailureReport {
   /** Null unless other threads' sends are to be held. */
   private Thread reporter;
 
-  /** A send was held before some failure ahead of it had been reported. */
-  private boolean heldEarly;
-
-  /** And the sub-key was then resumed, so that send would follow a gap that it knew nothing of. */
+  /** The sub-key was resumed while a send was held, which may know nothing of the gap. */
   private boolean heldAcrossAGap;
 
   void begin(SubKey failed, List<Pending> sends) {
@@ -52,8 +49,6 @@ final class FailureReport {
   }
 
   void hold(Pending pending) {
-    forgetReported();
-    heldEarly |= !unreported.isEmpty();
     held.put(pending.messageId.counter(), pending);
   }
 
@@ -75,7 +70,6 @@ final class FailureReport {
     unreported.clear();
     unreported.addAll(refused);
     held.clear();
-    heldEarly = false;
     heldAcrossAGap = false;
     reporter = null;
   }
@@ -110,7 +104,7 @@ final class FailureReport {
       paused.resume(resumed, 0, 0);
     }
     if (resumed.equals(subKey)) {
-      heldAcrossAGap |= heldEarly;
+      heldAcrossAGap |= hasHeld();
       held.keySet().forEach(counter -> paused.onFailed(resumed, counter));
     }
   }

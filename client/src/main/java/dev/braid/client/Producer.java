@@ -92,8 +92,8 @@ public interface Producer extends AutoCloseable {
 
   /**
    * Gives up the failed messages of a sub-key, and admits later ones after the gap. A failure that
-   * has yet to be reported is not given up, and keeps the sub-key paused. A send that came before a
-   * failure was reported fails too, and is not admitted after its gap.
+   * has yet to be reported is not given up, and keeps the sub-key paused. A send that came while it
+   * was paused is not admitted after the gap: it fails, even if it was held for a callback.
    */
   void resume(String key, String subKey);
 

@@ -331,18 +331,41 @@ class FailedSendsOrderTest {
   void resumingDoesNotGiveUpASendThatIsHeld() {
     Producer producer = connect(ProducerOptions.DEFAULT);
     var first = producer.send(event("authorised"));
+    List<CompletableFuture<MessageId>> held = new ArrayList<>();
     var unused =
         first.whenComplete(
             (id, failure) -> {
-              CompletableFuture.runAsync(() -> sendQuietly(producer, "captured")).join();
+              held.add(
+                  CompletableFuture.supplyAsync(() -> producer.send(event("captured"))).join());
               producer.resume("merchant", "order");
-              sendQuietly(producer, "refunded");
+              held.add(producer.send(event("refunded")));
             });
+    runTasks();
+    timeOut(first);
+    assertThat(held).hasSize(2).allMatch(CompletableFuture::isCompletedExceptionally);
+    held.forEach(sent -> assertThat(producer.resend(failureOf(sent))).isNotDone());
+    endOutage();
+
+    assertThat(wire.appended).endsWith("captured", "refunded");
+  }
+
+  /** The future is complete, but the callback that tells the application has yet to begin. */
+  @Test
+  @Timeout(30)
+  void aSendFromJustBeforeACallbackNeverFollowsItsGap() {
+    Producer producer = connect(ProducerOptions.DEFAULT);
+    var first = producer.send(event("authorised"));
+    var second =
+        first.handle(
+            (id, failure) ->
+                CompletableFuture.supplyAsync(() -> producer.send(event("captured"))).join());
+    var unused = second.thenRun(() -> producer.resume("merchant", "order"));
     runTasks();
     timeOut(first);
     endOutage();
 
-    assertThat(wire.appended).endsWith("captured", "refunded");
+    assertThat(wire.appended).doesNotContain("captured");
+    assertThat(failureOf(second.join()).outcome()).isEqualTo(SendException.Outcome.NOT_WRITTEN);
   }
 
   @Test
