@@ -25,8 +25,8 @@ final class PrincipalQueues {
   private static final long MOST_PRINCIPAL_BYTES = 4 << 20;
 
   /**
-   * Only frames that were half read, or many principals at once, can fill this. With this much
-   * queued, all sockets wait.
+   * Only frames that were half read, or a read for each of many principals, can pass this. With
+   * this much queued, all sockets wait.
    */
   private static final long NODE_BYTES = 32 << 20;
 
@@ -68,11 +68,12 @@ final class PrincipalQueues {
     /** From any thread. Counts a frame on its way to the loop; negative once it has arrived. */
     void onArriving(int more) {
       arrivingBytes.addAndGet(more);
+      totalArrivingBytes.addAndGet(more);
     }
 
     /** From any thread. Whether its sockets may be read. */
     boolean hasRoom() {
-      long free = Math.max(0, buffers.of(NODE_BYTES) - totalBytes);
+      long free = Math.max(0, buffers.of(NODE_BYTES) - totalBytes - totalArrivingBytes.get());
       return bytes + arrivingBytes.get() <= Math.min(MOST_PRINCIPAL_BYTES, free / 2);
     }
 
@@ -103,6 +104,7 @@ final class PrincipalQueues {
   /** The queues that hold events, in the order of their turns. */
   private final ArrayDeque<Queue> active = new ArrayDeque<>();
 
+  private final AtomicLong totalArrivingBytes = new AtomicLong();
   private volatile long totalBytes;
 
   PrincipalQueues(NettyLoop loop, BufferLimits buffers) {

@@ -17,6 +17,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One principal's flood over many sockets must not be served ahead of another's one request. */
 @Timeout(60)
 class FullQueuesTest implements Connection.Listener {
-  private static final byte[] HOSTILE = {1};
+  private static final byte HOSTILE = 3;
   private static final byte[] HONEST = {2};
   private static final byte[] CHEAP = new byte[2];
   private static final byte[] DEAR = new byte[16 << 10];
@@ -49,11 +50,20 @@ class FullQueuesTest implements Connection.Listener {
   @ParameterizedTest(name = "over {0} sockets")
   @ValueSource(ints = {2, 800})
   void aRequestWaitsForLittleOfAnotherPrincipalsFlood(int flooding) throws Exception {
+    assertThat(servedFirst(flooding, 1)).as("dear requests served first").isLessThan(200);
+  }
+
+  @Test
+  void aRequestWaitsForLittleOfManyPrincipalsFloods() throws Exception {
+    assertThat(servedFirst(800, 64)).as("dear requests served first").isLessThan(200);
+  }
+
+  private int servedFirst(int flooding, int principals) throws Exception {
     Address address = listen();
     Socket honest = dial(address, HONEST);
     List<Socket> hostile = new ArrayList<>();
     while (hostile.size() < flooding) {
-      hostile.add(dial(address, HOSTILE));
+      hostile.add(dial(address, new byte[] {(byte) (HOSTILE + hostile.size() % principals)}));
     }
     greeted.acquire(1 + flooding);
     // A busy loop pauses no socket, so that they all have requests ready at once.
@@ -71,7 +81,7 @@ class FullQueuesTest implements Connection.Listener {
     int before = dearServed.get();
     send(honest, CHEAP, 1);
 
-    assertThat(cheapServed.get() - before).as("dear requests served first").isLessThan(200);
+    return cheapServed.get() - before;
   }
 
   private Address listen() throws IOException {
