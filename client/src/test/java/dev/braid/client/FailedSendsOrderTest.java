@@ -11,18 +11,13 @@ import dev.braid.client.core.FakeHost;
 import dev.braid.client.core.MapFetcher;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.Checksum;
-import dev.braid.protocol.model.Address;
-import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
-import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
-import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Reply;
-import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -40,11 +35,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An outage outlasts the deadline. Whatever the application does next, its order is kept. */
 class FailedSendsOrderTest {
-  private static final long LANE = Ids.of(1, 1);
   private static final List<String> EVENTS = List.of("authorised", "captured", "refunded");
 
   private final FakeHost fake = new FakeHost();
-  private final Wire wire = new Wire();
+  private final LaneConnection wire = new LaneConnection(fake);
 
   /** One event is the control. */
   @ParameterizedTest(name = "{0} events")
@@ -452,7 +446,7 @@ class FailedSendsOrderTest {
     runTasks();
     Routes routes =
         new Routes(
-            List.of(new Routes.ToLane(LANE, 0, Range.ALL)),
+            List.of(new Routes.ToLane(LaneConnection.LANE, 0, Range.ALL)),
             List.of(new Routes.ToLog(1, 1, 1, List.of(1))),
             List.of(new Routes.ToNode(1, FakeProducers.SEED)));
     wire.answer(new Reply.Answer(1, new Result.TopicMap(1, 1, List.of(), routes)));
@@ -464,54 +458,5 @@ class FailedSendsOrderTest {
     while (!fake.tasks.isEmpty()) {
       fake.tasks.remove().run();
     }
-  }
-
-  /** Loses every append until it is up. Then it is a lane, and notes the values that it stores. */
-  private final class Wire implements Connection {
-    final List<String> appended = new ArrayList<>();
-    private Listener listener;
-    private boolean isUp;
-    private long next;
-
-    /** What its next send throws, if anything. */
-    private Error error;
-
-    Connection dial(Address address, Listener dialler) {
-      listener = dialler;
-      return this;
-    }
-
-    void answer(Reply reply) {
-      listener.onFrame(this, Reply.CODEC.encode(reply));
-    }
-
-    @Override
-    public void send(byte[] frame) {
-      Error thrown = error;
-      error = null;
-      if (thrown != null) {
-        throw thrown;
-      }
-      if (isUp
-          && Request.CODEC.decode(frame) instanceof Request.Append append
-          && append.sequence() == Math.max(next, append.floor())) {
-        byte[] record = append.record();
-        appended.add(new String(Records.message(record, 0, record.length).value(), UTF_8));
-        next = append.sequence() + 1;
-        fake.execute(
-            () -> answer(new Reply.Saved(LANE, append.sequence(), append.digest(), false)));
-      }
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void expedite() {}
-
-    @Override
-    public void close() {}
   }
 }
