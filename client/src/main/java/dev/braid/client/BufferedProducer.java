@@ -54,7 +54,7 @@ final class BufferedProducer implements Producer {
   private final Set<BufferedProducer> open;
   private volatile CompletableFuture<Void> ready = new CompletableFuture<>();
 
-  /** As last counted. A callback on another thread may not wait for a new count. */
+  /** As last counted. Neither a callback nor a holder of the lock may wait for a new count. */
   private volatile int connections;
 
   // Guarded by this.
@@ -420,7 +420,7 @@ final class BufferedProducer implements Producer {
       return stats(connections);
     }
     CompletableFuture<Stats> fresh = CompletableFuture.supplyAsync(this::stats, sharedLoop);
-    return Waits.isInCallback(loop) ? stats(connections) : fresh.join();
+    return Waits.isInCallback(loop) || Thread.holdsLock(this) ? stats(connections) : fresh.join();
   }
 
   private Stats stats(int connections) {

@@ -33,7 +33,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A send does not fail until its thread has left the producer's monitor, so it has its callback.
  * Without it, another thread's send of that sub-key could be refused. A send that waits for room
- * releases the monitor. Do nothing slow while you hold it.
+ * releases the monitor, as do {@link #flush} and {@link #close}. The client's thread needs it, so
+ * while you hold it do nothing slow, and never wait for a future, a worker or an {@link Admin}.
  *
  * <p>A send that comes while its sub-key's failures are being reported is held until their
  * callbacks have run, so with that retry it is refused only for a full buffer, or behind a failure
