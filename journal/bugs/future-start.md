@@ -19,6 +19,7 @@ No one placing suits both cases, so the controller refuses such a start, as inva
 ## Cost
 
 Availability, in a cluster whose clocks once went back by over 30 days: a start that is over a day ahead of them is refused for ever. That includes the true date while they are behind, and a timestamp from while they were ahead.
+That breaks the promise that a start in the future means the end, so it is [an open bug](future-start-is-refused.md).
 
 ## Test
 

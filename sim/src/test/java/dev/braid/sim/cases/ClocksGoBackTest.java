@@ -152,6 +152,16 @@ class ClocksGoBackTest {
   }
 
   @Test
+  @KnownBug("future-start-is-refused")
+  void aStartFarInTheFutureMeansTheEnd() {
+    setClocks(YEARS);
+    setClocks(0);
+    send();
+
+    assertThat(readFrom(shop.world.wallMillis() + Duration.ofDays(2).toMillis())).isEmpty();
+  }
+
+  @Test
   void aGroupThatExistsIsNotRefusedForItsStart() {
     var settings = new GroupSettings(shop.world.wallMillis(), true);
     Crew crew = shop.crew("ledger", settings);

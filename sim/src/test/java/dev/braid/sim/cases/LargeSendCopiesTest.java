@@ -32,6 +32,22 @@ class LargeSendCopiesTest {
     }
   }
 
+  /** It takes 120 ms to cross, and a relay is doubted after 12. */
+  @Test
+  @KnownBug("smaller-send-is-hedged")
+  void aSmallerRelayedOneCrossesOnce() {
+    int bytes = 120_000;
+    Shop shop = Shop.byHand(12, 1);
+    for (SimProducer producer : startProducers(shop, 30, 6, 8)) {
+      Trap copies = watch(shop, producer, bytes);
+      Sent sent = producer.send("merchant", "order", bytes);
+      shop.run(1);
+
+      assertThat(sent.isSaved()).isTrue();
+      assertThat(copies.count()).isOne();
+    }
+  }
+
   /** The leader refuses some for want of room, and those must cross again. */
   @Test
   void aBurstOfThemIsSaved() {
