@@ -16,12 +16,16 @@ It is not the time in which a new leader sheds nothing ([sudden-overload](sudden
 
 ## Fix
 
-None tried yet.
+A second cause was found in a seed that waited 6.1 s, and is fixed. The standing delay is the least of the last four periods that were judged. With slow commits those reached back to before the overload, so an overloaded log gave 4 ms as its own.
+No log had under half of that, so every move was called off, and the next try came 0.8 s later. Now an overloaded log that is over 100 ms behind forgets those prompt periods. That seed waits 2.3 s, and 16 seeds gave 1.4 to 4.5 s.
+
+It stays open, since the first cause is not gone: the slowest of those seeds began its moves after 1.0 s, and sealed them after 1.7 s. The first run can no longer be repeated, as the traces have moved.
+Two more changes were built, and not kept. Waiting longer for the takers' answers changed nothing in the seed that failed. Halving the interval for a log that is far behind, as well, gained 0.2 s of 2.8 in the one seed that was run, and would shed for shorter stalls.
 
 ## Cost
 
-None yet.
+A log that is far behind may shed after two slow periods in 400 ms, where it needed four.
 
 ## Test
 
-`ReliefTest.aSuddenLoadOfOverTwiceWhatABrokerCanTakeIsShedInTime`. Its mark accepts a pass, since most runs pass.
+`SheddingTest.slowCommitsDoNotLeave…`, for the cause that is fixed. `ReliefTest.aSuddenLoadOfOverTwiceWhatABrokerCanTakeIsShedInTime`: its mark accepts a pass, since most runs pass.

@@ -84,6 +84,9 @@ final class TopicDelay {
       aboveSince = NEVER;
     } else if (aboveSince == NEVER) {
       aboveSince = now;
+    } else if (isOverloaded() && millis > LogDelay.BEHIND_MILLIS) {
+      // Commits this slow leave periods unjudged, so any prompt one is from before the interval.
+      Arrays.setAll(recentMillis, i -> recentMillis[i] > TARGET_MILLIS ? recentMillis[i] : millis);
     }
     return true;
   }

@@ -75,6 +75,18 @@ class SheddingTest {
     assertThat(delay.overloadedTopics()).isEmpty();
   }
 
+  /** Sends are saved in only one period of two, so an interval has few. */
+  @Test
+  void slowCommitsDoNotLeaveAnOverloadedLogWithItsOldStandingDelay() {
+    save(60, 4, 0);
+    for (int commit = 0; commit < 3; commit++) {
+      loop.now += LogDelay.PERIOD_NANOS;
+      save(1, 200, 0);
+    }
+    assertThat(delay.overloadedTopics()).containsExactly(1, 2);
+    assertThat(delay.standingMillisOf(1)).isEqualTo(200);
+  }
+
   @Test
   void aTopicsReportsAffectOnlyItsOwnLanes() {
     save(60, 5, Integer.MAX_VALUE);
