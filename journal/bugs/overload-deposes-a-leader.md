@@ -6,7 +6,7 @@
 
 ## How it showed
 
-100 producers suddenly offered a leader twice what its CPU could take, and it lost its log in an election. That is 1 seed of 36, both now and at 315c4df3. It has been seen only in simulation.
+100 producers suddenly offered a leader twice what its CPU could take, and it lost its log in an election. That is 1 seed of 36, both now and at 315c4df3. At four times its CPU it is 8 seeds of 8. It has been seen only in simulation.
 
 ## Cause
 
@@ -17,7 +17,8 @@ A real node serves its timers and peers between batches of clients' frames, and 
 
 ## Fix
 
-None yet. Left to try: a window that has not been used is no wider than twice what was in flight, as in RFC 7661. That touches every sale, so it must be timed.
+One was built, and not kept. After an answer that took 100 ms or more, a window was no wider than twice the most that it had had in flight, or 4, as in RFC 7661. There was then no election in 36 seeds at twice the CPU, or in 7 at four times.
+The tests of sales and relief passed on their own seed. But on the next, `ReliefTest.aKeyOfOverTwice…`, which fails there either way, ended with a p99 of 2.2 s and not 0.7 s. One seed may be chance, and there was no time to run more, or to time a real sale.
 
 ## Cost
 
@@ -25,4 +26,4 @@ None yet.
 
 ## Test
 
-`SealedBacklogTest.aBacklogCausesNoElection`. Its mark accepts a pass.
+`SealedBacklogTest.aLoadOfFourTimes…`, which must fail. `aBacklogCausesNoElection` has the seed that failed, and its mark accepts a pass; `onMostSeedsItCausesNone` is strict on another.

@@ -49,6 +49,22 @@ class SealedBacklogTest {
     assertThat(elections).isZero();
   }
 
+  @ParameterizedTest(name = "the lane is sealed: {0}")
+  @ValueSource(booleans = {false, true})
+  void onMostSeedsItCausesNone(boolean move) {
+    assertNoFlood(2, 2 * EVENTS_PER_SECOND, move);
+    assertThat(elections).isZero();
+  }
+
+  @Test
+  @KnownBug("overload-deposes-a-leader")
+  void aLoadOfFourTimesWhatALeaderCanTakeCausesNoElection() {
+    for (int seed = 1; seed <= 3; seed++) {
+      assertNoFlood(seed, 4 * EVENTS_PER_SECOND, true);
+      assertThat(elections).isZero();
+    }
+  }
+
   @Test
   void controlTheLaneIsNotSealed() {
     assertNoFlood(2 * EVENTS_PER_SECOND, false);
