@@ -80,7 +80,6 @@ In two sales of each version the hot key was still over 50 ms after its first se
 
 ### Leads that nobody has reproduced
 
-- In `narrow`, a node that could send only 500 kbit a second took 6.7 s to give way. It may be [stutter-hides-a-narrow-uplink](bugs/stutter-hides-a-narrow-uplink.md).
 - In `mounts`, on saturated cores, acknowledgements fell from 7,762 to 393 a second while a backlog stood.
 - On starved cores `DearRequestsIT` had a write of 9.5 s, `IdleGroupIT` a p99 of 756 ms, and `CheckpointGrowthIT` timed out.
 - Beside a topic with a retention of 1 s, a backlog of 600 lanes took 17 s to read, and not 5. Merges by hand often fail as "too busy" on a busy machine.

@@ -22,4 +22,4 @@ None yet.
 
 ## Test
 
-`SlowNetworkTest.aLeaderGivesWayThoughItsLoopRunsLate`, marked.
+`SlowNetworkTest.aLeaderGivesWayThoughItsLoopRunsLate` and `aNodeThatStallsBriefly…`, marked. In them a delay stands for the narrow link.

@@ -5,6 +5,7 @@ import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static dev.braid.sim.cases.Shop.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.client.ProducerOptions;
 import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
@@ -155,6 +156,22 @@ class SlowNetworkTest {
   @Test
   void norIsOneWhosePeersKeepStalling() {
     assertStallsElectNobody(shop.cluster.nodes().stream().filter(it -> it != victim).toList());
+  }
+
+  /** Its echoes are later than its stalls can explain. */
+  @Test
+  @KnownBug("stutter-hides-a-narrow-uplink")
+  void aNodeThatStallsBrieflyStillGivesWayForASlowNetwork() {
+    startTraffic(shop.producers);
+    impair(victim, Trouble.DELAY);
+    for (int i = 0; i < 12; i++) {
+      victim.machine().pause();
+      shop.run(0.08);
+      victim.machine().resume();
+      shop.run(0.32);
+    }
+
+    assertThat(victim.leads(itsLanes.getFirst().log())).isFalse();
   }
 
   @Test
