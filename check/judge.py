@@ -2,6 +2,7 @@
 """Judges a record against docs/promises.md. `judge.py FOLDER` judges a kept record again."""
 import math
 import sys
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from functools import cache
 
@@ -116,7 +117,10 @@ class Judge:
             message.copies.setdefault((it.lane, it.offset), it.id)
             message.delivered = min(message.delivered, it.at)
         self.groups = grouped(self.calls, lambda it: (it.topic, it.group))
-        self.stalls = sorted(rows["stall"])
+        self.stalls, self.stalls_before = sorted(rows["stall"]), [(0, 0)]  # the latest end, and the time that they cover
+        for it in self.stalls:
+            end, total = self.stalls_before[-1]
+            self.stalls_before.append((max(end, it.end), total + overlap(it, end, NEVER)))
         self.lanes = {it.lane: it for it in reversed(rows["lane"])}
         self.parents = {lane: it.parents for it in rows["sealed"] for lane in it.lanes}
         self.parents |= {it.lane: it.parents for it in self.lanes.values()}
@@ -132,11 +136,10 @@ class Judge:
 
     def stalled(self, begin, end):
         """For how much of that time the probe saw the machine stall."""
-        total = 0
-        for it in self.stalls:
-            total += overlap(it, begin, end)
-            begin = max(begin, it.end)
-        return total
+        def until(at):
+            last_end, total = self.stalls_before[bisect_right(self.stalls, (at,))]
+            return total - max(0, last_end - at)
+        return max(0, round(until(end) - until(begin), 6))
 
     def judge(self):
         for rule in (self.answers, self.retries, self.copies, self.owed, self.gaps, self.order, self.one_call,
@@ -399,6 +402,11 @@ class Judge:
             depths = [self.lanes[it].depth for it in lanes] or [0]
             return max(depths) - min(depths)
 
+        def was_split_from(lane, lanes):
+            """Whether splits alone lead from one of those lanes to this one."""
+            parents = self.parents.get(lane, [])
+            return len(parents) == 1 and (parents[0] in lanes or was_split_from(parents[0], lanes))
+
         for sale in self.rows["sale"]:
             if any(overlap(it, sale.at, sale.end) for it in self.rows["fault"]):
                 continue
@@ -408,8 +416,9 @@ class Judge:
             if sale.storm and (levels(lanes) >= 2 or busiest >= hot):
                 self.case("B4", levels(lanes) >= 2, sale.at, sale, "left a lane with", busiest, "a second")
             if surge and not any(overlap(it, surge.at, surge.end) for it in self.rows["fault"]):
-                total, own = levels(lanes_of(sale.key, 0, surge.end)), levels(lanes_of(sale.key, surge.at, surge.end))
-                self.case("B4", total >= 2 and own >= 1, surge.at, surge, f"added {own} levels, for {total} in all")
+                total, own = levels(lanes_of(sale.key, 0, surge.end)), lanes_of(sale.key, surge.at, surge.end)
+                was_split = levels(own) >= 1 and any(was_split_from(it, own) for it in own)
+                self.case("B4", total >= 2 and was_split, surge.at, surge, f"went to {dict(own)}, with {total} levels in all")
         for it in self.rows["maps"]:
             if it.redirects and not self.rows["fault"]:
                 self.case("B2", it.fetches == 0, it.at, it)

@@ -68,6 +68,8 @@ All follow from the fix of [released-pledge-returns](bugs/released-pledge-return
 | Test | Change | Why |
 | --- | --- | --- |
 | The check's B4 | **Replaced.** The storm's 8 s are the same, and are followed by 2 s of 1,400 a second on one 256th of the key's sub-keys. That surge must add a level, and leave the key two deep, in every storm. The old rule still judges the first 8 s, unless no lane took 90% of its limit in the last two. Later sales start 2 s later for each storm | The promise is about a key that stays hot. After a first split of 25 lanes, the busiest took 148 a second of its 400, and was rightly left alone. Now a lane is hot in every storm. `selftest.py` has five damages and two controls |
+| The check's B4, again (not yet checked) | Stricter. Besides all that it asked, a surge must have messages both in a lane and in one that was split from it | A surge passed with no split in it if its lanes already differed in depth. `selftest.py` has two more damages, and the old rule missed the first |
+| The check's sum of stalls (not yet checked) | The same sum, from running totals. It agreed with the old one on 30,000 random spans | On a starved machine, two timetables ran out of time while they were being judged |
 | The check's B6 | **Replaced**, only for a lane that the watcher never listed, and that was first used under 1 s before its topic's delete was asked for, or later. A node must have logged its seal. Its messages must lie within its parents' range, and no lane outside its line may own or hold a position among them. B11 and G1.11 now follow its parents too | The watcher asks four times a second, and a deleted topic's lanes leave the directory at once. The old rule failed such a lane whatever it held. Only its exact bounds are unknown, so its neighbours' stand in for them. `selftest.py` has seven damages and a control |
 | The check's G2.1 (9fe999c7) | Stricter. Read by someone who did not write it, who added five damages and a control | They fail if either the acknowledgement or the delivery is left out of the rule, or if its 0.25 s is doubled |
 | The check's J11 (2cf57b86) | **Looser.** A failure may be final from the first request to delete its topic, where it was the last. A second reader calls it fair | A new timetable repeats a delete, and the first request may already take effect. With one request, the rule is the same |

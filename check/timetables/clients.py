@@ -230,3 +230,45 @@ def eras(s):
         s.restore()
         s.heals()  # a cold start of every node is no failover
     seek("after")
+
+
+@timetable(nodes=5)
+def large(s):
+    """Messages of 900 KB go through relays to workers with small buffers, and some are poison. Nodes stall, fail and are short of room."""
+    s.command("topic create large --lanes 5")
+    s.work("large", "ledger", "cramped", "batch")
+    s.work("large", "poisoned", "cramped", "cramped")
+    for group in "ledger", "poisoned":
+        s.owe("large", group)
+    for kind, rate in ("huge", 1), ("huge", 1), ("relayed", 50):
+        s.produce("large", kind, rate)
+    sleep(15)
+    s.command("group alter large poisoned --dead-letter-topic dead --attempts 2")
+    s.tell("watcher", "release")
+    sleep(10)
+    with s.fault("every node is paused for 2.5 s"), s.outage():
+        s.pause(*s.nodes)
+        sleep(2.5)
+        s.resume(*s.nodes)
+    with s.fault("the clients can send only 50mbit a second"), s.narrow(CLIENTS, "50mbit"):
+        sleep(10)
+    s.tell("watcher", "reshape", "large")
+    for log, way in enumerate([s.pause, s.power_off], 1):
+        node = s.leader(log)
+        with s.fault(f"{way.__name__} node {node}, as lanes are reshaped", node):
+            way(node)
+            sleep(4)
+    s.tell("watcher", "cease", "large")
+    node = s.leader(3)
+    with s.fault(f"node {node} loses a tenth of the packets that it sends", node):
+        s.drop([node], s.peers(node) + [CLIENTS], "numgen random mod 10 == 0")
+        sleep(10)
+    node = s.leader(4)
+    with s.fault(f"node {node} has only 400 MiB free", node):
+        s.fill(node, 400 << 20)
+        sleep(8)
+        s.free(node)
+    s.tell("producers", "stop", "large")
+    sleep(8)
+    s.work("large", "reread", "cramped", "batch")
+    s.owe("large", "reread")

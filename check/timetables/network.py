@@ -119,6 +119,9 @@ def narrow(s):
         node = s.leader(log)
         with s.fault(f"node {node} can send only {rate} a second", node), s.narrow(node, rate):
             sleep(15)
+    node = s.leader(1)
+    with s.fault(f"node {node} can send only 500kbit a second, and stutters", node), s.narrow(node, "500kbit"):
+        s.stutter(node, 15)
 
 
 @timetable(nodes=6, zones=3)

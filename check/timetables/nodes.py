@@ -2,7 +2,7 @@
 from concurrent.futures import ThreadPoolExecutor
 from time import gmtime, sleep, strftime, time
 
-from sandbox import CLIENTS, addresses, within
+from sandbox import CLIENTS, addresses, sh, within
 from timetables import timetable
 
 
@@ -264,3 +264,62 @@ def alters(s):
 def replaced(s):
     """The control for readmit: the replaced node is stopped."""
     readmit(s, left_running=False)
+
+
+@timetable(nodes=6, settings={"replace-after-millis": 600_000})
+def pledges(s):
+    """Replicas restart beside an outage that the controller outlives, also on old copies. Then the controller is away too."""
+    controllers = s.logs()[0].voters
+    log = min(s.logs().values(), key=lambda it: len(set(it.voters) & set(controllers)))
+    a, b, c = log.voters
+
+    def restart(node, way, copy_of=None):
+        """Only the time for which two of the three are down is an outage."""
+        with s.outage():
+            way(node)
+            s.mend()
+            if copy_of:
+                s.put_copy_back(node, of=copy_of)
+            s.start(node)
+
+    def snapshot(node):
+        s.pause(node)
+        s.copy_disk(node)
+        s.resume(node)
+    with s.fault(f"nodes {a} and {b} restart in turn while node {c} is down"):
+        s.kill(c)
+        for node, way in (a, s.terminate), (b, s.kill), (a, s.power_off):
+            sleep(7)
+            restart(node, way)
+        sleep(8)
+    with s.fault(f"node {b} starts on an old copy while node {a} is paused"):
+        snapshot(b)
+        sleep(2)
+        s.pause(a)
+        sleep(5)
+        restart(b, s.kill, copy_of=b)
+        sleep(8)
+    with s.fault(f"node {a} starts on a snapshot, and then on its own disk, while node {c} is down"):
+        s.kill(c)
+        sleep(5)
+        snapshot(a)
+        sh(f"mv /run/copy{a} /run/copy0")
+        with s.outage():
+            s.kill(a)
+            s.copy_disk(a)
+            s.put_copy_back(a, of=0)
+            s.start(a)
+        sleep(6)
+        restart(a, s.kill, copy_of=a)
+        sleep(8)
+    with s.fault(f"node {c} comes back while the controller is away, and node {a} restarts"):
+        s.kill(c)
+        sleep(5)
+        with s.outage():  # Other logs lose their majority with the controller's.
+            s.pause(*controllers[:2])
+            s.start(c)
+            sleep(2)
+            s.terminate(a)
+            s.start(a)
+            sleep(4)
+            s.resume(*controllers[:2])

@@ -1,5 +1,5 @@
 """Disks fail, and are mixed up."""
-from time import sleep
+from time import gmtime, sleep, strftime, time
 
 from sandbox import addresses, sh, within
 from timetables import timetable
@@ -243,3 +243,49 @@ def tight(s):
         s.start(3)
         sleep(10)
         frees(3, 0.5)
+
+
+@timetable(nodes=3, fake_clocks=True)
+def restores(s):
+    """A cluster is restored from a backup, and nodes with newer folders start. Then a seek to when every clock was slow."""
+    s.work("pay", "sought", "batch")
+    sleep(12)
+    # No client runs between the backup and the restore, so every message is still owed.
+    with s.fault("a backup is made, nodes 4 and 5 are added, and the backup is restored"), s.without_clients():
+        s.terminate(1, 2, 3)
+        for node in 1, 2, 3:
+            s.copy_disk(node)
+        s.restore()
+        s.heals()
+        for node in 4, 5:
+            s.add_node(node)
+        s.command("topic create abandoned --lanes 6")
+        s.command("node drain 3 --wait 60s")
+        s.terminate(*s.nodes)
+        del s.nodes[4], s.nodes[5]
+        for node in 1, 2, 3:
+            s.put_copy_back(node)
+        s.restore()
+        s.heals()
+    for stranger, way in (4, None), (5, s.kill):
+        sleep(8)
+        with s.fault(f"node {stranger} starts on its newer folder" + (", as the controller's leader is killed" if way else "")):
+            if way:
+                way(s.leader(0))
+            s.start(stranger)
+            process = s.nodes.pop(stranger)
+            s.fact("O11", within(20, lambda: process.poll() is not None), f"node {stranger} runs on, on a folder that is newer than the backup")
+            process.kill()
+            process.wait()
+    with s.fault("node 4 joins with an empty folder"):
+        s.wipe(4)
+        s.start(4)
+        sleep(5)
+    with s.fault("every clock is a day behind for 15 s, and a group is sought to a time in that"):
+        for seconds in -86_400, 0:
+            for host in s.nodes:
+                s.set_clock(host, seconds)
+            sleep(15 if seconds else 5)
+        start, since, asked = strftime("%FT%TZ", gmtime(time() - 12)), s.now() - 11, s.now()
+        if s.command(f"group seek pay sought --to {start}"):
+            s.owe("pay", "sought", "G1.10", asked, since)
