@@ -81,7 +81,6 @@ In two sales of each version the hot key was still over 50 ms after its first se
 ### Leads that nobody has reproduced
 
 - In `mounts`, on saturated cores, acknowledgements fell from 7,762 to 393 a second while a backlog stood.
-- On starved cores `DearRequestsIT` had a write of 9.5 s, `IdleGroupIT` a p99 of 756 ms, and `CheckpointGrowthIT` timed out.
 - Beside a topic with a retention of 1 s, a backlog of 600 lanes took 17 s to read, and not 5. Merges by hand often fail as "too busy" on a busy machine.
 - A reviewer lists [pages that say "fixed" though a part is left](test-changes.md#round-three-third-session-a-second-reader). Three gaps that it found in the checkers are [closed](test-changes.md#round-three-fourth-session-the-seeds-excuses).
 

@@ -16,10 +16,10 @@ A leader lost a tenth of its packets, and had not given way after 5 s. In a sale
 
 ## Fix
 
-In part. A surge begins only once much has arrived in three ticks running, as it does on a full network.
+In part, by a change that was built, run and kept. A surge begins only once much has arrived in three ticks running, as it does on a full network.
 
 Of 75 seeds, two still fail in the sale (one by each of the first two causes), and one with no sale (the third). The third has no bound: each further loss doubles TCP's wait.
-A surge that ended sooner would mend the others. That was not tried: lulls would end real ones too, and the flood would then follow the lead to the next node.
+A surge that ended sooner would mend the others. That was neither built nor run: lulls would end real ones too, and the flood would then follow the lead to the next node.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The simulator charges nothing for CPU, and there a quarter of this workload [kep
 
 ## Fix
 
-None. No defect has been traced: short of CPU, this is [sealed-backlog](sealed-backlog.md), and a cheaper message would be speed work. The third session had no 32 quiet cores on which to look further.
+None, and no attempt at this bug was built or run. No defect has been traced: short of CPU, this is [sealed-backlog](sealed-backlog.md), and a cheaper message would be speed work. The third and fourth sessions had no 32 quiet cores on which to look further.
 
 ## Cost
 

@@ -3,6 +3,7 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Identities;
@@ -98,6 +99,7 @@ class DearRequestsIT {
   }
 
   @Test
+  @KnownBug(value = "bystanders-on-a-busy-host", sometimes = true)
   void longListsInRefusedCallsDelayNoOtherTopic() {
     start("allow mallory observe a-topic-that-does-not-exist");
     Operation merge = new Operation.MergeLanes(1, Collections.nCopies(1_040_000, 1L));
