@@ -148,6 +148,7 @@ The p99 of saves was 95 ms at rest, 61 in the refill and 155 in compaction, whic
 
 In the fourth session these ran unchanged on 6153070b, on a crowded host. `CheckpointGrowthIT` passed in 627 s and `RunbookIT` in 1,293 s, on four cores, and `SharedRelayIT` in 155 s, on two.
 `IdleGroupIT` and one case of `DearRequestsIT` [failed again](bugs/bystanders-on-a-busy-host.md), and are now marked, with the same bodies. Their marks accept any result.
+`LargeSendCopiesTest.whileEveryNodeIsStalledASend…` lost its mark, since [a fix](bugs/question-on-a-cut-link.md) made it pass unchanged. A new and stricter test is marked for what is left.
 
 ### Excuses
 

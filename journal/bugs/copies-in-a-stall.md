@@ -19,6 +19,9 @@ A producer goes round a node that has been silent for a second. When the relay w
 In part, by a change that was built, run and kept. A node that is unusable is no relay to itself. A send of 50 KB now goes 6 or 7 times in that stall, and one of 900 KB at most 5.
 The starved run is no better for it: the link carried 151 MB, with five elections, after each of which a new leader needs the messages again.
 
+Since [a link that leaves a question unanswered is probed](question-on-a-cut-link.md), the 50 KB go 5 times, on each of 8 seeds. With five nodes they go 5 or 6 times, and through relays 4 to 7, as before.
+Both changes were built and run.
+
 **Still open:** it goes back to a silent relay whose connection holds a copy already. A producer cannot tell a stalled node from one that is cut off, so each must get one copy. To stop there, an outbox would have to keep a round open on each connection. That was not built.
 
 ## Cost
@@ -27,4 +30,4 @@ None.
 
 ## Test
 
-`LargeSendCopiesTest.whileEveryNodeIsStalled…`, of which the smaller case is marked.
+`LargeSendCopiesTest.whileEveryNodeIsStalled…`, of which `…NoneIsSentASecondCopy` is marked.

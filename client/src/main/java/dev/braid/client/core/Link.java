@@ -133,6 +133,18 @@ final class Link implements Connection.Listener {
     }
   }
 
+  /** For a request that nothing waits on, which would otherwise leave TCP backing off unseen. */
+  void probeUnlessHeardWithin(long nanos) {
+    long askedAt = loop.nanos();
+    loop.schedule(
+        nanos,
+        () -> {
+          if (welcomed && !closed && heardAt <= askedAt) {
+            probe();
+          }
+        });
+  }
+
   /**
    * Other answers prove only that the way back is open, but the probe may be queued behind them.
    */

@@ -168,6 +168,7 @@ final class NodeRouter {
     }
     if (link != null) {
       send(link, node == Ids.NO_NODE ? link.node() : node, new Request.Locate(log));
+      link.probeUnlessHeardWithin(Leaders.ASK_NANOS);
     }
   }
 

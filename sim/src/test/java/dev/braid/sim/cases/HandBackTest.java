@@ -9,6 +9,8 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.ProducerOptions;
 import dev.braid.log.LogMessage;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
@@ -63,6 +65,45 @@ class HandBackTest {
     assertThat(later.sends()).allMatch(Sent::isSaved);
     assertThat(later.acknowledgements().longest()).isLessThan(QUIET_MILLIS);
     assertThat(later.deliveriesTo(ledger).longest()).isLessThan(QUIET_MILLIS);
+  }
+
+  /** While it is cut off, the producers send it only a question: who leads another log. */
+  @ParameterizedTest
+  @CsvSource({"BOTH_WAYS, 8", "BOTH_WAYS, 15", "DEAF, 15", "MUTE, 15"})
+  void nobodyWaitsForAConnectionThatHoldsOnlyAQuestion(Cut cut, int seconds) {
+    network.backOff();
+    Crew ledger = shop.ledger(4, 20_000);
+    LaneInfo followed = aLaneThatTheVictimFollows();
+    Machine leader = shop.cluster.leaderOf(followed.log()).machine();
+    Traffic traffic = shop.merchants(Shop.keysIn(followed.range(), 20)).at(200);
+    shop.run(2);
+    cut(cut, ledger, shop.producers);
+    leader.pause();
+    shop.run(0.45);
+    leader.resume();
+    shop.run(seconds);
+    assertThat(victim.leads(log)).isFalse();
+
+    network.heal();
+    shop.cluster.await("the victim has its log back", () -> victim.leads(log));
+    traffic.stop();
+    Traffic later = shop.everyone().at(200);
+    shop.run(10);
+    shop.close();
+
+    assertThat(later.acknowledgements().longest()).isLessThan(QUIET_MILLIS);
+  }
+
+  private LaneInfo aLaneThatTheVictimFollows() {
+    ClusterView view = shop.admin.view();
+    return shop.startingLanes.stream()
+        .filter(lane -> !victim.leads(lane.log()))
+        .filter(
+            lane ->
+                view.log(lane.log()).orElseThrow().voters().stream()
+                    .anyMatch(it -> it.node() == victim.id()))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -64,7 +64,6 @@ class LargeSendCopiesTest {
   /** A silent node may be cut off, so the others must be tried. But not over and over. */
   @ParameterizedTest(name = "{0} bytes")
   @ValueSource(ints = {50_000, LARGE_BYTES})
-  @KnownBug(value = "copies-in-a-stall", cases = "50000")
   void whileEveryNodeIsStalledASendGoesAtMostTwiceASecond(int bytes) {
     Shop shop = Shop.byHand(3, 1);
     SimProducer producer = startProducers(shop, 1, 32, 8).getFirst();
@@ -78,6 +77,20 @@ class LargeSendCopiesTest {
 
     assertThat(sent.isSaved()).isTrue();
     assertThat(copies.count()).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  @KnownBug("copies-in-a-stall")
+  void whileEveryNodeIsStalledNoneIsSentASecondCopy() {
+    Shop shop = Shop.byHand(3, 1);
+    SimProducer producer = startProducers(shop, 1, 32, 8).getFirst();
+    Trap copies = watch(shop, producer, 50_000);
+
+    producer.send("merchant", "order", 50_000);
+    shop.cluster.nodes().forEach(it -> it.machine().pause());
+    shop.run(2.5);
+
+    assertThat(copies.count()).isLessThanOrEqualTo(3);
   }
 
   private static List<SimProducer> startProducers(
