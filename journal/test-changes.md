@@ -19,7 +19,7 @@ Each planted violation is in `WriteProbesTest` or `KnownStopsTest`, beside the c
 | `Bonds` | Stricter. A bond is an excuse only if its node has been down, or a disk lost, since the cluster last had 5 s without a fault | A release that is ignored |
 | `KnownStops` | Unchanged, but a test now fails with its old, wide form | A wait beside a destroyed node, with no restart |
 
-## Round three, fourth session: released pledges (not yet checked)
+## Round three, fourth session: released pledges (checked at the end of this page)
 
 All follow from the fix of [released-pledge-returns](bugs/released-pledge-returns.md), which gives up availability.
 
@@ -68,8 +68,8 @@ All follow from the fix of [released-pledge-returns](bugs/released-pledge-return
 | Test | Change | Why |
 | --- | --- | --- |
 | The check's B4 | **Replaced.** The storm's 8 s are the same, and are followed by 2 s of 1,400 a second on one 256th of the key's sub-keys. That surge must add a level, and leave the key two deep, in every storm. The old rule still judges the first 8 s, unless no lane took 90% of its limit in the last two. Later sales start 2 s later for each storm | The promise is about a key that stays hot. After a first split of 25 lanes, the busiest took 148 a second of its 400, and was rightly left alone. Now a lane is hot in every storm. `selftest.py` has five damages and two controls |
-| The check's B4, again (not yet checked) | Stricter. Besides all that it asked, a surge must have messages both in a lane and in one that was split from it | A surge passed with no split in it if its lanes already differed in depth. `selftest.py` has two more damages, and the old rule missed the first |
-| The check's sum of stalls (not yet checked) | The same sum, from running totals. It agreed with the old one on 30,000 random spans | On a starved machine, two timetables ran out of time while they were being judged |
+| The check's B4, again ([checked](#round-three-fourth-session-a-second-reader)) | Stricter. Besides all that it asked, a surge must have messages both in a lane and in one that was split from it | A surge passed with no split in it if its lanes already differed in depth. `selftest.py` has two more damages, and the old rule missed the first |
+| The check's sum of stalls ([checked](#round-three-fourth-session-a-second-reader)) | The same sum, from running totals. It agreed with the old one on 30,000 random spans | On a starved machine, two timetables ran out of time while they were being judged |
 | The check's B6 | **Replaced**, only for a lane that the watcher never listed, and that was first used under 1 s before its topic's delete was asked for, or later. A node must have logged its seal. Its messages must lie within its parents' range, and no lane outside its line may own or hold a position among them. B11 and G1.11 now follow its parents too | The watcher asks four times a second, and a deleted topic's lanes leave the directory at once. The old rule failed such a lane whatever it held. Only its exact bounds are unknown, so its neighbours' stand in for them. `selftest.py` has seven damages and a control |
 | The check's G2.1 (9fe999c7) | Stricter. Read by someone who did not write it, who added five damages and a control | They fail if either the acknowledgement or the delivery is left out of the rule, or if its 0.25 s is doubled |
 | The check's J11 (2cf57b86) | **Looser.** A failure may be final from the first request to delete its topic, where it was the last. A second reader calls it fair | A new timetable repeats a delete, and the first request may already take effect. With one request, the rule is the same |
@@ -701,3 +701,28 @@ The tests are restored, replaced or marked, with the reservations here. The excu
 | --- | --- | --- |
 | `FailedSendsOrderTest.resumingDoesNotGiveUpASendThatIsHeld` | The two held sends must now fail, and are resent before the same last assertion | It required a send from before a `resume` to follow the gap, which the producer cannot tell from [the bug](bugs/held-across-a-gap.md). That they can be resent shows that they were not given up |
 | `SealedBacklogTest` | **Stricter.** Both cases also run unmarked on seed 2. A new case at four times the CPU has a mark that accepts no pass | A reviewer found that an election on every seed would pass |
+
+## Round three, fourth session: a second reader
+
+Someone who wrote none of it read what 6153070b to dcdac2de alters in the tests, the simulator's checkers and `check/`, and the main code beside it. Nothing was built or run.
+
+| Change | Verdict |
+| --- | --- |
+| `DownAtTheBackupTest`, its marked test | **Weaker, with no cover.** It asked that the logs reopen. They still close for good, but that demand and its mark are gone, and [the page](bugs/newer-folder-with-an-old-directory.md) says "fixed". Its new assertion is on a list made before the missed node starts. The old one should come back, marked, for an open and listed bug |
+| `DownAtTheBackupTest`, how many leaders stop | **Weaker, with no cover.** The limit of one was dropped after two had stopped. Only [a fixed bug's page](bugs/node-newer-than-the-backup.md) tells of it. The limit should be kept by a marked test of an open bug |
+| `PledgeTest.theControllerKeepsPledges…`, and `DownAtTheBackupTest`'s later saves | Weaker, but covered. The body is the same, its mark accepts no pass, CI runs it, and the README lists the case. It is the recorded cost of a fix |
+| `IdleGroupIT`, `DearRequestsIT.longLists…` | Weaker, but covered: the same bodies, marked for an open and listed bug. The marks accept any result, so these four can no longer show a regression |
+| `DuePledges` | Stricter than at 6153070b, even after it was widened. It also excuses a controller whose leader alone has restarted, which neither the README nor [the bug's page](bugs/restart-beside-an-outage.md) lists |
+| `Restarts`, `Bonds`, `WriteProbes`, `DiskFaults` | Stricter. Each narrowing has a test that holds it |
+| `resumingDoesNotGiveUpASendThatIsHeld` | As strict. What it used to require could not be told from the bug. Its last assertion is the same, and the `Producer`'s contract says what changed |
+| `SealedBacklogTest` | Stricter. An election on every seed now fails both cases |
+| `LargeSendCopiesTest` | Stricter. A mark is gone, the body is the same, and two marked tests are new |
+| `FullDiskLogIT` | As strict. It still waits for "No space left", so it cannot pass without meeting a full disk. No helper changed |
+| The check's B4 | Stricter. It keeps both old conditions, and adds one |
+| The check's sum of stalls | The same sum |
+| `pledge.pml` | Stricter. A copy or a lost disk still never pledges in it |
+| `CommandOrderTest`, `OvertakenCommandsTest`, `ReleaseTest`, `FullQueuesTest`, `LaneConnection`, `Mutant` | As strict. Code was moved or given arguments, and the old loads and bounds are the same |
+
+One doubt about the main code, from reading alone. `Controller.apply` notes the epochs also while it replays its own log, and a replica already testifies then.
+If its peers take their new epochs during that replay, it later counts only its own restart, and keeps [pledges that it should release](bugs/released-pledge-returns.md). It should note them only once it has joined.
+Nothing else was found that could lose, repeat or reorder a message.
