@@ -18,7 +18,9 @@ A real node serves its timers and peers between batches of clients' frames, and 
 ## Fix
 
 One was built, and not kept. After an answer that took 100 ms or more, a window was no wider than twice the most that it had had in flight, or 4, as in RFC 7661. There was then no election in 36 seeds at twice the CPU, or in 7 at four times.
-The tests of sales and relief passed on their own seed. But on the next, `ReliefTest.aKeyOfOverTwice…`, which fails there either way, ended with a p99 of 2.2 s and not 0.7 s. One seed may be chance, and there was no time to run more, or to time a real sale.
+The tests of sales and relief passed on their own seed. But on the next, `ReliefTest.aKeyOfOverTwice…`, which fails there either way, ended with a p99 of 2.2 s and not 0.7 s.
+Then `flash-sale` ran on 18 cores without it (dcdac2de) and with it, in turn. The longest writes were 7.5, 10.8 and 7.3 s without it, and 5.9, 6.3 and 11.2 s with it.
+But other keys' p99 in their worst second went from 0.7, 3.0 and 0.8 s to 0.9, 11.5 and 6.0 s. So it may cost a real sale more than it mends a simulated one.
 
 ## Cost
 

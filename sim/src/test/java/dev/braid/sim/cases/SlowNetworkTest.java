@@ -5,7 +5,6 @@ import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static dev.braid.sim.cases.Shop.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.client.ProducerOptions;
 import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
