@@ -1,5 +1,6 @@
 /* Preloaded into a node, it makes system calls fail as a bad disk's do. It is obeyed for as long as the file
- * that DISK_FAULT_FILE names holds "read PATTERN" or "sync PATTERN", for the paths that match the pattern. */
+ * that DISK_FAULT_FILE names holds "read PATTERN" or "sync PATTERN", for the paths that match the pattern.
+ * With "slow PATTERN", their syncs take 20 ms. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fnmatch.h>
@@ -25,6 +26,11 @@ ssize_t pread64(int fd, void *into, size_t length, off64_t at) {
   return fails("read", fd) ? -1 : syscall(SYS_pread64, fd, into, length, at);
 }
 
-int fdatasync(int fd) { return fails("sync", fd) ? -1 : syscall(SYS_fdatasync, fd); }
+static int sync_by(long call, int fd) {
+  if (fails("slow", fd)) usleep(20000);
+  return fails("sync", fd) ? -1 : syscall(call, fd);
+}
 
-int fsync(int fd) { return fails("sync", fd) ? -1 : syscall(SYS_fsync, fd); }
+int fdatasync(int fd) { return sync_by(SYS_fdatasync, fd); }
+
+int fsync(int fd) { return sync_by(SYS_fsync, fd); }

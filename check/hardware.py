@@ -92,7 +92,7 @@ class Disks:
 
     @contextmanager
     def failing(self, host, call, pattern):
-        """Each read or sync of such a file fails. The timetable must have bad_disks."""
+        """Each read or sync of such a file fails, or with "slow" each sync is slow. The timetable must have bad_disks."""
         order = Path(f"/run/disk-fault{host}")
         order.write_text(f"{call} {self.data(host)}/{pattern}\n")
         self.say("failing each", call, "of", pattern, "on", host)
@@ -112,6 +112,10 @@ class Disks:
 
     def put_copy_back(self, host, of=None):
         sh(f"rm -rf {self.data(host)} && cp -a /run/copy{of or host} {self.data(host)} && sync -f /run/disk{host}")
+
+    def put_copy_over(self, host):
+        """Without emptying the folder first."""
+        sh(f"cp -a /run/copy{host}/. {self.data(host)}")
 
     def room(self, host):
         return shutil.disk_usage(self.data(host)).free

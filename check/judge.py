@@ -58,6 +58,7 @@ PROMISES = {
 }
 NEVER = math.inf
 REPORT_SECONDS = 0.25  # the most that a producer takes to report its failures, but for stalls
+HUNG_SECONDS = 0.9  # the group "hanging" has a handlerTimeout of 1 s, which begins just before the handler does
 HOT_SHARE = 0.9  # of its limit. A lane with less may take 5 s to split, which is longer than a storm stays at its peak
 
 
@@ -258,9 +259,10 @@ class Judge:
         for calls in grouped(self.calls, lambda it: (it.group, self.messages[it.n].sub_key)).values():
             last = calls[0]
             for it in calls[1:]:
+                timed_out = it.group == "hanging" and it.at > last.at + HUNG_SECONDS
                 if (it.worker, it.call) != (last.worker, last.call):
-                    self.case("D3", last.end <= it.at or has_failed(last) or has_failed(it), it.at, last, it)
-                last = it if it.end > last.end else last
+                    self.case("D3", last.end <= it.at or timed_out or has_failed(last) or has_failed(it), it.at, last, it)
+                last = it if it.end > last.end or timed_out else last
 
     def closes(self):
         calls = grouped(self.calls, lambda it: it.worker)

@@ -726,3 +726,11 @@ Someone who wrote none of it read what 6153070b to dcdac2de alters in the tests,
 One doubt about the main code, from reading alone. `Controller.apply` notes the epochs also while it replays its own log, and a replica already testifies then.
 If its peers take their new epochs during that replay, it later counts only its own restart, and keeps [pledges that it should release](bugs/released-pledge-returns.md). It should note them only once it has joined.
 Nothing else was found that could lose, repeat or reorder a message.
+
+## Round three, fourth session: the check
+
+| Test | Change | Why |
+| --- | --- | --- |
+| The check's `backups` and `hangs` | New timetables | They have the requests and faults of this session's bugs: a backup with pledges in it, one that is copied over its folder, a drained node that is emptied, hung calls behind failing ones, `stats()` under the monitor, and slow syncs |
+| The check's `pledges` and `eras` | **Stricter.** Each has one more step at its end: a restart beside a hung disk, and a seek to two days ahead | They are cases of [restart-beside-an-outage](bugs/restart-beside-an-outage.md) and [future-start-is-refused](bugs/future-start-is-refused.md), so they fail while those are open |
+| The check's D3 | As strict for every old group. In the new group `hanging`, a call may overlap one that began over 0.9 s before it | Its `handlerTimeout` is 1 s, and D3 grants that. The self-test has three damages for the edges of this |

@@ -230,6 +230,9 @@ def eras(s):
         s.restore()
         s.heals()  # a cold start of every node is no failover
     seek("after")
+    s.command("topic create idle --lanes 1")
+    s.command("consume idle --group away --idle 1s")
+    s.command(f"group seek idle away --to {strftime('%FT%TZ', gmtime(time() + 2 * 86_400))}")
 
 
 @timetable(nodes=5)
@@ -272,3 +275,23 @@ def large(s):
     sleep(8)
     s.work("large", "reread", "cramped", "batch")
     s.owe("large", "reread")
+
+
+@timetable(nodes=3, bad_disks=True)
+def hangs(s):
+    """Calls outlast their timeout behind calls that throw, and a producer holds its monitor. Then every sync is slow."""
+    s.work("pay", "hanging", *["hasty"] * 6)
+    s.owe("pay", "hanging")
+    s.produce("pay", "locking", 50)
+    sleep(25)
+    for log, way in enumerate([s.kill, s.pause, s.power_off], 1):
+        node = s.leader(log)
+        with s.fault(f"{way.__name__} node {node}, as calls hang"):
+            way(node)
+            sleep(4)
+    with s.fault("workers0 is killed, as calls hang"):
+        s.kill_workers(["workers0"], 2)
+    with s.fault("every sync takes 20 ms, as a new group reads"):
+        with s.failing(1, "slow", "*"), s.failing(2, "slow", "*"), s.failing(3, "slow", "*"):
+            s.reread("early")
+            sleep(20)

@@ -268,7 +268,7 @@ def replaced(s):
 
 @timetable(nodes=6, settings={"replace-after-millis": 600_000})
 def pledges(s):
-    """Replicas restart beside an outage that the controller outlives, also on old copies. Then the controller is away too."""
+    """Replicas restart beside an outage that the controller outlives, also on old copies. Then the controller is away too, and a disk hangs."""
     controllers = s.logs()[0].voters
     log = min(s.logs().values(), key=lambda it: len(set(it.voters) & set(controllers)))
     a, b, c = log.voters
@@ -323,3 +323,9 @@ def pledges(s):
             s.start(a)
             sleep(4)
             s.resume(*controllers[:2])
+    sleep(8)
+    with s.fault(f"node {a} restarts while the disk of node {c} hangs"), ThreadPoolExecutor() as disks:
+        hang = disks.submit(s.hang_disk, c, 18)
+        sleep(8)
+        restart(a, s.kill)
+        hang.result()

@@ -289,3 +289,48 @@ def restores(s):
         start, since, asked = strftime("%FT%TZ", gmtime(time() - 12)), s.now() - 11, s.now()
         if s.command(f"group seek pay sought --to {start}"):
             s.owe("pay", "sought", "G1.10", asked, since)
+
+
+@timetable(nodes=6, settings={"replace-after-millis": 600_000})
+def backups(s):
+    """A backup with pledges in it is restored, at first wrongly. Controllers restart beside an outage. A drained node is emptied."""
+    controllers = s.logs()[0].voters
+    absent, drained, _ = [it for it in s.nodes if it not in controllers]
+    others = s.peers(absent)
+    sleep(8)
+    with s.fault(f"a backup is made while node {absent} is down, and is restored after its return"):
+        s.kill(absent)
+        sleep(6)
+        with s.without_clients():  # so every message is still owed
+            s.terminate(*others)
+            for node in others:
+                s.copy_disk(node)
+            s.restore()
+            s.heals()
+            s.terminate(*s.nodes)
+            s.put_copy_over(others[0])
+            status = s.intrude(others[0], as_node=others[0])
+            s.fact("O11", status == 2, f"a node on a mix of two copies has the status {status}")
+            s.wipe(absent)
+            for node in others:
+                s.put_copy_back(node)
+            s.restore()
+            s.heals()
+    sleep(8)
+    with s.fault(f"node {drained} is drained, and comes back with an empty folder"):
+        s.command(f"node drain {drained} --wait 60s")
+        s.terminate(drained)
+        s.wipe(drained)
+        s.start(drained)
+        sleep(8)
+        s.fact("O13", not any(drained in it.voters for it in s.logs().values()), f"drained node {drained} is in {s.logs()}")
+    s.command(f"node drain {drained} --cancel")
+    sleep(8)
+    with s.fault(f"two of the controller's nodes restart while node {absent} is down"):
+        restarted = s.logs()[0].voters[:2]
+        s.kill(absent)
+        sleep(5)
+        with s.outage():
+            s.kill(*restarted)
+            s.start(*restarted)
+        sleep(8)
