@@ -701,6 +701,7 @@ The tests are restored, replaced or marked, with the reservations here. The excu
 | --- | --- | --- |
 | `FailedSendsOrderTest.resumingDoesNotGiveUpASendThatIsHeld` | The two held sends must now fail, and are resent before the same last assertion | It required a send from before a `resume` to follow the gap, which the producer cannot tell from [the bug](bugs/held-across-a-gap.md). That they can be resent shows that they were not given up |
 | `SealedBacklogTest` | **Stricter.** Both cases also run unmarked on seed 2. A new case at four times the CPU has a mark that accepts no pass | A reviewer found that an election on every seed would pass |
+| `SlowNetworkTest.aLeaderGivesWayThoughItsLoopRunsLate` | Deleted | It was `aNodeThatStallsBriefly…` line for line. That one stays, and has lost its mark: [the bug](bugs/stutter-hides-a-narrow-uplink.md) is fixed |
 
 ## Round three, fourth session: a second reader
 

@@ -1,6 +1,6 @@
 # stutter-hides-a-narrow-uplink
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: the check, in the fourth session
 
@@ -10,16 +10,17 @@ In `check/run narrow`, a leader could send only 500 kbit a second, and was stopp
 
 ## Cause
 
-`PeerProbe.onEcho` excuses a late echo if either end has stalled. One tick that is 20 ms late counts as that for 500 ms (`Stalls`), however late the echo was.
+`PeerProbe.onEcho` excused a late echo if either end had stalled. One tick that was 20 ms late counted as that for 500 ms (`Stalls`), however late the echo was.
 
 ## Fix
 
-None. It was found too late, and nothing was built. Left to try: count the time stalled at both ends, and take it off the echo's time.
+A stall excuses only its own length. Each end adds up its stalls of the last 500 ms, and both sums are taken off the echo's time. Ticks that are late in a row are one stall, so a loop that is always busy is excused in full.
+No threshold changed. Counting a stall from the tick before it was tried first: that hid a delay of 200 ms.
 
 ## Cost
 
-None yet.
+`Echo` has a new field. A node that stalls for longer than its network delays it still keeps its logs: the two cannot be told apart by an echo.
 
 ## Test
 
-`SlowNetworkTest.aLeaderGivesWayThoughItsLoopRunsLate` and `aNodeThatStallsBriefly…`, marked. In them a delay stands for the narrow link.
+`SlowNetworkTest.aNodeThatStallsBriefly…`, in which a delay stands for the narrow link. `nobodyGivesWayWhenEachNodeStallsAtItsOwnTimes` guards against the opposite fault.

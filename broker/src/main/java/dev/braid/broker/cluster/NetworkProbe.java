@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * One late peer may be at fault itself. If several are, the fault may be everyone's: so a leader
  * gives way only to a replica that is clear.
  *
- * <p>A busy loop would look the same from outside. So a late echo counts for nothing if either end
- * has stalled lately.
+ * <p>A busy loop would look the same from outside. So the time for which either end has stalled
+ * lately is taken off an echo's.
  */
 public final class NetworkProbe {
   /** An idle node sleeps. */

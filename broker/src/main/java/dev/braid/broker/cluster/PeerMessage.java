@@ -68,14 +68,14 @@ public sealed interface PeerMessage {
     /** It fills a jumbo frame. */
     static final int MOST_BYTES = 9_000;
 
-    public Echo echo(boolean stalled) {
-      return new Echo(stalled, new byte[Math.clamp(echoBytes, 0, MOST_BYTES)]);
+    public Echo echo(boolean swamped, long stalledNanos) {
+      return new Echo(swamped, stalledNanos, new byte[Math.clamp(echoBytes, 0, MOST_BYTES)]);
     }
   }
 
-  /** Says whether the sender's loop has been late lately. */
+  /** Says whether the sender is flooded, and for how long its loop has stalled lately. */
   @Tag(4)
-  record Echo(boolean stalled, byte[] padding) implements PeerMessage {}
+  record Echo(boolean swamped, long stalledNanos, byte[] padding) implements PeerMessage {}
 
   /** The sender relays to this node and gets no answer, so this node should probe its network. */
   @Tag(5)

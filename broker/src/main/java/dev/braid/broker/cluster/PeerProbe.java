@@ -117,9 +117,10 @@ final class PeerProbe implements Connection.Listener {
 
   private void onEcho(PeerMessage.Echo echo) {
     long now = node.nanos();
+    long stalledNanos = echo.stalledNanos() + node.stalls().recentNanos();
     if (now - askedAt < PROMPT_NANOS) {
       promptUntil = now + JUST_NANOS;
-    } else if (now - askedAt >= LATE_NANOS && !echo.stalled() && !node.stalls().hasStalled()) {
+    } else if (now - askedAt - stalledNanos >= LATE_NANOS && !echo.swamped()) {
       lateAt.add(now);
     }
     if (askedForLarge) {

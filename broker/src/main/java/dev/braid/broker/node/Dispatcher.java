@@ -88,7 +88,7 @@ public final class Dispatcher {
 
   /** The answer to a ping. It says whether this node is so busy that it may be answering late. */
   PeerMessage.Echo echo(PeerMessage.Ping ping) {
-    return ping.echo(node.stalls().hasStalled() || inboundLoad.isSwamping());
+    return ping.echo(inboundLoad.isSwamping(), node.stalls().recentNanos());
   }
 
   void closeIdle() {

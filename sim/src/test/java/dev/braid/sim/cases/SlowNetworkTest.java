@@ -6,7 +6,6 @@ import static dev.braid.sim.cases.Shop.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.sim.cluster.SimNode;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node whose network is slow, and not cut, gives way. Nothing else is taken for that. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -70,21 +70,6 @@ class SlowNetworkTest {
     shop.close();
     assertThat(victim.leads(itsLanes.getFirst().log())).isTrue();
     traffic.keySet().forEach(lane -> assertQuiet(lane, itsLanes.contains(lane) ? goneAt : 0));
-  }
-
-  @Test
-  @KnownBug("stutter-hides-a-narrow-uplink")
-  void aLeaderGivesWayThoughItsLoopRunsLate() {
-    startTraffic(shop.producers);
-    impair(victim, Trouble.DELAY);
-    for (int i = 0; i < 12; i++) {
-      victim.machine().pause();
-      shop.run(0.08);
-      victim.machine().resume();
-      shop.run(0.32);
-    }
-
-    assertThat(victim.leads(itsLanes.getFirst().log())).isFalse();
   }
 
   /** In the audit, a sale of a megabyte a second was taken for the cause of the losses. */
@@ -157,9 +142,33 @@ class SlowNetworkTest {
     assertStallsElectNobody(shop.cluster.nodes().stream().filter(it -> it != victim).toList());
   }
 
+  /** As on a crowded host: an echo may wait for a stall at one end, and then at the other. */
+  @ParameterizedTest(name = "for up to {0} ms")
+  @ValueSource(ints = {60, 120, 300})
+  void nobodyGivesWayWhenEachNodeStallsAtItsOwnTimes(int longestMillis) {
+    startTraffic(shop.producers);
+    Map<SimNode, Long> pausedUntil = new LinkedHashMap<>();
+    for (int i = 0; i < 6_000; i++) {
+      for (SimNode node : shop.cluster.nodes()) {
+        long now = shop.world.now();
+        if (pausedUntil.containsKey(node) && now >= pausedUntil.get(node)) {
+          pausedUntil.remove(node);
+          node.machine().resume();
+        } else if (!pausedUntil.containsKey(node) && shop.world.dice().chance(0.02)) {
+          pausedUntil.put(node, now + shop.world.dice().between(0, longestMillis * MILLISECOND));
+          node.machine().pause();
+        }
+      }
+      shop.run(0.005);
+    }
+    pausedUntil.keySet().forEach(node -> node.machine().resume());
+    shop.close();
+
+    assertThat(shop.marks("log.gave_way")).isZero();
+  }
+
   /** Its echoes are later than its stalls can explain. */
   @Test
-  @KnownBug("stutter-hides-a-narrow-uplink")
   void aNodeThatStallsBrieflyStillGivesWayForASlowNetwork() {
     startTraffic(shop.producers);
     impair(victim, Trouble.DELAY);
