@@ -56,6 +56,17 @@ final class Browser implements AutoCloseable {
         "document.querySelector(arguments[0]).dispatchEvent(new MouseEvent('click'))", selector);
   }
 
+  /** From now on, the page gets the same answer whenever it asks for {@code path}. */
+  void freeze(String path) {
+    driver.executeScript(
+        """
+        const [path, real] = [arguments[0], window.fetch];
+        const answer = await (await real(path)).text();
+        window.fetch = async (url) => (url.startsWith(path) ? new Response(answer) : real(url));
+        """,
+        path);
+  }
+
   void trace(String key, String subKey) {
     Map.of("key", key, "sub_key", subKey)
         .forEach(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Braid;
 import dev.braid.client.WorkerOptions;
+import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
@@ -134,6 +135,21 @@ class PageTest {
       page.click("#unzoom");
       assertThat(page.text("#scope")).startsWith("2,0");
       page.assertNoErrors();
+    }
+  }
+
+  /** The page asks about the cluster and then about the topic, and a split may come between. */
+  @Test
+  void itsCountOfLanesIsAsNewAsItsSeals() throws Exception {
+    braid.admin().createTopic(TOPIC, 6, TopicSettings.DEFAULT.withSplitting(false));
+    ClusterView view = braid.admin().cluster();
+    long lane = view.openLanes(view.topic(TOPIC).orElseThrow().id()).getFirst().id();
+    try (Browser page = new Browser(cluster.consoleUrl(1).orElseThrow())) {
+      until(() -> assertThat(page.text("#figures")).contains("6open lanes"));
+      page.freeze("api/cluster");
+      braid.admin().splitLane(lane, 2);
+      until(() -> assertThat(page.text("#figures")).contains("1 / 0splits"));
+      assertThat(page.text("#figures")).contains("7open lanes, from 6");
     }
   }
 
