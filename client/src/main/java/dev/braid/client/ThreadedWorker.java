@@ -52,6 +52,9 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   private volatile boolean rejected;
 
+  /** No call may begin, though the loop may have yet to stop the core. */
+  private volatile boolean aborted;
+
   private final Optional<ExecutorService> ownExecutor;
   private final ThreadLocal<Boolean> inCall = new ThreadLocal<>();
   private final Set<ThreadedWorker> running;
@@ -96,7 +99,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
       long watchAt = loop.nanos() + WATCH_NANOS;
       while (!hasEnded()) {
         submit();
-        HandlerCall call = isWaitingForExecutor() ? null : core.inbox().begin();
+        HandlerCall call = aborted || isWaitingForExecutor() ? null : core.inbox().begin();
         if (call == null) {
           park();
           if (loop.nanos() >= watchAt) {
@@ -178,7 +181,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   private void invokeIfLeased(HandlerCall call) {
     try {
-      if (hasEnded() || !call.isLeased(loop.nanos())) {
+      if (aborted || hasEnded() || !call.isLeased(loop.nanos())) {
         core.inbox().cancel(call);
         wake();
       } else {
@@ -305,7 +308,8 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   @Override
   public void abort() {
-    onLoop(core::abort);
+    onLoop(core::abort); // First, so that no cancelled call's report gets ahead of it.
+    aborted = true;
   }
 
   @Override
