@@ -355,6 +355,7 @@ final class BufferedProducer implements Producer {
         admit(pending);
       } else {
         pending.isAccepted = false;
+        paused.onFailed(pending.subKey, pending.messageId.counter());
         refused.add(pending);
       }
     }

@@ -103,9 +103,10 @@ final class FailureReport {
     } else {
       paused.resume(resumed, 0, 0);
     }
-    if (resumed.equals(subKey)) {
-      heldAcrossAGap |= hasHeld();
-      held.keySet().forEach(counter -> paused.onFailed(resumed, counter));
+    if (resumed.equals(subKey) && hasHeld()) {
+      heldAcrossAGap = true;
+      // The first keeps the sub-key paused. The rest are awaited again when they are refused.
+      paused.onFailed(resumed, held.firstKey());
     }
   }
 }
