@@ -19,6 +19,7 @@ So only a `send` that returns after the `resume` can follow its gap, just as whe
 
 The first fix failed them only if one had come before every failure's future was complete. A send between that and the callback still followed the gap.
 The producer cannot see when a callback begins, so that condition is gone.
+A send that waits for room [was missed too](waiting-across-a-gap.md).
 
 ## Cost
 

@@ -61,6 +61,7 @@ final class BufferedProducer implements Producer {
   private final UnansweredSends<Pending> unanswered = new UnansweredSends<>();
   private final PausedSubKeys paused = new PausedSubKeys();
   private final FailureReport report = new FailureReport();
+  private final WaitingSends waiting = new WaitingSends();
   private long counter;
   private long admissions;
   private long bufferedBytes;
@@ -201,7 +202,7 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized CompletableFuture<MessageId> send(Message message) {
-    await(() -> closed || overflowed || isRefused(message) || hasRoom(), maxBlockNanos);
+    boolean acrossAGap = !hasRoom() && waitsAcrossAGap(message);
     Pending pending = new Pending(Records.encode(id, counter++, loop.nanos(), message));
     overflowed |= paused.failures() >= maxFailures;
     if (closed) {
@@ -211,12 +212,20 @@ final class BufferedProducer implements Producer {
           "not written: the producer takes no new messages, because "
               + maxFailures
               + " failed sends were passed neither to resend() nor to resume()");
-    } else if (isRefused(message)) {
+    } else if (acrossAGap || isRefused(message)) {
       throw refuse(pending, PAUSED);
     } else if (!hasRoom()) {
       throw refuse(pending, FULL);
     }
     return accept(pending, paused.isPaused(message));
+  }
+
+  /** Waits for room, and says whether its sub-key's failures were given up meanwhile. */
+  private boolean waitsAcrossAGap(Message message) {
+    BooleanSupplier isOver = () -> closed || overflowed || isRefused(message) || hasRoom();
+    return waiting.hasGapDuring(
+        PausedSubKeys.asStored(message.key(), message.subKey()),
+        () -> await(isOver, maxBlockNanos));
   }
 
   private boolean isRefused(Message message) {
@@ -325,7 +334,11 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized void resume(String key, String subKey) {
-    report.resume(paused, PausedSubKeys.asStored(key, subKey));
+    SubKey resumed = PausedSubKeys.asStored(key, subKey);
+    if (paused.isPaused(resumed)) {
+      waiting.onGap(resumed);
+    }
+    report.resume(paused, resumed);
   }
 
   /** Returns its unanswered sends: those that the core holds, and those on their way to it. */

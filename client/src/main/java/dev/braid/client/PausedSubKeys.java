@@ -37,6 +37,10 @@ final class PausedSubKeys {
     return !paused.isEmpty() && paused.containsKey(asStored(message.key(), message.subKey()));
   }
 
+  boolean isPaused(SubKey subKey) {
+    return paused.containsKey(subKey);
+  }
+
   boolean awaits(SubKey subKey, long counter) {
     return paused.containsKey(subKey) && paused.get(subKey).contains(counter);
   }

@@ -1,0 +1,93 @@
+package dev.braid.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.core.FakeHost;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.port.Clock;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An order's first event fills the buffer, fails and is given up, while a send waits for room. */
+@Timeout(30)
+class WaitingSendTest {
+  private final FakeHost fake = new FakeHost();
+  private final Producer producer =
+      FakeProducers.on(
+          fake, ProducerOptions.DEFAULT.withBufferBytes(1).withMaxBlock(Duration.ofDays(1)));
+
+  /** What the waiting send has thrown, or null if it was admitted. */
+  private final CompletableFuture<SendException> refusal = new CompletableFuture<>();
+
+  @ParameterizedTest(name = "it came before the failure: {0}")
+  @ValueSource(booleans = {true, false})
+  void itNeverFollowsTheGap(boolean before) throws Exception {
+    var first = producer.send(event("order"));
+    if (before) {
+      beginToWait("order");
+    }
+    timeOut(
+        first,
+        () -> {
+          if (!before) {
+            beginToWait("order");
+          }
+          producer.resume("shop", "order");
+        });
+
+    assertThat(refusal.get()).isNotNull();
+    assertThat(refusal.get().outcome()).isEqualTo(SendException.Outcome.NOT_WRITTEN);
+    assertThat(producer.resend(refusal.get())).isNotDone();
+  }
+
+  @Test
+  void aSubKeyThatHasNoGapGoesOn() throws Exception {
+    var first = producer.send(event("order"));
+    beginToWait("another order");
+    timeOut(
+        first,
+        () -> {
+          producer.resume("shop", "order");
+          producer.resume("shop", "another order");
+        });
+
+    assertThat(refusal.get()).isNull();
+  }
+
+  private void beginToWait(String order) {
+    Thread sender =
+        new Thread(
+            () -> {
+              try {
+                var unused = producer.send(event(order));
+                refusal.complete(null);
+              } catch (SendException refused) {
+                refusal.complete(refused);
+              }
+            });
+    sender.start();
+    while (sender.isAlive() && sender.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private void timeOut(CompletableFuture<MessageId> sent, Runnable callback) {
+    var unused = sent.whenComplete((id, failure) -> callback.run());
+    while (!fake.tasks.isEmpty()) {
+      fake.tasks.remove().run();
+    }
+    fake.now += 61 * Clock.SECOND;
+    while (!sent.isDone()) {
+      fake.timers.remove().run();
+    }
+  }
+
+  private static Message event(String order) {
+    return Message.of("shop", order, new byte[1]);
+  }
+}
