@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
  * its handler.
  *
  * <p>Each call of {@link #ready} or {@link #stopped} returns a new future. Cancelling or completing
- * one does nothing to the worker.
+ * one does nothing to the worker. The worker keeps each that it hands out unfinished, so to poll,
+ * ask once and keep the future.
  */
 public interface Worker extends AutoCloseable {
   long id();

@@ -88,11 +88,12 @@ final class ConsumeCommand implements Callable<Integer> {
       worker.ready().join();
       Runtime.getRuntime().addShutdownHook(new Thread(worker::close));
       lastNanos = System.nanoTime();
-      while (!worker.stopped().isDone() && broken == null && !isIdle()) {
+      CompletableFuture<Void> stopped = worker.stopped();
+      while (!stopped.isDone() && broken == null && !isIdle()) {
         Thread.sleep(POLL);
       }
-      if (worker.stopped().isDone()) {
-        worker.stopped().join();
+      if (stopped.isDone()) {
+        stopped.join();
       }
     }
     if (broken != null) {
