@@ -94,8 +94,8 @@ public interface Producer extends AutoCloseable {
   /**
    * Gives up the failed messages of a sub-key, and admits later ones after the gap. A failure that
    * has yet to be reported is not given up, and keeps the sub-key paused. A send that came while it
-   * was paused is not admitted after the gap: it fails, even if it was held for a callback. So
-   * does one that is waiting for room.
+   * was paused is not admitted after the gap: it fails, even if it was held for a callback. So does
+   * one that is waiting for room.
    */
   void resume(String key, String subKey);
 

@@ -103,7 +103,8 @@ class AbortedWorkerTest {
             Duration.ofHours(1),
             ConcurrentHashMap.newKeySet());
     loop.runTasks();
-    var routes = new Routes(List.of(), List.of(), List.of(new Routes.ToNode(1, FakeProducers.SEED)));
+    var routes =
+        new Routes(List.of(), List.of(), List.of(new Routes.ToNode(1, FakeProducers.SEED)));
     wire.answer(new Reply.Answer(1, new Result.TopicMap(1, 1, List.of("ledger"), routes)));
     wire.answer(new Reply.Welcome(Limits.PROTOCOL_VERSION, 1, 1, 0));
     wire.answer(new Reply.Assign(GRANT, 1, 1, Range.ALL, 0, 0, 0, List.of()));

@@ -13,7 +13,11 @@ class PolledWorkerTest {
   @Test
   @KnownBug("polled-futures-are-kept")
   void aFutureThatNobodyWaitsForIsNotKept() {
-    try (Braid braid = Braid.builder().seeds(Address.parseAll("127.0.0.1:1")).timeout(Duration.ofHours(1)).build()) {
+    try (Braid braid =
+        Braid.builder()
+            .seeds(Address.parseAll("127.0.0.1:1"))
+            .timeout(Duration.ofHours(1))
+            .build()) {
       Worker worker = braid.worker("pay", "ledger", delivery -> {});
       var polled = new WeakReference<>(worker.stopped());
 
