@@ -82,9 +82,10 @@ public final class DirectoryCopy {
           replicas = hosted;
           saved.ifPresent(
               it -> {
-                if (it.node != node.id()) {
+                int owner = Math.abs(it.node);
+                if (owner != node.id()) {
                   throw new WrongFolderException(
-                      "the data folder belongs to node " + it.node + ", not to node " + node.id());
+                      "the data folder belongs to node " + owner + ", not to node " + node.id());
                 }
                 directory.restore(it.image, it.terms, it.arbitrations);
                 incarnation = it.incarnation;
@@ -98,15 +99,21 @@ public final class DirectoryCopy {
                 replicas.onDirectoryChanged();
                 started.run();
               };
-          if (saved.isPresent()) {
+          if (saved.isEmpty()) {
+            incarnation = Fence.incarnationAbove(0, node.host().random());
+          }
+          if (saved.filter(it -> it.node < 0).isPresent()) {
             open.run();
           } else {
-            incarnation = Fence.incarnationAbove(0, node.host().random());
             save(open);
           }
         });
   }
 
+  /**
+   * @param node its ID, negated. Earlier releases wrote it plain, and so refuse the folder before
+   *     they delete the files that they do not know. They would take another format for damage.
+   */
   private record Saved(
       int node,
       long incarnation,
@@ -171,7 +178,7 @@ public final class DirectoryCopy {
   private void save(Runnable then) {
     Saved saved =
         new Saved(
-            node.id(),
+            -node.id(),
             incarnation,
             fence.promises(),
             directory.image(),
