@@ -35,7 +35,7 @@ The fourth session closed what was left:
 ## Cost
 
 - **Protocol.** Version 4; earlier clients and nodes are refused by name.
-- A node that has missed both an election of the controller and another's admission ignores that one until any node that it knows has passed that on, or for 10 s if none is left. If the controller needs that very node, as when it is on an old copy and both its peers' disks have been replaced since, its folder must be emptied.
+- A node that has missed both an election of the controller and another's admission ignores that one until any node that it knows has passed that on, or for 10 s if none is left. If the controller needs that very node, see [snapshot-among-strangers](snapshot-among-strangers.md).
 - After a missed election of the controller, a node's replicas ignore new connections from those that know of it, until the node has the directory. That usually takes one heartbeat.
 - **Format.** The saved directory and the controller's checkpoints end with the history, and its log has one more kind of change. Old folders open, and cannot go back.
 

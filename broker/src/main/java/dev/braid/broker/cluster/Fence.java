@@ -4,6 +4,7 @@ import dev.braid.log.LogMessage;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,6 +45,9 @@ public final class Fence {
 
   private List<Change.NodeAdmitted> savedPromises = List.of();
 
+  /** How each of the controller's voters last introduced itself, by node. */
+  private final Map<Integer, PeerMessage.Introduce> votersMet = new TreeMap<>();
+
   Fence(Directory directory, List<Address> seeds) {
     this.seeds = seeds;
     this.directory = directory;
@@ -73,6 +77,10 @@ public final class Fence {
   public void onIntroduced(PeerMessage.Introduce sender) {
     if (isSeed(sender.node().address())) {
       onSeedIn(sender.clusterId());
+    }
+    if (sender.clusterId() == clusterId()) {
+      votersMet.put(sender.node().id(), sender);
+      votersMet.keySet().retainAll(controllersVoters());
     }
   }
 
@@ -115,7 +123,7 @@ public final class Fence {
     controllerAnswers = answers;
   }
 
-  /** While it is, a stranger that has a controller may be the only source of the directory. */
+  /** While it is, a stranger may be the only source of the directory. */
   public void setControllerLost(boolean lost) {
     controllerLost = lost;
   }
@@ -126,6 +134,38 @@ public final class Fence {
     return sender.clusterId() == clusterId()
         && directory.history().lacks(sender.point())
         && (admitted == 0 ? !isFounder(node) : admitted != sender.incarnation() || isDrained(node));
+  }
+
+  public boolean isControllerLost() {
+    return controllerLost;
+  }
+
+  /**
+   * Whether later disks have the IDs of most of the controller's voters, and the sender's is one.
+   * Their controller may be unable to open without this node. The disks that they replaced would
+   * have been believed as they are.
+   */
+  private boolean isOfReplacedMajority(PeerMessage.Introduce sender) {
+    List<Integer> voters = controllersVoters();
+    long replaced =
+        voters.stream().map(votersMet::get).filter(it -> it != null && isLaterDisk(it)).count();
+    return voters.contains(sender.node().id())
+        && isLaterDisk(sender)
+        && replaced > voters.size() / 2;
+  }
+
+  private boolean isLaterDisk(PeerMessage.Introduce sender) {
+    return isStranger(sender)
+        && !hasForked(sender)
+        && sender.incarnation() > incarnationOf(sender.node().id());
+  }
+
+  private List<Integer> controllersVoters() {
+    return directory.log(Ids.CONTROLLER_LOG).stream()
+        .flatMap(log -> log.voters().stream())
+        .map(ReplicaId::node)
+        .distinct()
+        .toList();
   }
 
   /** Whether its directory is of another history. Of two nodes, the one that is ahead can tell. */
@@ -175,7 +215,8 @@ public final class Fence {
       return message instanceof PeerMessage.OtherHistory
           || (controllerLost
               && (message instanceof PeerMessage.Introduce
-                  || (message instanceof PeerMessage.Update it && it.controller() != Ids.NO_NODE)));
+                  || (message instanceof PeerMessage.Update it
+                      && (it.controller() != Ids.NO_NODE || isOfReplacedMajority(sender)))));
     } else if (hasForked(sender)) {
       // Its epochs would supersede those of intact replicas.
       return isJoining(message)

@@ -40,6 +40,7 @@ public final class Session implements Client {
   Pass pass;
   private boolean greeted;
   private boolean open = true;
+  private boolean warnedOfStranger;
 
   /** The node at the other end, if it is one. */
   private int peer = Ids.NO_NODE;
@@ -152,6 +153,8 @@ public final class Session implements Client {
       node.marks().hit("node.message_fenced");
       if (message instanceof PeerMessage.Heartbeat && fence.isStranger(introduced)) {
         dispatcher.onStranger(introduced);
+      } else if (message instanceof PeerMessage.Update && fence.isStranger(introduced)) {
+        warnOfStranger();
       }
       return;
     }
@@ -166,6 +169,16 @@ public final class Session implements Client {
       node.peers().onHeard(introduced.node());
     }
     dispatcher.onPeerMessage(peer, message);
+  }
+
+  private void warnOfStranger() {
+    if (fence.isControllerLost() && !warnedOfStranger) {
+      warnedOfStranger = true;
+      LOG.warn(
+          "ignoring node {}, whose disk is newer than this folder and has no controller:"
+              + " either this folder is an old copy, or a restore missed that one",
+          peer);
+    }
   }
 
   private void onRequest(Request request) {
