@@ -735,3 +735,9 @@ Nothing else was found that could lose, repeat or reorder a message.
 | The check's `backups` and `hangs` | New timetables | They have the requests and faults of this session's bugs: a backup with pledges in it, one that is copied over its folder, a drained node that is emptied, hung calls behind failing ones, `stats()` under the monitor, and slow syncs |
 | The check's `pledges` and `eras` | **Stricter.** Each has one more step at its end: a restart beside a hung disk, and a seek to two days ahead | They are cases of [restart-beside-an-outage](bugs/restart-beside-an-outage.md) and [future-start-is-refused](bugs/future-start-is-refused.md), so they fail while those are open |
 | The check's D3 | As strict for every old group. In the new group `hanging`, a call may overlap one that began over 0.9 s before it | Its `handlerTimeout` is 1 s, and D3 grants that. The self-test has three damages for the edges of this |
+
+## Round three, fourth session: `stats()` no longer waits
+
+| test | change | why |
+| --- | --- | --- |
+| `OutOfMemoryAtTheFirstMapIT` | To wait until the loop has taken the backlog, it aborts its first producer behind it, and waits for a send of that one to fail. Its workload and assertions are the same | It used `stats()` for that, which [no longer waits](bugs/stats-of-another-producer.md) |

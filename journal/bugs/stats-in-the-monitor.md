@@ -14,11 +14,11 @@ An application followed the documented retry, which sends under `synchronized (p
 
 ## Fix
 
-Under the monitor, `stats()` gives the last count, as it does in a callback. The Javadoc now says that the application must not itself wait for the client there.
+`stats()` [no longer waits at all](stats-of-another-producer.md). The Javadoc now says that the application must not itself wait for the client there.
 
 ## Cost
 
-Under the monitor, the count of connections is that of the previous call, or 0.
+See that page.
 
 ## Test
 

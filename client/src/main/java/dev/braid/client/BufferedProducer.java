@@ -44,7 +44,6 @@ final class BufferedProducer implements Producer {
   private static final String CLOSED = "the producer is closed";
 
   private final FailStop loop;
-  private final Loop sharedLoop;
   private final ProducerCore core;
   private final long id;
   private final long retryNanos;
@@ -53,9 +52,6 @@ final class BufferedProducer implements Producer {
   private final long maxFailures;
   private final Set<BufferedProducer> open;
   private volatile CompletableFuture<Void> ready = new CompletableFuture<>();
-
-  /** As last counted. Neither a callback nor a holder of the lock may wait for a new count. */
-  private volatile int connections;
 
   // Guarded by this.
   private final UnansweredSends<Pending> unanswered = new UnansweredSends<>();
@@ -167,7 +163,7 @@ final class BufferedProducer implements Producer {
       long id,
       ProducerOptions options,
       Set<BufferedProducer> open) {
-    this.sharedLoop = host.loop();
+    Loop sharedLoop = host.loop();
     Runnable failAll = this::failAll;
     Runnable untilDone = () -> ClientThreads.persist(failAll);
     this.loop = new FailStop(host, () -> sharedLoop.execute(untilDone));
@@ -426,18 +422,7 @@ final class BufferedProducer implements Producer {
 
   @Override
   public Stats stats() {
-    if (!open.contains(this)) {
-      // The loop may still be closing its connections, so they cannot be counted from here.
-      return stats(0);
-    } else if (loop.isCurrentThread()) {
-      connections = core.connections();
-      return stats(connections);
-    }
-    CompletableFuture<Stats> fresh = CompletableFuture.supplyAsync(this::stats, sharedLoop);
-    return Waits.isInCallback(loop) || Thread.holdsLock(this) ? stats(connections) : fresh.join();
-  }
-
-  private Stats stats(int connections) {
+    int connections = open.contains(this) ? core.connections() : 0;
     return new Stats(core.mapFetches(), core.redirects(), core.resends(), connections);
   }
 

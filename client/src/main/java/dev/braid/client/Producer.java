@@ -102,6 +102,7 @@ public interface Producer extends AutoCloseable {
   /** Waits until every earlier send has completed or failed. */
   void flush();
 
+  /** Never waits for the client's thread, so it may miss what that thread has yet to do. */
   Stats stats();
 
   /** Stops at once, as a crash would. Unanswered sends fail. */

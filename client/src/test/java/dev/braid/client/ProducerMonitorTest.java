@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.FakeHost;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,18 @@ class ProducerMonitorTest {
                 return producer.stats();
               }
             });
+
+    assertThat(stats.get(10, TimeUnit.SECONDS).resends()).isZero();
+  }
+
+  /** The caller may hold any other lock that the loop needs, such as another producer's monitor. */
+  @Test
+  void norDoesItOutsideTheMonitor() throws Exception {
+    Producer producer = FakeProducers.on(new FakeHost(), ProducerOptions.DEFAULT);
+    FutureTask<Producer.Stats> stats = new FutureTask<>(producer::stats);
+    Thread caller = new Thread(stats);
+    caller.setDaemon(true);
+    caller.start();
 
     assertThat(stats.get(10, TimeUnit.SECONDS).resends()).isZero();
   }

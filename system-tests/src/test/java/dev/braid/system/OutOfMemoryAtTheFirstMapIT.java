@@ -97,9 +97,8 @@ class OutOfMemoryAtTheFirstMapIT {
 
     public static void main(String[] arguments) throws Exception {
       Braid braid = Braid.connect(arguments[0]);
-      try (Producer first = braid.producer("payments")) {
-        first.send(event("first", "")).join();
-      }
+      Producer first = braid.producer("payments");
+      first.send(event("first", "")).join();
       System.out.println("warm");
       System.in.readAllBytes();
 
@@ -113,7 +112,9 @@ class OutOfMemoryAtTheFirstMapIT {
       for (int i = 0; i < BACKLOG; i++) {
         var _ = producer.send(event("other-" + i % 100, ""));
       }
-      var _ = producer.stats(); // It returns once the loop has taken them all.
+      var last = first.send(event("first", ""));
+      first.abort();
+      last.exceptionally(_ -> null).join(); // It fails once their loop has taken them all.
       if (Boolean.parseBoolean(arguments[1])) {
         fillHeap();
       }

@@ -54,6 +54,9 @@ final class Links implements Link.Listener {
   private long clusterId;
   private Rediscovery rediscovery;
 
+  /** The peers that have a link. Read from any thread. */
+  private volatile int openCount;
+
   Links(Host host, Contact contact, Link.Listener listener) {
     this.host = host;
     this.contact = contact;
@@ -120,9 +123,14 @@ final class Links implements Link.Listener {
       return null;
     }
     if (peer.link == null && host.loop().nanos() >= peer.redialAt) {
-      peer.link = dial(node, Ids.NO_NODE);
+      setLink(peer, dial(node, Ids.NO_NODE));
     }
     return peer.link;
+  }
+
+  private void setLink(Peer peer, Link link) {
+    openCount = openCount + (link == null ? 0 : 1) - (peer.link == null ? 0 : 1);
+    peer.link = link;
   }
 
   private Link dial(int node, int via) {
@@ -211,13 +219,14 @@ final class Links implements Link.Listener {
   }
 
   int openCount() {
-    return (int) peers.values().stream().filter(peer -> peer.link != null).count();
+    return openCount;
   }
 
   void close() {
     peers.values().forEach(Links::closeSpare);
     peers.values().stream().filter(peer -> peer.link != null).forEach(peer -> peer.link.close());
     peers.clear();
+    openCount = 0;
   }
 
   @Override
@@ -244,7 +253,7 @@ final class Links implements Link.Listener {
     peer.silentSince = NEVER;
     if (link == peer.spare) {
       Link replaced = peer.link;
-      peer.link = link;
+      setLink(peer, link);
       peer.spare = null;
       if (replaced != null) {
         replaced.close();
@@ -263,7 +272,7 @@ final class Links implements Link.Listener {
       return;
     }
     long pause = REDIAL_NANOS << Math.min(peer.failures++, MAX_DOUBLINGS);
-    peer.link = null;
+    setLink(peer, null);
     peer.redialAt = now + pause / 2 + host.random().nextLong(pause);
     peer.silentSince = Math.min(peer.silentSince, now - link.silentNanos());
     if (rediscovery != null && !link.wasWelcomed()) {

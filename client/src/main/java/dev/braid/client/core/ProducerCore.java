@@ -21,6 +21,7 @@ import java.util.function.Consumer;
  * <p>A send stays in its lane's outbox, and is resent only to that lane, until the lane says that
  * it is saved or that the lane is sealed without it. Only then does it move to a successor.
  */
+@SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes its counts.
 public final class ProducerCore implements Link.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long RELAY_TICK_NANOS = 5 * Clock.MILLISECOND;
@@ -47,8 +48,10 @@ public final class ProducerCore implements Link.Listener {
 
   private boolean ticking;
   private String stoppedBecause;
-  private long mapFetches;
-  private long redirects;
+
+  // Written only by the loop, and read from any thread.
+  private volatile long mapFetches;
+  private volatile long redirects;
 
   public ProducerCore(Host host, Contact contact, String topic, int directConnections) {
     this.host = host;

@@ -6,6 +6,7 @@ import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Request;
 
 /** Puts an outbox's sends on the wire: now, with others, or after a pause. */
+@SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes its counts.
 final class Transmitter {
   private static final long OVERDUE_NANOS = 12 * Clock.MILLISECOND;
   private static final long FIRST_PAUSE_NANOS = Clock.MILLISECOND;
@@ -26,7 +27,7 @@ final class Transmitter {
   /** Split keys linger until then, because a leader has said that it is busy. */
   private long lingerUntil;
 
-  private long resends;
+  private volatile long resends;
 
   Transmitter(Host host, NodeRouter router, Leaders leaders, Stamps stamps, RoundTrips trips) {
     this.host = host;
@@ -105,7 +106,9 @@ final class Transmitter {
       } else {
         NodeRouter.send(outbox.link, outbox.node, append);
       }
-      resends += send.resent ? 1 : 0;
+      if (send.resent) {
+        resends++;
+      }
       send.resent = true;
     }
   }
