@@ -19,6 +19,14 @@ Each planted violation is in `WriteProbesTest` or `KnownStopsTest`, beside the c
 | `Bonds` | Stricter. A bond is an excuse only if its node has been down, or a disk lost, since the cluster last had 5 s without a fault | A release that is ignored |
 | `KnownStops` | Unchanged, but a test now fails with its old, wide form | A wait beside a destroyed node, with no restart |
 
+## Round three, fourth session: lost news (not yet checked)
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `PledgeTest.norCostAMessage` | Its mark is gone | [Fixed](bugs/released-pledge-returns.md) |
+| `DownAtTheBackupTest` | Stricter. No leader of the controller may stop. That the logs reopen is asked again, by a marked test of [an open bug](bugs/newer-folder-with-an-old-directory.md) | [A second reader](#round-three-fourth-session-a-second-reader) found both weaker, with no cover. What `DuePledges` excuses is now [listed](bugs/restart-beside-an-outage.md) too |
+| `ControllerEntryTest`, `ReplacementTest` | Only arguments | A heartbeat and a directory have more fields |
+
 ## Round three, fourth session: released pledges (checked at the end of this page)
 
 All follow from the fix of [released-pledge-returns](bugs/released-pledge-returns.md), which gives up availability.
@@ -726,7 +734,7 @@ Someone who wrote none of it read what 6153070b to dcdac2de alters in the tests,
 
 One doubt about the main code, from reading alone. `Controller.apply` notes the epochs also while it replays its own log, and a replica already testifies then.
 If its peers take their new epochs during that replay, it later counts only its own restart, and keeps [pledges that it should release](bugs/released-pledge-returns.md). It should note them only once it has joined.
-Nothing else was found that could lose, repeat or reorder a message.
+[That is fixed](bugs/pledge-returns-unnoticed.md). Nothing else was found that could lose, repeat or reorder a message.
 
 ## Round three, fourth session: the check
 

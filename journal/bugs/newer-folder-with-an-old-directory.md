@@ -1,7 +1,7 @@
 # newer-folder-with-an-old-directory
 
-- Status: fixed
-- Class: Loss
+- Status: open
+- Class: Stops
 - Found by: a developer's attack on [node-newer-than-the-backup](node-newer-than-the-backup.md), in the fourth session
 
 ## How it showed
@@ -17,7 +17,7 @@ A folder is known to be newer than the backup by its directory, which is saved u
 
 ## Fix
 
-The restored replicas had served without that node on the pledges in the backup. [Those are now released](released-pledge-returns.md), so its logs acknowledge nothing until it is back.
+**The loss is mended, and a stop is left.** The restored replicas had served without that node on the pledges in the backup. [Those are now released](released-pledge-returns.md), so its logs acknowledge nothing until it is back.
 If it then returns with such a folder, they close as in any [uneven backup](uneven-backup.md), and the restore must be done again.
 
 Also built and run: a node hears no replica of a later term until it has saved that term. It passed the test, but would have slowed every restart after an election, and was not needed.
@@ -28,4 +28,4 @@ That of [released-pledge-returns](released-pledge-returns.md).
 
 ## Test
 
-`DownAtTheBackupTest.itsLogsTakeNothingBeforeItsReturn…`.
+`DownAtTheBackupTest.itsLogsTakeNothingBeforeItsReturn…`; and what is left, `…andTheyReopen`, marked.

@@ -26,8 +26,9 @@ The fourth session closed what was left:
 - A node that had had no controller for 10 s took a stranger's directory, unless it had already heard of the restored controller. It now takes one only from a stranger whose own controller answers. Time alone lets nothing in.
 - No node takes a directory that does not follow on from its own (`Update.forksFrom`). A late update was compared only at its start, and is now compared as far as both go.
 - A node that was down at the backup, and not drained, is still admitted. Its epochs made both other replicas of a log count as lost, with messages that had been acknowledged since the restore.
-  No replica now hears from a disk whose directory is known to be of another history (`Fence.hasForked`). That node stops as in an [uneven backup](uneven-backup.md), whatever its version. If its version is the higher, so does each leader of the controller that hears of it first.
-  The same goes for a missed machine whose own backup was restored onto a spare, which a tester found. That one may run on, and keep stopping the controller's leaders, until it is switched off.
+  No replica now hears from a disk whose directory is known to be of another history (`Fence.hasForked`). That node stops as in an [uneven backup](uneven-backup.md), whatever its version.
+  The same goes for a missed machine whose own backup was restored onto a spare, which a tester found.
+  If such a node's version was the higher, each leader of the controller that heard of it stopped too. The controller now ignores a heartbeat of another history, but for sending its own directory.
 - The same tester closed a log with two such machines, whose versions were the higher, so that nobody could be sure of the fork. No replica now hears from any node whose term its own node lacks.
 
 [A folder whose directory does not show that it is newer](newer-folder-with-an-old-directory.md) has a page of its own. [An abandoned history that still has a controller](abandoned-controller.md) is an open stop.

@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`RestoredClusterTest`; on real processes, `restored-cluster-skips.sh`.
+`RestoredClusterTest`; on real processes, `RestoredClusterIT`.

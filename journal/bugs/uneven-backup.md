@@ -16,7 +16,7 @@ Each log recovered to its newest copy, so logs recovered to different moments, a
 ## Fix
 
 Such a cluster is refused. A log's leader looks for a commit of its own log that others remember and it lacks: the controller, for a newer directory or catalog in a heartbeat; any other, for a lane or a seal in the directory.
-A deposed leader may lack one too, so it commits one more entry. If it still lacks it then, its node stops and says why. The runbook now says how to take a backup.
+A deposed leader may lack one too, so it commits one more entry. If it still lacks it then, its node stops and says why. Once the controller has begun a term, [it is the newer node that stops](node-newer-than-the-backup.md), unless it [may give way](released-pledge-returns.md). The runbook now says how to take a backup.
 
 The restore itself stays outside promise 1. A difference can go unseen if the newer nodes start only after the others have made as many changes of their own, so the runbook says to start all of them before any client.
 

@@ -102,13 +102,15 @@ class ControllerEntryTest {
         new Heartbeat(
             real.node(),
             real.incarnation(),
-            real.version(),
+            real.point(),
+            real.lasting(),
             real.answered(),
             news,
             real.stalled(),
             real.led(),
             real.loads(),
-            real.adopted());
+            real.adopted(),
+            real.controllerEpochs());
     controller.broker().onFrame(line, PeerMessage.CODEC.encode(large));
     controller.broker().onClosed(line);
     world.runFor(2 * SECOND);

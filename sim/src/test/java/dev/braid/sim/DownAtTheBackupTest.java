@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -74,8 +75,7 @@ class DownAtTheBackupTest {
 
     assertThat(missed.isRunning()).isFalse();
     assertThat(panics)
-        .filteredOn(it -> passed || !it.getMessage().contains("a node has a newer directory"))
-        .hasSize(1) // Each leader of the controller that hears of a newer directory stops too.
+        .hasSize(1)
         .allMatch(it -> it.getMessage().contains("log 0 is older than the rest of the cluster"));
     assertThat(cluster.marks()).doesNotContainKey("log.superseded");
     assertThatNothingIsLost();
@@ -98,6 +98,14 @@ class DownAtTheBackupTest {
     world.runFor(7 * SECOND);
 
     assertThat(servedWithoutIt).isEmpty();
+  }
+
+  @Test
+  @KnownBug("newer-folder-with-an-old-directory")
+  void andTheyReopen() {
+    itsLogsTakeNothingBeforeItsReturnIfItRanTooBrieflyToSaveTheDirectory();
+
+    assertThatNothingIsLost();
   }
 
   private void killAll() {

@@ -120,7 +120,6 @@ class PledgeTest {
   }
 
   @Test
-  @KnownBug("released-pledge-returns")
   void norCostAMessage() {
     loseTheReleases();
     cluster.nodes().stream().filter(it -> !it.isRunning()).forEach(SimNode::start);

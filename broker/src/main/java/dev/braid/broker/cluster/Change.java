@@ -23,6 +23,10 @@ public sealed interface Change {
   @Tag(41)
   record TermBegun(long nonce) implements Change {}
 
+  /** Follows {@link TermBegun} if two of the controller's replicas may be on old copies. */
+  @Tag(42)
+  record ControllerRestarted() implements Change {}
+
   @Tag(2)
   record NodeChanged(NodeStatus node) implements Change {}
 

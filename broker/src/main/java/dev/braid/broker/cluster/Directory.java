@@ -78,6 +78,7 @@ public final class Directory {
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final RecentChanges recent = new RecentChanges();
   private final History history = new History();
+  private final LastChanges lastChanges = new LastChanges();
   private Change.Founded founding = new Change.Founded(0, 0, 0);
   private long version;
   private long catalogVersion;
@@ -86,7 +87,12 @@ public final class Directory {
   private int lastId;
   private long lastLaneNumber = -1;
 
-  public void restore(Image image, List<History.Point> terms, List<Arbitration> arbitrated) {
+  public void restore(
+      Image image,
+      List<History.Point> terms,
+      List<Arbitration> arbitrated,
+      List<LastChanges.Image> last) {
+    lastChanges.restore(last, image.view.version());
     history.restore(terms);
     arbitrations.restore(arbitrated);
     Stream.of(nodes, admissions, logs, topics, groups).forEach(Map::clear);
@@ -126,6 +132,50 @@ public final class Directory {
 
   public History history() {
     return history;
+  }
+
+  public LastChanges lastChanges() {
+    return lastChanges;
+  }
+
+  public History.Point point() {
+    return history.at(version);
+  }
+
+  /**
+   * Since then only terms, leaders, arbitrations, and which nodes are up and where, have changed.
+   */
+  public History.Point lastingPoint() {
+    return history.at(lastChanges.lasting());
+  }
+
+  /** Whether this directory has been at that point. */
+  public boolean hasPassed(History.Point point) {
+    return point.version() <= version && history.at(point.version()).equals(point);
+  }
+
+  /**
+   * Whether that node may give up this directory for one of another history. That must have all of
+   * this one's lasting changes, so that no ID or generation has two meanings; and one of its own,
+   * so that of two histories only one gives way. And no copy of the node's disk may have run in it.
+   */
+  public boolean mayGiveWayTo(Directory other, int node) {
+    return other.hasPassed(lastingPoint())
+        && !hasPassed(other.lastingPoint())
+        && hasPassed(other.history.at(other.lastChanges.seenAt(node)));
+  }
+
+  private boolean isLasting(Change change) {
+    return switch (change) {
+      case Change.TermBegun _, Change.Arbitrated _ -> false;
+      case Change.NodeChanged(NodeStatus now) ->
+          node(now.id()).filter(it -> it.draining() == now.draining()).isEmpty();
+      case Change.LogLed led ->
+          log(led.log())
+              .filter(it -> it.term() > 0 && it.membersIndex() == led.membersIndex())
+              .isEmpty();
+      default -> true;
+    };
   }
 
   public ClusterView view() {
@@ -178,6 +228,7 @@ public final class Directory {
   public void apply(Change change) {
     version++;
     recent.add(change);
+    lastChanges.note(change, isLasting(change), version);
     switch (change) {
       case Change.Founded founded -> founding = founded;
       case Change.TermBegun begun -> history.onTermBegun(version, begun.nonce());
@@ -207,6 +258,7 @@ public final class Directory {
       case Change.GroupOvertaken overtaken when isNews(overtaken) -> changeCatalog(change);
       case Change.GroupOverLimit report when isNews(report) -> changeCatalog(report.overtaken());
       case Change.LogLed _,
+          Change.ControllerRestarted _,
           Change.GroupOverLimit _,
           Change.LanesSealed _,
           Change.LaneRetired _,

@@ -69,9 +69,16 @@ public final class Fence {
   }
 
   PeerMessage.Introduce introduce(NodeInfo self) {
-    History.Point point = directory.history().at(directory.version());
     return new PeerMessage.Introduce(
-        self, clusterId(), incarnation, directory.fenceVersion(), point);
+        self, clusterId(), incarnation, directory.fenceVersion(), directory.point());
+  }
+
+  /** Whether this node must introduce itself again. It may have gone back to another history. */
+  boolean isOutdated(PeerMessage.Introduce own) {
+    return own.clusterId() != clusterId()
+        || own.incarnation() != incarnation
+        || own.fenceVersion() != directory.fenceVersion()
+        || directory.history().lacks(own.point());
   }
 
   public void onIntroduced(PeerMessage.Introduce sender) {

@@ -3,6 +3,7 @@ package dev.braid.broker.cluster;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.PageRequest;
 import dev.braid.log.Arbitration;
+import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.protocol.codec.Codec;
@@ -97,22 +98,31 @@ public sealed interface PeerMessage {
    * To the controller, with news of the logs that the sender leads. Any node answers it with {@link
    * Update}.
    *
+   * @param point where the sender's directory is
+   * @param lasting its {@link Directory#lastingPoint}
    * @param answered whether the controller has lately answered one, which shows a round trip
    * @param stalled the logs whose replicas on the sender have long made no progress
    * @param led the logs that it leads, also those in which it may only replace replicas
+   * @param controllerEpochs as the sender's replica of the controller knows them, if it follows
    */
   @Tag(10)
   record Heartbeat(
       NodeInfo node,
       long incarnation,
-      long version,
+      History.Point point,
+      History.Point lasting,
       boolean answered,
       List<Change> news,
       List<Integer> stalled,
       List<Integer> led,
       List<Load> loads,
-      List<Adopted> adopted)
-      implements PeerMessage {}
+      List<Adopted> adopted,
+      List<Epochs.Latest> controllerEpochs)
+      implements PeerMessage {
+    public long version() {
+      return point.version();
+    }
+  }
 
   /** A replica of the controller is at a new address, which only the controller could commit. */
   @Tag(13)
@@ -135,12 +145,17 @@ public sealed interface PeerMessage {
       Optional<Directory.Image> image,
       List<History.Point> terms,
       List<Arbitration> arbitrations,
+      List<LastChanges.Image> lastChanges,
       List<Load> quietest)
       implements PeerMessage {
+    /** For a node of another history, which must see all of this one to judge it. */
+    static final long WHOLE = -1;
+
     public static Update from(
         Directory directory, long since, int controller, List<Load> quietest) {
       long base = Math.min(since, directory.version());
-      Optional<List<Change>> changes = directory.changesSince(base);
+      Optional<List<Change>> changes =
+          since == WHOLE ? Optional.empty() : directory.changesSince(base);
       return new Update(
           directory.clusterId(),
           controller,
@@ -155,7 +170,13 @@ public sealed interface PeerMessage {
                           : List.of(directory.history().at(base)))
               .orElseGet(directory.history()::terms),
           changes.isPresent() ? List.of() : directory.arbitrations().all(),
+          changes.isPresent() ? List.of() : directory.lastChanges().image(),
           quietest);
+    }
+
+    /** Only if it has the whole directory. */
+    public void replace(Directory directory) {
+      directory.restore(image.orElseThrow(), terms, arbitrations, lastChanges);
     }
 
     /** Whether it is of another history than this directory, and so does not follow on from it. */

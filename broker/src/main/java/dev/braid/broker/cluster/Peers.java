@@ -179,7 +179,9 @@ public final class Peers {
     NodeInfo to = heartbeat.node();
     Line line = lineTo(to.id());
     Address reached = to.id() == self.id() ? self.address() : line == null ? null : line.address;
-    long since = to.address().equals(reached) ? heartbeat.version() : source.version();
+    History.Point at = to.address().equals(reached) ? heartbeat.point() : source.point();
+    boolean forked = controller == self.id() && source.history().lacks(at);
+    long since = forked ? PeerMessage.Update.WHOLE : at.version();
     send(to.id(), PeerMessage.Update.from(source, since, controller, quietest));
   }
 
@@ -409,9 +411,7 @@ public final class Peers {
         dial();
       }
       if (connection != null && connection.isWritable()) {
-        if (introducedAs.clusterId() != fence.clusterId()
-            || introducedAs.incarnation() != fence.incarnation()
-            || introducedAs.fenceVersion() != directory.fenceVersion()) {
+        if (fence.isOutdated(introducedAs)) {
           introduce();
         }
         sendClockIfDue(now);

@@ -3,6 +3,7 @@ package dev.braid.broker.controller;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.History;
+import dev.braid.broker.cluster.LastChanges;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Tenant;
@@ -15,6 +16,7 @@ import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.AddedLater;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.protocol.wire.Ticket;
@@ -32,26 +34,23 @@ public final class Controller implements StateMachine {
 
   private static final Codec<Image> IMAGE = Codec.of(Image.class);
 
-  private record Changes(List<Change> list, List<Receipts.Receipt> receipts) {}
+  private record Changes(
+      List<Change> list, List<Receipts.Receipt> receipts, @AddedLater List<Epochs.Latest> epochs) {}
 
   private record Image(
       Directory.Image directory,
       List<Receipts.Receipt> receipts,
       @AddedLater List<History.Point> terms,
-      @AddedLater List<Arbitration> arbitrations) {}
+      @AddedLater List<Arbitration> arbitrations,
+      @AddedLater List<LastChanges.Image> lastChanges) {}
 
   private final NodeContext node;
   private final Replica replica;
-  private final Epochs epochs;
+  private final Restarts restarts;
   private final Runnable onNews;
   private final QuorumReadReplies readReplies;
   private Directory directory = new Directory();
   private Receipts receipts = new Receipts();
-
-  /**
-   * Those of the controller's replicas, when this one last applied a change of the current term.
-   */
-  private List<Epochs.Latest> epochsInStep = List.of();
 
   /** Null unless this replica leads. */
   private ControllerLeader leader;
@@ -59,15 +58,16 @@ public final class Controller implements StateMachine {
   /** Calls {@code onNews} when this replica takes the lead. */
   public Controller(
       NodeContext node, Function<StateMachine, Replica> replicas, Epochs epochs, Runnable onNews) {
-    this.epochs = epochs;
+    this.restarts = new Restarts(node.id(), epochs);
     this.node = node;
     this.onNews = onNews;
     this.replica = replicas.apply(this);
     this.readReplies = new QuorumReadReplies(node, this);
   }
 
-  static byte[] encode(List<Change> changes, List<Receipts.Receipt> receipts) {
-    return CHANGES.encode(new Changes(changes, receipts));
+  static byte[] encode(
+      List<Change> changes, List<Receipts.Receipt> receipts, List<Epochs.Latest> epochs) {
+    return CHANGES.encode(new Changes(changes, receipts, epochs));
   }
 
   public Replica replica() {
@@ -77,6 +77,11 @@ public final class Controller implements StateMachine {
   /** As of the last entry that this replica applied. */
   public Directory directory() {
     return directory;
+  }
+
+  /** For the leader's {@link Restarts}. None from a replica that may have yet to take its own. */
+  public List<Epochs.Latest> epochsToReport() {
+    return replica.report().role() == NodeReport.Role.FOLLOWER ? restarts.current() : List.of();
   }
 
   public boolean isLeading() {
@@ -107,9 +112,10 @@ public final class Controller implements StateMachine {
   public void restore(byte[] state) {
     directory = new Directory();
     receipts = new Receipts();
+    restarts.onApplied(List.of());
     if (state.length > 0) {
       Image image = IMAGE.decode(state);
-      directory.restore(image.directory, image.terms, image.arbitrations);
+      directory.restore(image.directory, image.terms, image.arbitrations, image.lastChanges);
       image.receipts.forEach(receipts::add);
     }
   }
@@ -120,9 +126,7 @@ public final class Controller implements StateMachine {
         CHANGES.read(new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES));
     changes.list.forEach(directory::apply);
     changes.receipts.forEach(receipts::add);
-    if (!changes.list.isEmpty() && entry.point().term() == replica.term()) {
-      epochsInStep = epochs.all();
-    }
+    restarts.onApplied(changes.epochs);
     readReplies.onApplied();
     if (leader != null) {
       leader.onApplied();
@@ -137,23 +141,16 @@ public final class Controller implements StateMachine {
                 directory.image(),
                 receipts.all(),
                 directory.history().terms(),
-                directory.arbitrations().all())),
+                directory.arbitrations().all(),
+                directory.lastChanges().image())),
         List.of(),
         earlier -> false);
   }
 
   @Override
   public void onLeading() {
-    leader = new ControllerLeader(node, replica, directory, receipts, mayHaveLostCommits());
+    leader = new ControllerLeader(node, replica, directory, receipts, restarts);
     onNews.run();
-  }
-
-  /** Two replicas that have restarted may both be on old copies, and nobody would notice. */
-  private boolean mayHaveLostCommits() {
-    return replica.voters().stream()
-            .filter(voter -> epochs.of(voter) != Epochs.find(voter, epochsInStep))
-            .count()
-        > 1;
   }
 
   @Override

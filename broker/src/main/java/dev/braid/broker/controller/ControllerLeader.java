@@ -6,6 +6,7 @@ import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Tenant;
+import dev.braid.log.Arbitration;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.Codec;
@@ -58,7 +59,7 @@ final class ControllerLeader {
   private final Replica replica;
   private final Directory directory;
   private final Receipts receipts;
-  private final boolean mayHaveLostCommits;
+  private final Restarts restarts;
   private final Adoptions adoptions;
   private final StartTimes starts;
   private final Liveness liveness;
@@ -66,6 +67,13 @@ final class ControllerLeader {
   private final StalledRepairs stalled = new StalledRepairs();
   private final CommandOrder order = new CommandOrder();
   private final Set<Change> news = new LinkedHashSet<>();
+
+  /**
+   * News of epochs, on which a replica may join by a pledge. It waits for one commit. By then this
+   * leader knows of any restart that could have cost the log that pledge's release.
+   */
+  private final Set<Change> epochNews = new LinkedHashSet<>();
+
   private final Set<PeerMessage.Introduce> strangers = new LinkedHashSet<>();
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
   private final List<Runnable> answers = new ArrayList<>();
@@ -94,8 +102,8 @@ final class ControllerLeader {
       Replica replica,
       Directory directory,
       Receipts receipts,
-      boolean mayHaveLostCommits) {
-    this.mayHaveLostCommits = mayHaveLostCommits;
+      Restarts restarts) {
+    this.restarts = restarts;
     this.node = node;
     this.replica = replica;
     this.directory = directory;
@@ -108,7 +116,19 @@ final class ControllerLeader {
 
   void onHeartbeat(PeerMessage.Heartbeat heartbeat) {
     int from = heartbeat.node().id();
-    if (!liveness.hear(heartbeat, node.nanos())
+    restarts.hear(from, heartbeat.controllerEpochs());
+    boolean forked = directory.history().lacks(heartbeat.point());
+    if (forked
+        || (heartbeat.version() > directory.version()
+            && directory.hasPassed(heartbeat.lasting()))) {
+      // If this replica still leads, that node is of another history, or will be once a term has
+      // begun in this one. It does not count. It is sent this directory, and gives way or stops.
+      if (forked && restarts.isRecorded()) {
+        node.peers().answer(heartbeat, directory, node.id(), List.of());
+      }
+      propose();
+      return;
+    } else if (!liveness.hear(heartbeat, node.nanos())
         || heartbeat.incarnation() != directory.incarnationOf(from)) {
       // Its news does not count, but it must learn which disk is admitted.
       node.peers().answer(heartbeat, directory, node.id(), List.of());
@@ -128,10 +148,16 @@ final class ControllerLeader {
     heartbeat.adopted().forEach(starts::hear);
     releaseHeld();
     heartbeat.loads().forEach(hints::hear);
-    heartbeat.news().stream().filter(directory::isNews).forEach(news::add);
+    heartbeat.news().stream()
+        .filter(directory::isNews)
+        .forEach(it -> (hasEpochs(it) ? epochNews : news).add(it));
     List<PeerMessage.Load> quietest = hints.takeFor(from, node.nanos());
     node.peers().answer(heartbeat, directory, node.id(), quietest);
     propose();
+  }
+
+  private static boolean hasEpochs(Change change) {
+    return change instanceof Change.Arbitrated it && !(it.request() instanceof Arbitration.Release);
   }
 
   /** It is answered after a commit, since a deposed leader may just not have heard of it. */
@@ -175,18 +201,14 @@ final class ControllerLeader {
     behindANode =
         highestVersion > directory.version() || highestCatalogVersion > directory.catalogVersion();
     if (behindANode) {
-      replica.propose(Controller.encode(List.of(), List.of()));
+      replica.propose(Controller.encode(List.of(), List.of(), restarts.recorded()));
       return;
     }
-    List<Change> changes = new ArrayList<>();
-    if (!begun) {
-      begun = true;
-      changes.add(new Change.TermBegun(node.host().random().nextLong(1, Long.MAX_VALUE)));
-      if (mayHaveLostCommits) {
-        // Any pledge may have been released. Whoever runs on will pledge anew.
-        changes.addAll(directory.arbitrations().releasesOfAll());
-      }
+    Restarts.Verdict verdict = restarts.judge(replica, node.nanos());
+    if (verdict == Restarts.Verdict.UNKNOWN) {
+      return;
     }
+    List<Change> changes = opening(verdict == Restarts.Verdict.MAYBE_TWO);
     if (directory.clusterId() == 0) {
       List<ReplicaId> founders = replica.voters();
       changes.add(
@@ -215,9 +237,29 @@ final class ControllerLeader {
     takeNews(changes);
     strangers.forEach(stranger -> answers.add(() -> refuse(stranger)));
     strangers.clear();
-    if (!changes.isEmpty() || !answers.isEmpty()) {
-      replica.propose(Controller.encode(changes, outcomes));
+    news.addAll(epochNews);
+    epochNews.clear();
+    if (!changes.isEmpty() || !answers.isEmpty() || !news.isEmpty() || !restarts.isRecorded()) {
+      replica.propose(Controller.encode(changes, outcomes, restarts.current()));
     }
+  }
+
+  /** A leader that stalled may go on in a term of which the others have lost the end. */
+  private List<Change> opening(boolean mayHaveLostCommits) {
+    List<Change> changes = new ArrayList<>();
+    if (!begun || mayHaveLostCommits) {
+      begun = true;
+      changes.add(new Change.TermBegun(node.host().random().nextLong(1, Long.MAX_VALUE)));
+    }
+    if (mayHaveLostCommits) {
+      changes.add(new Change.ControllerRestarted());
+      // Any pledge may have been released. Whoever runs on will pledge anew.
+      changes.addAll(directory.arbitrations().releasesOfAll());
+      // So may one that has yet to be committed. What still holds will come again.
+      news.clear();
+      epochNews.clear();
+    }
+    return changes;
   }
 
   /** Whatever does not fit in this entry comes again, with its log's next heartbeat. */

@@ -122,6 +122,8 @@ final class Liveness {
         LOG.info("node {} is up at {}", last.info.id(), last.info.address());
         coldUntil = now + NodeContext.COLD_NANOS;
         changes.add(new Change.NodeChanged(new NodeStatus(last.info, true, draining)));
+      } else if (directory.lastChanges().isUnseen(last.info.id())) {
+        changes.add(new Change.NodeChanged(known.orElseThrow()));
       }
     }
     for (NodeStatus known : directory.nodes()) {

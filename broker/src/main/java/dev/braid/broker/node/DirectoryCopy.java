@@ -6,6 +6,7 @@ import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.History;
+import dev.braid.broker.cluster.LastChanges;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
@@ -87,7 +88,7 @@ public final class DirectoryCopy {
                   throw new WrongFolderException(
                       "the data folder belongs to node " + owner + ", not to node " + node.id());
                 }
-                directory.restore(it.image, it.terms, it.arbitrations);
+                directory.restore(it.image, it.terms, it.arbitrations, it.lastChanges);
                 incarnation = it.incarnation;
                 fence.onSaved(incarnation, directory.fenceVersion(), it.promises);
               });
@@ -120,7 +121,8 @@ public final class DirectoryCopy {
       List<Change.NodeAdmitted> promises,
       Directory.Image image,
       @AddedLater List<History.Point> terms,
-      @AddedLater List<Arbitration> arbitrations) {
+      @AddedLater List<Arbitration> arbitrations,
+      @AddedLater List<LastChanges.Image> lastChanges) {
     static final Codec<Saved> CODEC = Codec.of(Saved.class);
   }
 
@@ -142,9 +144,9 @@ public final class DirectoryCopy {
         .controller()
         .map(Controller::directory)
         .filter(own -> own.version() > directory.version())
-        .ifPresent(
-            own ->
-                adopt(PeerMessage.Update.from(own, directory.version(), Ids.NO_NODE, List.of())));
+        .map(own -> PeerMessage.Update.from(own, directory.version(), Ids.NO_NODE, List.of()))
+        .filter(update -> !update.forksFrom(directory))
+        .ifPresent(this::adopt);
     if (now >= beatAt || directory.version() == 0) {
       beat();
     }
@@ -183,7 +185,8 @@ public final class DirectoryCopy {
             fence.promises(),
             directory.image(),
             directory.history().terms(),
-            directory.arbitrations().all());
+            directory.arbitrations().all(),
+            directory.lastChanges().image());
     saving = true;
     savedVersion = directory.version();
     SmallFile.replace(folder, FILE, SmallFile.encode(Saved.CODEC, saved));
@@ -227,13 +230,15 @@ public final class DirectoryCopy {
         new PeerMessage.Heartbeat(
             node.settings().self(),
             fence.incarnation(),
-            directory.version(),
+            directory.point(),
+            directory.lastingPoint(),
             isAnswered(),
             Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
             replicas.stalled(),
             replicas.led(),
             replicas.leaders().map(Leader::load).toList(),
-            replicas.leaders().map(Leader::adopted).toList());
+            replicas.leaders().map(Leader::adopted).toList(),
+            replicas.controller().map(Controller::epochsToReport).orElse(List.of()));
     Set<Integer> targets = new TreeSet<>(List.of(controller()));
     if (!isAnswered()) {
       // Any node can say where the controller has gone, and pass on what it has heard from it.
@@ -326,9 +331,23 @@ public final class DirectoryCopy {
     adopt(update);
   }
 
+  /** The controller answers a heartbeat of another history with the whole of its own. */
   void onForkedUpdate(int from, PeerMessage.Update update) {
-    if (from == update.controller()) {
+    if (from != update.controller() || update.image().isEmpty() || !update.forksFrom(directory)) {
+      return;
+    }
+    Directory theirs = new Directory();
+    update.replace(theirs);
+    if (!directory.mayGiveWayTo(theirs, node.id())) {
       throw new RolledBackException(Ids.CONTROLLER_LOG, "this node has another history");
+    } else if (!saving) {
+      LOG.warn("the controller has lost some news: this node goes back to its directory");
+      node.marks().hit("node.directory_given_up");
+      long shared = directory.lastingPoint().version();
+      update.replace(directory);
+      save(() -> saveIfDue(node.nanos()));
+      onAdmissions(shared);
+      replicas.onDirectoryChanged();
     }
   }
 
@@ -337,7 +356,7 @@ public final class DirectoryCopy {
     update
         .image()
         .filter(image -> image.view().version() > before)
-        .ifPresent(image -> directory.restore(image, update.terms(), update.arbitrations()));
+        .ifPresent(_ -> update.replace(directory));
     if (update.since() <= before) {
       update.changes().stream().skip(before - update.since()).forEach(directory::apply);
     }

@@ -43,7 +43,7 @@ class ReplacementTest {
   void anAccountThatIsOvertakenDoesNotUnseatTheNewcomer() {
     directory.apply(new Change.LogPlaced(1, List.of(A, B, NEWCOMER)));
     directory.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
-    directory.restore(directory.image(), List.of(), directory.arbitrations().all());
+    directory.restore(directory.image(), List.of(), directory.arbitrations().all(), List.of());
 
     directory.apply(new Change.LogLed(1, 1, 1, 20, List.of(A, B, OUTGOING)));
 
