@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,6 +65,34 @@ class UnmountedDisksTest {
     assertThat(sent.answer()).isEqualTo(Sent.Answer.SAVED);
     assertThat((long) cluster.admin().read(lane).size())
         .isGreaterThan(sends.stream().filter(Sent::isSaved).count());
+  }
+
+  /** It has promised the empty disks, and lacks the term in which the real ones went on. */
+  @Test
+  void alsoIfTheThirdNodeHasMissedAnElectionOfTheController() {
+    cluster.awaitWhole();
+    cluster.admin().createTopic("orders", 1, TopicSettings.DEFAULT);
+    world.runFor(3 * SECOND);
+    SimNode behind = cluster.leaderOf(0);
+    behind.machine().kill();
+    Sent sent = cluster.producer("orders").send("m", "");
+    world.runFor(6 * SECOND);
+    assertThat(sent.isSaved()).isTrue();
+    for (SimNode node : cluster.nodes()) {
+      if (node != behind) {
+        node.machine().kill();
+        volumes.put(node, node.machine().disk().unmount());
+      }
+    }
+    cluster.nodes().forEach(SimNode::start);
+    world.runFor(20 * SECOND);
+
+    volumes.keySet().forEach(node -> node.machine().kill());
+    volumes.forEach((node, volume) -> node.machine().disk().restore(volume));
+    volumes.keySet().forEach(SimNode::start);
+
+    cluster.awaitWhole();
+    assertThat(cluster.readAll()).contains(sent);
   }
 
   /** The first nodes are the ones without their volumes. The last has the slowest disk. */

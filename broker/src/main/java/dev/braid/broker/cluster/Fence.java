@@ -138,9 +138,12 @@ public final class Fence {
   public boolean isStranger(PeerMessage.Introduce sender) {
     int node = sender.node().id();
     long admitted = incarnationOf(node);
+    // A promise to an empty mount point makes no stranger of the disk that belongs there.
+    boolean known =
+        sender.incarnation() == admitted || sender.incarnation() == directory.incarnationOf(node);
     return sender.clusterId() == clusterId()
         && directory.history().lacks(sender.point())
-        && (admitted == 0 ? !isFounder(node) : admitted != sender.incarnation() || isDrained(node));
+        && (admitted == 0 ? !isFounder(node) : !known || isDrained(node));
   }
 
   public boolean isControllerLost() {
@@ -164,7 +167,7 @@ public final class Fence {
   private boolean isLaterDisk(PeerMessage.Introduce sender) {
     return isStranger(sender)
         && !hasForked(sender)
-        && sender.incarnation() > incarnationOf(sender.node().id());
+        && sender.incarnation() > directory.incarnationOf(sender.node().id());
   }
 
   private List<Integer> controllersVoters() {
