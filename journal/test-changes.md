@@ -134,6 +134,23 @@ A review of c79de7e listed where tests, checkers and documents had given way. A 
 | `ReliefTest.aSuddenLoadOfOverTwice…` | [late-relief](bugs/late-relief.md) | **Open, and marked.** It fails on its own seed, and passes on seeds 2 to 9. Its body is unchanged |
 | `RelayTest.whenEveryRelayIsLate…` | With six relays, 165 to 402 sends went twice in 12 seeds, against a bound of 376. [late-answer-ends-the-back-off](bugs/late-answer-ends-the-back-off.md) | Fixed. The test is unchanged |
 
+### Seeds 2 to 5
+
+In the fourth session the scripted tests of `sim` and `log-tests` ran once on each of seeds 2, 3, 4 and 5, on dcdac2de: 200 classes and 1,509 cases a seed, of which 4, 5, 8 and 6 failed. CI runs seed 1.
+Left out were the tests that are tagged slow, `ScaleTest`, and the campaigns (`SeedsTest`, `PlantedBugsTest`, `PastBugsTest`), none of which but the slow ones takes that seed. Later commits did not run on these seeds.
+No failure was a breach of safety, and no test that must fail passed. `DrainPaceTest` passed on all four.
+
+| Test | Seeds | Cause | Now |
+| --- | --- | --- | --- |
+| `LongShutdownSeekTest.aNewGroup…` (two cases) | 2 to 5 | The test. Its group starts at a time, but the checker was not told, and reported a gap when an order had a message from before that start | **Changed:** the group is owed all that was sent after the old burst. The assertions are the same. Not yet checked by someone else |
+| `ClocksGoBackTest.aStartIsExact…` (three cases) | 3 to 5 | The same. The test itself requires that those earlier messages are not delivered | **Changed** in the same way, for that test alone. Not yet checked by someone else |
+| `ReliefTest.aKeyOfOverTwice…` | 2 | [shed-to-a-busy-log](bugs/shed-to-a-busy-log.md) | **Open.** Unchanged, with a marked test beside it |
+| `RepeatedSalesTest.smallSales…` (one case) | 2 | [flood-in-a-new-lane](bugs/flood-in-a-new-lane.md) | **Open.** Unchanged, with a marked test beside it |
+| `GuardsTest.aLeaderKeepsTheLead…` | 4 | [needless-hand-over](bugs/needless-hand-over.md) | **Open.** Its body is now shared with a marked test |
+| `SlowNetworkTest.relayingThroughIt…` (loss) | 5 | [peer-ahead-is-ignored](bugs/peer-ahead-is-ignored.md) | **Open.** Unchanged, and `AheadPeerTest` is marked |
+| `ReliefTest.lanesThatFallQuietTogether…` | 4 | The test counts the lanes at home, and so also those that never left. Only 9 of 20 were shed, since most moves to one log were called off. None was let home, and no write took over 0.74 s | Unchanged, so it still fails there |
+| `DeferredSegmentsTest.aDeleteFreesIt…` | 4 | The test looks for a net fall of 262 KB. The follower freed 287 KB in 2.5 s, but meanwhile spent 197 KB of it, as it fetched the segments that it lacked | Unchanged, so it still fails there |
+
 ### What CI never ran
 
 Each class ran once, unchanged, on 315c4df3, on three cores that other work was using too. So the times are long, and a failure of timing says little. Nothing was run again.

@@ -6,6 +6,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.Recovery;
@@ -282,7 +283,18 @@ class GuardsTest {
 
   @Test
   void aLeaderKeepsTheLeadWhenEveryDiskIsAsSlow() {
-    Cluster cluster = new Cluster(ROOMY);
+    assertKeepsTheLeadOnSlowDisks(new Cluster(ROOMY));
+  }
+
+  @Test
+  @KnownBug("needless-hand-over")
+  void itKeepsItOnEverySeed() {
+    for (int seed = 1; seed <= 60; seed++) {
+      assertKeepsTheLeadOnSlowDisks(new Cluster(seed, 3, ROOMY));
+    }
+  }
+
+  private static void assertKeepsTheLeadOnSlowDisks(Cluster cluster) {
     cluster.nodes.forEach(node -> node.disk.syncTime(200 * MILLISECOND));
     cluster.offer(Integer.MAX_VALUE);
     assertThat(cluster.world.runUntil(() -> !cluster.node(1).isServing(), 120 * SECOND)).isFalse();

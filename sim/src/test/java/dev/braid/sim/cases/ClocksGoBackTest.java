@@ -54,9 +54,10 @@ class ClocksGoBackTest {
     }
     send();
     long start = shop.world.wallMillis();
+    long startNanos = shop.world.now();
     List<Sent> later = send();
 
-    assertThat(readFrom(start)).containsExactlyInAnyOrderElementsOf(later);
+    assertThat(readFrom(start, startNanos)).containsExactlyInAnyOrderElementsOf(later);
     assertThat(later.getFirst().stored().orElseThrow().timeMillis())
         .isCloseTo(start, within(2_000L));
   }
@@ -203,7 +204,13 @@ class ClocksGoBackTest {
   }
 
   private List<Sent> readFrom(long startMillis) {
-    Crew crew = shop.crew("ledger", new GroupSettings(startMillis, true)).hire(2, 20_000);
+    return readFrom(startMillis, 0);
+  }
+
+  private List<Sent> readFrom(long startMillis, long owedSinceNanos) {
+    Crew crew = shop.crew("ledger", new GroupSettings(startMillis, true));
+    crew.group.owedSince(owedSinceNanos);
+    crew.hire(2, 20_000);
     shop.run(10);
     return crew.group.handled();
   }

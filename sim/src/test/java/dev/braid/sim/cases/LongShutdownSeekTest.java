@@ -40,11 +40,13 @@ class LongShutdownSeekTest {
   void aNewGroupThatStartsAMinuteAgoGetsAllThatIsSentAfterwards(int days) {
     shop.everyone().burst(50);
     shop.run(1);
+    long afterTheBurst = shop.world.now();
     long now = switchOffFor(days);
 
-    Crew ledger = shop.crew("ledger", new GroupSettings(now - 60_000, true)).hire(2, 20_000);
+    Crew ledger = shop.crew("ledger", new GroupSettings(now - 60_000, true));
+    ledger.group.owedSince(afterTheBurst);
 
-    assertGetsAllThatIsSentFromNowOn(ledger);
+    assertGetsAllThatIsSentFromNowOn(ledger.hire(2, 20_000));
   }
 
   /** Returns the time of day afterwards, on which all the nodes agree. */

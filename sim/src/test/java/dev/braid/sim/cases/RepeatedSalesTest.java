@@ -4,6 +4,8 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
@@ -86,6 +88,24 @@ class RepeatedSalesTest {
     shop.close();
 
     assertThat(mates.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
+  }
+
+  /** About half of the seeds show it. */
+  @Test
+  @KnownBug("flood-in-a-new-lane")
+  void aSaleIsNoticedInALaneThatHasOnlyJustOpened() {
+    for (int seed = 1; seed <= 10; seed++) {
+      Shop shop = new Shop(seed, 3, 1, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT);
+      Crew ledger = shop.ledger(10, MILLISECOND);
+      Traffic mates = shop.everyone().at(1_000);
+      shop.run(3);
+      shop.admin.split(shop.startingLaneOf("hot").id(), 2);
+      shop.merchant("hot").at(4_000);
+      shop.run(2);
+      shop.close();
+
+      assertThat(mates.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
+    }
   }
 
   /** The first split plans for more load than all the workers have room for. */
