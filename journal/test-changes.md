@@ -726,6 +726,7 @@ The tests are restored, replaced or marked, with the reservations here. The excu
 | --- | --- | --- |
 | `FailedSendsOrderTest.resumingDoesNotGiveUpASendThatIsHeld` | The two held sends must now fail, and are resent before the same last assertion | It required a send from before a `resume` to follow the gap, which the producer cannot tell from [the bug](bugs/held-across-a-gap.md). That they can be resent shows that they were not given up |
 | `SealedBacklogTest` | **Stricter.** Both cases also run unmarked on seed 2. A new case at four times the CPU has a mark that accepts no pass | A reviewer found that an election on every seed would pass |
+| The simulator's `Calls` | It tells sub-keys apart by their names, and not by their positions | Two that shared a position were taken for one, which failed the scorecard's `remote-calls` in 13 seeds of 30. The same sub-key always has the same name, so every real overlap is still caught. See `OverlappingCallsTest.subKeysThatShare…` |
 | `SlowNetworkTest.aLeaderGivesWayThoughItsLoopRunsLate` | Deleted | It was `aNodeThatStallsBriefly…` line for line. That one stays, and has lost its mark: [the bug](bugs/stutter-hides-a-narrow-uplink.md) is fixed |
 
 ## Round three, fourth session: a second reader

@@ -4,12 +4,19 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.check.Calls;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimGroup;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimWorker;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The checker excuses two calls for one sub-key only if the slice's leader missed the worker. */
@@ -32,6 +39,30 @@ class OverlappingCallsTest {
         new Mutant().replace("client.core.HeldSlice", "isInUse", Mutant.NO).create(SlowCall.class);
 
     assertThatThrownBy(hasty::run).hasMessageContaining("ONE_CALL");
+  }
+
+  /** A position has only 24 bits of its sub-key's hash, so two of a sale's often share one. */
+  @Test
+  void subKeysThatShareAPositionMayOverlap() {
+    Map<Long, String> seen = new HashMap<>();
+    String one = "";
+    String other = null;
+    for (int i = 0; other == null; i++) {
+      one = "order-" + i;
+      other = seen.put(Position.of("merchant", one), one);
+    }
+    SimCluster cluster = SimCluster.start(3);
+    Calls.Caller caller = new Calls(cluster.world()).join("worker", SECOND);
+    List<Delivery> first = callFor(one);
+    var _ = caller.begin(first);
+    var _ = caller.begin(callFor(other));
+
+    assertThatThrownBy(() -> caller.begin(first)).hasMessageContaining("ONE_CALL");
+  }
+
+  private static List<Delivery> callFor(String subKey) {
+    Message message = Message.of("merchant", subKey, new byte[0]);
+    return List.of(new Delivery(new MessageId(1, 1), message, 1, 0, 0));
   }
 
   /** A worker is cut off during a call of 20 s, and later pauses. Also runs within a mutant. */

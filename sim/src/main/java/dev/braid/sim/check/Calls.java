@@ -2,7 +2,7 @@ package dev.braid.sim.check;
 
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.SubKey;
 import dev.braid.sim.world.World;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class Calls {
       long number = count++;
       for (Delivery delivery : batch) {
         Call call = new Call(number, this, world.now(), Ids.logOf(delivery.lane()));
-        Call other = byPosition.put(positionOf(delivery), call);
+        Call other = bySubKey.put(SubKey.of(delivery.message()), call);
         Promise.ONE_CALL.require(
             other == null || other.number == number || other.caller.isExcused(other, call),
             () ->
@@ -55,8 +55,8 @@ public final class Calls {
       return () -> {
         underWay--;
         for (Delivery delivery : batch) {
-          byPosition.computeIfPresent(
-              positionOf(delivery), (_, call) -> call.number == number ? null : call);
+          bySubKey.computeIfPresent(
+              SubKey.of(delivery.message()), (_, call) -> call.number == number ? null : call);
         }
       };
     }
@@ -88,7 +88,7 @@ public final class Calls {
   }
 
   private final World world;
-  private final Map<Long, Call> byPosition = new HashMap<>();
+  private final Map<SubKey, Call> bySubKey = new HashMap<>();
   private long count;
 
   public Calls(World world) {
@@ -97,9 +97,5 @@ public final class Calls {
 
   public Caller join(String name, long timeoutNanos) {
     return new Caller(name, timeoutNanos);
-  }
-
-  private static long positionOf(Delivery delivery) {
-    return Position.of(delivery.message().key(), delivery.message().subKey());
   }
 }
