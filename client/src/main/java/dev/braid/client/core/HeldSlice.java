@@ -92,6 +92,12 @@ final class HeldSlice {
   /** Until then, a page of it that did not fit may come again. */
   private long awaitsRoomUntil;
 
+  private final long grantedAt;
+  private boolean backsOffAhead;
+
+  /** Whether its page was dropped for that back-off, and has yet to be asked for. */
+  private boolean awaitsBackOff;
+
   private long unreportedNanos;
   private long unreportedBytes;
   private long unreportedPageBytes;
@@ -103,6 +109,7 @@ final class HeldSlice {
     this.parked = new ParkedFilter(assign.parked());
     this.pages = new PageQueue(assign.offset());
     this.oneKey = assign.range().isWithinOneKey();
+    this.grantedAt = now;
     this.leasedAt = now;
     this.awaitsRoomUntil = now;
   }
@@ -209,6 +216,25 @@ final class HeldSlice {
    */
   boolean isBackingOff() {
     return inCalls == 0 && unfinished.first() != null && unfinished.first().failures >= 2;
+  }
+
+  /**
+   * Takes the back-off of its failing message before the two attempts of this grant, and not
+   * between them. Returns whether that is still under way.
+   */
+  boolean backOffAhead(long now) {
+    backsOffAhead = true;
+    awaitsBackOff = now - grantedAt < Retries.backOffNanos(assign.attempts());
+    return awaitsBackOff;
+  }
+
+  /** True once, when that back-off ends. */
+  boolean endBackOff(long now) {
+    return awaitsBackOff && !backOffAhead(now);
+  }
+
+  boolean hasBackedOffAhead() {
+    return backsOffAhead && isRetrying();
   }
 
   boolean isIsolated() {

@@ -49,6 +49,8 @@ final class PageAdmission {
       return true; // It takes no room.
     } else if (slice.pages.isEarly(page)) {
       return !room.contains(slice) && fits(slice, page);
+    } else if (wouldBackOffAlone(slice, page) && slice.backOffAhead(now)) {
+      return false;
     } else if (!fits(slice, page)) {
       slice.awaitRoomUntil(now + RESEND_NANOS);
       makeRoom(slice, page, now, evict);
@@ -65,6 +67,14 @@ final class PageAdmission {
     return admitted;
   }
 
+  /** A page that is taken alone would keep all others out until its slice could be evicted. */
+  private boolean wouldBackOffAlone(HeldSlice slice, Page page) {
+    return page.items().length > bufferBytes
+        && slice.pages.received() == slice.handled()
+        && slice.isRetrying()
+        && slice.isIsolated();
+  }
+
   /** At each tick. Makes room for the page that has waited longest, and asks for those that fit. */
   void tick(long now, Consumer<HeldSlice> evict, Consumer<HeldSlice> askAgain) {
     room.prune(now);
@@ -74,6 +84,11 @@ final class PageAdmission {
       evictFailingFor(first, evict);
     }
     room.askAgain(askAgain);
+    for (HeldSlice slice : slices) {
+      if (slice.endBackOff(now)) {
+        askAgain.accept(slice);
+      }
+    }
   }
 
   /** Other slices free their room by themselves. The largest go first, so that few need to. */

@@ -97,11 +97,15 @@ final class Retries {
     if (message.failures == 0) {
       countAsFailing(message, 1);
     }
-    message.retryAt =
-        now + (FIRST_BACKOFF_NANOS << Math.min(message.delivery.attempt() - 1, MAX_DOUBLINGS));
+    boolean hasWaited = message.failures == 0 && message.slice.hasBackedOffAhead();
+    message.retryAt = now + (hasWaited ? 0 : backOffNanos(message.delivery.attempt()));
     message.delivery = message.delivery.afterFailures(1);
     message.failures++;
     backingOff.add(message);
+  }
+
+  static long backOffNanos(int failedAttempts) {
+    return FIRST_BACKOFF_NANOS << Math.min(failedAttempts - 1, MAX_DOUBLINGS);
   }
 
   void onHandled(Pending message) {

@@ -9,9 +9,11 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimWorker;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Poison messages that are together as large as the only worker's buffer. */
@@ -46,6 +48,38 @@ class FullBufferTest {
     shop.close();
 
     assertThat(others.deliveriesTo(ledger).longest()).isLessThan(3_000);
+  }
+
+  /** It is taken alone, and leaves too little room for another message, or none. */
+  @ParameterizedTest(name = "{1} of {0} bytes, {2} workers")
+  @CsvSource({"523000, 1, 1", "600000, 1, 1", "600000, 1, 2", "600000, 3, 1"})
+  void oneThatTakesTheWholeBufferDelaysNoOtherKey(int bytes, int failing, int workers) {
+    Shop shop = Shop.byHand(3, 4);
+    var limits = new HandlerLimits(1, 1, SimWorker.HANDLER_TIMEOUT_NANOS, 512 << 10);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT).hire(workers, limits, 0, MILLISECOND);
+    List<Long> attemptedAt = new ArrayList<>();
+    ledger.throwOn(
+        it -> {
+          if (it.message().key().equals("buggy0")) {
+            attemptedAt.add(shop.world.now());
+          }
+          return it.message().key().startsWith("buggy");
+        });
+    Traffic others = shop.everyone().ofBytes(2_000).at(20);
+    for (int i = 0; i < failing; i++) {
+      shop.producers.getFirst().send("buggy" + i, "order", bytes);
+      shop.producers.getFirst().send("buggy" + i, "order", 100);
+    }
+    shop.run(60);
+    attemptedAt.add(shop.world.now());
+    ledger.throwOn(_ -> false);
+    shop.close();
+
+    assertThat(others.deliveriesTo(ledger).longest()).isLessThan(1_000);
+    assertThat(attemptedAt).as("it backs off").hasSizeLessThan(40);
+    for (int i = 1; i < attemptedAt.size(); i++) {
+      assertThat(attemptedAt.get(i) - attemptedAt.get(i - 1)).isLessThan(6_000 * MILLISECOND);
+    }
   }
 
   /** It is evicted before its third attempt, and one worker is always the lighter. */
