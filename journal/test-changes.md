@@ -19,7 +19,7 @@ Each planted violation is in `WriteProbesTest` or `KnownStopsTest`, beside the c
 | `Bonds` | Stricter. A bond is an excuse only if its node has been down, or a disk lost, since the cluster last had 5 s without a fault | A release that is ignored |
 | `KnownStops` | Unchanged, but a test now fails with its old, wide form | A wait beside a destroyed node, with no restart |
 
-## Round three, fourth session: lost news (not yet checked)
+## Round three, fourth session: lost news
 
 | Test | Change | Why |
 | --- | --- | --- |
@@ -142,8 +142,8 @@ No failure was a breach of safety, and no test that must fail passed. `DrainPace
 
 | Test | Seeds | Cause | Now |
 | --- | --- | --- | --- |
-| `LongShutdownSeekTest.aNewGroup…` (two cases) | 2 to 5 | The test. Its group starts at a time, but the checker was not told, and reported a gap when an order had a message from before that start | **Changed:** the group is owed all that was sent after the old burst. The assertions are the same. Not yet checked by someone else |
-| `ClocksGoBackTest.aStartIsExact…` (three cases) | 3 to 5 | The same. The test itself requires that those earlier messages are not delivered | **Changed** in the same way, for that test alone. Not yet checked by someone else |
+| `LongShutdownSeekTest.aNewGroup…` (two cases) | 2 to 5 | The test. Its group starts at a time, but the checker was not told, and reported a gap when an order had a message from before that start | **Changed:** the group is owed all that was sent after the old burst. The assertions are the same. [Checked](#round-three-fourth-session-a-third-reader) |
+| `ClocksGoBackTest.aStartIsExact…` (three cases) | 3 to 5 | The same. The test itself requires that those earlier messages are not delivered | **Changed** in the same way, for that test alone. [Checked](#round-three-fourth-session-a-third-reader) |
 | `ReliefTest.aKeyOfOverTwice…` | 2 | [shed-to-a-busy-log](bugs/shed-to-a-busy-log.md) | **Open.** Unchanged, with a marked test beside it |
 | `RepeatedSalesTest.smallSales…` (one case) | 2 | [flood-in-a-new-lane](bugs/flood-in-a-new-lane.md) | **Open.** Unchanged, with a marked test beside it |
 | `GuardsTest.aLeaderKeepsTheLead…` | 4 | [needless-hand-over](bugs/needless-hand-over.md) | **Open.** Its body is now shared with a marked test |
@@ -767,3 +767,25 @@ If its peers take their new epochs during that replay, it later counts only its 
 | test | change | why |
 | --- | --- | --- |
 | `OutOfMemoryAtTheFirstMapIT` | To wait until the loop has taken the backlog, it aborts its first producer behind it, and waits for a send of that one to fail. Its workload and assertions are the same | It used `stats()` for that, which [no longer waits](bugs/stats-of-another-producer.md) |
+
+## Round three, fourth session: a third reader
+
+Someone who wrote none of it read what 3d52f4ff to fab29f85 alters in existing tests, the simulator's checkers and `check/`, and the main code of that range. Nothing was built or run. **No change is weaker without cover.**
+
+| Change | Verdict |
+| --- | --- |
+| The check's D3 | As strict for every old group. Only the new group `hanging` is excused, from nine tenths of its timeout, as in the simulator. The self-test holds the edges |
+| The check's `pledges` and `eras`; its driver and disk faults | Stricter, by a step each. The old loads and faults are the same |
+| The simulator's `Calls` | As strict for the promise, which is about sub-keys. It drops only overlaps of two that share a position, and a test shows that a real one is still caught |
+| `OutOfMemoryAtTheFirstMapIT` | As strict. Both producers are on one loop, so the abort comes behind the backlog. The first now stays open and sends once more, but no map is cached, so the second still waits for its own |
+| `ClocksGoBackTest`, `LongShutdownSeekTest` | Fair replacements of wrong tests. The checker excuses only what was sent before the group's start, and the assertions are the same |
+| `DownAtTheBackupTest` | Stricter. Only the missed node may stop, and a marked test of an open, listed bug asks that the logs reopen |
+| `PledgeTest`, `SlowNetworkTest` | Stricter. Each lost a mark and kept its body. The deleted test was a copy, line for line |
+| `GuardsTest` | As strict. The old case has the same body and seed, and no mark |
+| `ControllerEntryTest`, `ReplacementTest` | As strict. Only arguments |
+| The other changed classes | Only additions. Each new mark among them names an open, listed bug. That in `ReliefTest` accepts a pass, and its run was of dcdac2de, so it may no longer show its bug |
+
+The second reader's objections are met: both about `DownAtTheBackupTest`, the listing of what `DuePledges` excuses, and the doubt about `Controller.apply`.
+Nothing was found in the main code that could lose, repeat or reorder a message.
+
+At fab29f85 the protocol's number was 4, as at 6153070b, though `Heartbeat`, `Update` and `Echo` had new layouts and `Change` a new tag. Such nodes would greet each other, and then misread those frames. The number should rise.
