@@ -62,7 +62,7 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 
 **The second pledge** [stays](pledges.md). A tester lost no message with it in 1,106 schedules. Of 460 that ran with and without it, 95 kept a leader only with it, and 6 only without. It brought two stops, and does nothing for a cluster of three.
 
-**What changed for users** in the whole round is [in one list](../docs/changes.md). The protocol is version 4.
+**What changed for users** in the whole round is [in one list](../docs/changes.md). The protocol was then version 4.
 
 ### What the fixes cost
 
