@@ -789,3 +789,10 @@ The second reader's objections are met: both about `DownAtTheBackupTest`, the li
 Nothing was found in the main code that could lose, repeat or reorder a message.
 
 At fab29f85 the protocol's number was 4, as at 6153070b, though `Heartbeat`, `Update` and `Echo` had new layouts and `Change` a new tag. Such nodes would greet each other, and then misread those frames. The number should rise.
+
+## Round three, fourth session: a backup of c79de7e
+
+| test | change | why |
+| --- | --- | --- |
+| `OldBackupTest` | **Stricter.** It lost its mark, and kept its body | [Its bug](bugs/newer-than-an-old-backup.md) is fixed |
+| `DownAtTheBackupTest`, `newer-than-an-old-backup.sh` | Only additions: two tests, one of them marked, and the case `early` | [missed-node-starts-with-the-rest](bugs/missed-node-starts-with-the-rest.md), and a folder with no terms that starts with the restored nodes |

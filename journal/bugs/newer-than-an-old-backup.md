@@ -1,6 +1,6 @@
 # newer-than-an-old-backup
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of the core, late in the fourth session
 
@@ -11,17 +11,22 @@ The restored nodes took its directory, deleted replicas by it and stopped, as in
 
 ## Cause
 
-A directory of c79de7e has no terms, and `History.lacks` is false if either side has none. So that node is no stranger, and no fork is seen.
+A directory of c79de7e has no terms, and `History.lacks` was false if either side had none. So that node was no stranger, and no fork was seen.
 
 ## Fix
 
-None was tried: the session ended. Having no term could count as a term like any other, except at version 0, and below a history that has been cut short.
-Empty every folder before a restore, and take a new backup after the upgrade.
+Having no term now counts as a term like any other. Nothing is concluded where the term is not known: by an empty directory, below a history that has been cut to 1,024 terms, or below the start of an update.
+
+That left a folder that was added under c79de7e, and starts with the restored nodes: neither side has a term yet. So a disk that is not admitted, and is ahead with no term, is a stranger too.
+
+A missed folder that the backup does admit is another case, in any release: see [missed-node-starts-with-the-rest](missed-node-starts-with-the-rest.md).
 
 ## Cost
 
-None.
+In an upgrade from c79de7e, a node that has missed another's admission ignores that one until a node that it knows has passed that on, as after a missed election.
+If none of those is left, and the controller needs that very node, the cluster should stop as in [snapshot-among-added-nodes](snapshot-among-added-nodes.md). That is by a reading, and was not run.
 
 ## Test
 
-`OldBackupTest`, marked. On real processes, `newer-than-an-old-backup.sh`, which needs a build of c79de7e.
+`OldBackupTest` and `WithoutTermsTest`. The simulator makes no folders of c79de7e, so whole clusters are tested only on real processes, by hand, with a build of it:
+`newer-than-an-old-backup.sh` (`together`, `late` and `early`), and `upgrade-with-a-node-down.sh` for an ordinary upgrade.

@@ -2,11 +2,12 @@
 # As node-newer-than-the-backup.sh, but the backup is of c79de7e, whose directory has no terms: it is the one
 # that docs/changes.md says to keep. Node 4 was added after it, and its folder is not emptied at the restore.
 #
-#   newer-than-an-old-backup.sh CHECKOUT together|late|control OLD_CHECKOUT
+#   newer-than-an-old-backup.sh CHECKOUT together|late|early|control OLD_CHECKOUT
 #
 #   together  node 4 was added after the upgrade. It is started with the restored nodes, just before them
 #   late      node 4 was added before the upgrade, and never ran since. It starts once the restored nodes
 #             have acknowledged messages
+#   early     as late, but it is started with the restored nodes, just before them
 #   control   as together, but the backup is taken after the upgrade
 #
 # Node 4 may be refused. It is then switched off, and the others are restarted, as the runbook says. Ends with
@@ -21,7 +22,7 @@ found 3
 send 1 1000 >/dev/null || give_up "no messages"
 for n in 1 2 3; do stop $n; done
 mkdir "$work/backup" && cp -a "$work"/[123] "$work/backup"
-[[ $case == late ]] || braid=$new
+[[ $case == late || $case == early ]] || braid=$new
 for n in 1 2 3 4; do start $n; done
 healthy && sleep 15 && ask topic create refunds --lanes 8 >/dev/null && healthy || give_up "node 4 did not join"
 sleep 2 && for n in 1 2 3 4; do stop $n; done

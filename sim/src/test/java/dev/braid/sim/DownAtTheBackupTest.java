@@ -108,6 +108,46 @@ class DownAtTheBackupTest {
     assertThatNothingIsLost();
   }
 
+  @Test
+  void ifItStartedWithTheOthersASecondRestoreMendsTheCluster() {
+    startItWithTheRestoredNodesAndThenEmptyIt();
+
+    restoreAndSave();
+
+    assertThatNothingIsLost();
+  }
+
+  @Test
+  @KnownBug("missed-node-starts-with-the-rest")
+  void andEmptyingItsFolderIsEnough() {
+    startItWithTheRestoredNodesAndThenEmptyIt();
+    panics.clear();
+
+    cluster.nodes().forEach(SimNode::start);
+    world.runFor(15 * SECOND);
+
+    assertThat(panics).isEmpty();
+    cluster.awaitWhole();
+  }
+
+  private void startItWithTheRestoredNodesAndThenEmptyIt() {
+    cluster.nodes().forEach(SimNode::start);
+    cluster.awaitWhole();
+    cluster.admin().createTopic("abandoned", 3, TopicSettings.DEFAULT);
+    world.runFor(5 * SECOND);
+    killAll();
+    others.forEach(node -> node.machine().disk().restore(backups.get(node.id() - 1)));
+    cluster.nodes().forEach(node -> node.machine().onPanic(panics::add));
+    // One of them hears it before their controller has begun a term.
+    missed.start();
+    others.getFirst().start();
+    world.runFor(5 * SECOND);
+    others.stream().skip(1).forEach(SimNode::start);
+    world.runFor(15 * SECOND);
+    killAll();
+    missed.machine().disk().wipe();
+  }
+
   private void killAll() {
     cluster.nodes().forEach(node -> node.machine().kill());
   }

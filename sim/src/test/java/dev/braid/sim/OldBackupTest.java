@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
-import dev.braid.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A backup of c79de7e has no terms, nor has a folder that ran on from it under that release. */
 class OldBackupTest {
   @Test
-  @KnownBug("newer-than-an-old-backup")
   void thatFolderIsOfAnotherHistoryThanTheRestoredCluster() {
     Directory restored = backup();
     restored.apply(new Change.TermBegun(7));

@@ -149,6 +149,11 @@ public final class Directory {
     return history.at(lastChanges.lasting());
   }
 
+  /** As {@link History#lacks}, but an empty directory can follow any history. */
+  public boolean lacks(History.Point point) {
+    return version > 0 && history.lacks(point);
+  }
+
   /** Whether this directory has been at that point. */
   public boolean hasPassed(History.Point point) {
     return point.version() <= version && history.at(point.version()).equals(point);

@@ -78,7 +78,7 @@ public final class Fence {
     return own.clusterId() != clusterId()
         || own.incarnation() != incarnation
         || own.fenceVersion() != directory.fenceVersion()
-        || directory.history().lacks(own.point());
+        || directory.lacks(own.point());
   }
 
   public void onIntroduced(PeerMessage.Introduce sender) {
@@ -142,8 +142,13 @@ public final class Fence {
     boolean known =
         sender.incarnation() == admitted || sender.incarnation() == directory.incarnationOf(node);
     return sender.clusterId() == clusterId()
-        && directory.history().lacks(sender.point())
+        && (directory.lacks(sender.point()) || isAheadWithoutTerms(sender.point()))
         && (admitted == 0 ? !isFounder(node) : !known || isDrained(node));
+  }
+
+  /** An earlier release saved it, so nothing shows that it is of this history. */
+  private boolean isAheadWithoutTerms(History.Point point) {
+    return point.nonce() == 0 && directory.version() > 0 && point.version() > directory.version();
   }
 
   public boolean isControllerLost() {
@@ -182,7 +187,7 @@ public final class Fence {
   public boolean hasForked(PeerMessage.Introduce sender) {
     return sender.clusterId() == clusterId()
         && sender.point().version() <= directory.version()
-        && directory.history().lacks(sender.point());
+        && directory.lacks(sender.point());
   }
 
   /** It holds nothing, so no backup need have had it. */
@@ -233,7 +238,7 @@ public final class Fence {
           || message instanceof PeerMessage.Update
           || message instanceof PeerMessage.OtherHistory;
     }
-    if (message instanceof PeerMessage.OfLog && directory.history().lacks(sender.point())) {
+    if (message instanceof PeerMessage.OfLog && directory.lacks(sender.point())) {
       return false; // It is ahead, or of another history. Its next update will show which.
     } else if (message instanceof PeerMessage.OfLog it
         && it.message() instanceof LogMessage.Testimony) {

@@ -29,10 +29,17 @@ public final class History {
     return new Point(version, term == null ? 0 : term.getValue());
   }
 
-  /** Whether it is of a term that this one lacks: a later term, or one of another history. */
+  /**
+   * Whether it is of a term that this one lacks: a later term, or one of another history. Versions
+   * that an earlier release made have no term, and differ from any that has one.
+   */
   public boolean lacks(Point point) {
-    long nonce = at(point.version).nonce;
-    return nonce != 0 && point.nonce != 0 && nonce != point.nonce;
+    return remembers(point.version) && at(point.version).nonce != point.nonce;
+  }
+
+  /** False if its term may have been dropped, to make room. */
+  boolean remembers(long version) {
+    return nonces.size() < MOST_TERMS || version >= nonces.firstKey();
   }
 
   public boolean hasTermAfter(long version) {

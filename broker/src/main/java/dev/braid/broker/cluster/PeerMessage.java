@@ -181,7 +181,7 @@ public sealed interface PeerMessage {
 
     /** Whether it is of another history than this directory, and so does not follow on from it. */
     public boolean forksFrom(Directory own) {
-      if (terms.isEmpty()) {
+      if (image.isEmpty() && (terms.isEmpty() || own.version() < terms.getFirst().version())) {
         return false;
       }
       History theirs = new History();
@@ -193,7 +193,8 @@ public sealed interface PeerMessage {
           theirs.onTermBegun(known, begun.nonce());
         }
       }
-      return theirs.lacks(own.history().at(Math.min(known, own.version())));
+      long both = Math.min(known, own.version());
+      return own.history().remembers(both) && theirs.lacks(own.history().at(both));
     }
   }
 

@@ -180,7 +180,7 @@ public final class Peers {
     Line line = lineTo(to.id());
     Address reached = to.id() == self.id() ? self.address() : line == null ? null : line.address;
     History.Point at = to.address().equals(reached) ? heartbeat.point() : source.point();
-    boolean forked = controller == self.id() && source.history().lacks(at);
+    boolean forked = controller == self.id() && source.lacks(at);
     long since = forked ? PeerMessage.Update.WHOLE : at.version();
     send(to.id(), PeerMessage.Update.from(source, since, controller, quietest));
   }

@@ -117,7 +117,7 @@ final class ControllerLeader {
   void onHeartbeat(PeerMessage.Heartbeat heartbeat) {
     int from = heartbeat.node().id();
     restarts.hear(from, heartbeat.controllerEpochs());
-    boolean forked = directory.history().lacks(heartbeat.point());
+    boolean forked = directory.lacks(heartbeat.point());
     if (forked
         || (heartbeat.version() > directory.version()
             && directory.hasPassed(heartbeat.lasting()))) {
@@ -168,7 +168,7 @@ final class ControllerLeader {
 
   private void refuse(PeerMessage.Introduce stranger) {
     NodeInfo it = stranger.node();
-    if (!deposed && directory.history().lacks(stranger.point())) {
+    if (!deposed && directory.lacks(stranger.point())) {
       var notice = new PeerMessage.OtherHistory(it.id(), stranger.incarnation());
       node.peers().sendToAddress(it.address(), notice);
     }
