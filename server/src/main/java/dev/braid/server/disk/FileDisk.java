@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** A data folder on a real file system: a thread for each queue of changes, and a few for reads. */
 public final class FileDisk implements Disk, AutoCloseable {
@@ -36,6 +37,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   final LongAdder writtenBytes = new LongAdder();
   private final Path root;
   private final DataFolder data;
+  private final ToLongFunction<Path> usableSpace;
   private final Executor loop;
   private final Consumer<Throwable> onFailure;
   private final Map<String, FolderLife> lives = new ConcurrentHashMap<>();
@@ -51,16 +53,24 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final ScheduledExecutorService gauge =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("braid-free-space").daemon().factory());
-  private volatile long freeBytes;
+
+  /** What {@link #writtenBytes} will be when the space that was last measured is used up. */
+  private volatile long fullAtBytes;
+
   private volatile boolean closed;
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private FileDisk(DataFolder data, Executor loop, Consumer<Throwable> onFailure) {
+  private FileDisk(
+      DataFolder data,
+      ToLongFunction<Path> usableSpace,
+      Executor loop,
+      Consumer<Throwable> onFailure) {
     this.data = data;
     this.root = data.path;
+    this.usableSpace = usableSpace;
     this.loop = loop;
     this.onFailure = onFailure;
-    freeBytes = root.toFile().getUsableSpace();
+    measure();
     gauge.scheduleWithFixedDelay(this::watch, 0, FREE_SPACE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -71,10 +81,16 @@ public final class FileDisk implements Disk, AutoCloseable {
    */
   public static FileDisk open(Path folder, Executor loop, Consumer<Throwable> onFailure)
       throws IOException {
+    return open(folder, path -> path.toFile().getUsableSpace(), loop, onFailure);
+  }
+
+  static FileDisk open(
+      Path folder, ToLongFunction<Path> usableSpace, Executor loop, Consumer<Throwable> onFailure)
+      throws IOException {
     DataFolder data = DataFolder.lock(folder);
     FolderLife.finishRemovals(data.path);
     Folders.sync(data.path); // A killed process may have left a folder that is only in the cache.
-    return new FileDisk(data, loop, onFailure);
+    return new FileDisk(data, usableSpace, loop, onFailure);
   }
 
   /** The folders that a node has made in this data folder, which need not exist. */
@@ -109,7 +125,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public long freeBytes() {
-    return freeBytes;
+    return Math.max(0, fullAtBytes - writtenBytes.sum());
   }
 
   /** Since it was opened. */
@@ -167,8 +183,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     lives.values().removeIf(FolderLife::isGone);
   }
 
+  /** In this order, a write between the two readings is counted twice, and not missed. */
+  private void measure() {
+    fullAtBytes = writtenBytes.sum() + usableSpace.applyAsLong(root);
+  }
+
   private void watch() {
-    freeBytes = root.toFile().getUsableSpace();
+    measure();
     if (!data.hasItsName() && !closed) {
       gauge.shutdown();
       fail(

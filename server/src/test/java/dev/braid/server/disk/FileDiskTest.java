@@ -19,7 +19,9 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -86,6 +88,35 @@ class FileDiskTest {
     Folders.delete(data);
     copyFiles(backup, data);
     FileDisk.open(data, Runnable::run, failures::add).close();
+  }
+
+  @Test
+  void whatIsWrittenBetweenTwoMeasuresIsNotFree(@TempDir Path data) throws Exception {
+    Semaphore asked = new Semaphore(0);
+    Semaphore answers = new Semaphore(1);
+    ToLongFunction<Path> usableSpace =
+        _ -> {
+          asked.release();
+          answers.acquireUninterruptibly();
+          return 3 << 20;
+        };
+    try (FileDisk small = FileDisk.open(data, usableSpace, Runnable::run, failures::add)) {
+      asked.acquire(2);
+      Folder log = small.open("log");
+      log.write("a", 0, new byte[1 << 20]);
+      sync(log);
+      assertThat(small.freeBytes()).isEqualTo(2 << 20);
+
+      log.write("b", 0, new byte[4 << 20]);
+      sync(log);
+      assertThat(small.freeBytes()).isZero();
+
+      answers.release(2);
+      asked.acquire(2);
+      assertThat(small.freeBytes()).as("after a later measure").isEqualTo(3 << 20);
+    } finally {
+      answers.release();
+    }
   }
 
   private static void copyFiles(Path from, Path to) throws IOException {
