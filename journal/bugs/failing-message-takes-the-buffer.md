@@ -19,7 +19,7 @@ An isolated slice whose page would be taken alone backs off before it takes the 
 ## Cost
 
 The first attempt under a new grant comes up to 5 s later, and the leader may send the page three more times meanwhile. Only buffers of under 2 MiB take a page alone; the default is 32.
-A message that cannot be isolated, because 32 of its lane are already, keeps the buffer as before.
+A message that cannot be isolated, because 32 of its lane are already, keeps the buffer as before: that is [an open bug](unisolated-message-takes-the-buffer.md).
 
 ## Test
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.server.local.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -172,6 +173,27 @@ class CommandLineIT {
     assertThat(braid.fail(2, "server --id 2 --listen " + address, ""))
         .contains("belongs to node 1");
     assertThat(braid.fail(1, "cluster health --timeout 1s" + seeds, "")).contains(address);
+  }
+
+  @Test
+  @KnownBug("wrong-id-renames-the-mark")
+  void aNodeOfAnotherIdRenamesNothing() throws Exception {
+    String address = "127.0.0.1:" + Ports.reserve();
+    Path data = braid.folder.resolve("node-1");
+    String server = "server --data node-1 --listen " + address;
+    Path log = braid.folder.resolve("node.log");
+    Process node = braid.command(server).redirectError(log.toFile()).start();
+    try {
+      Wait.until(
+          () ->
+              assertThat(braid.text("cluster health --seeds " + address)).contains("unreplicated"));
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+    String[] before = data.toFile().list();
+
+    assertThat(braid.fail(2, server + " --id 2", "")).contains("belongs to node 1");
+    assertThat(data.toFile().list()).containsExactlyInAnyOrder(before);
   }
 
   @Test

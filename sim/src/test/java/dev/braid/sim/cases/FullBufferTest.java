@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.HandlerLimits;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;
@@ -80,6 +81,36 @@ class FullBufferTest {
     for (int i = 1; i < attemptedAt.size(); i++) {
       assertThat(attemptedAt.get(i) - attemptedAt.get(i - 1)).isLessThan(6_000 * MILLISECOND);
     }
+  }
+
+  /** At most 32 messages of a lane are isolated. */
+  @ParameterizedTest(name = "beside {0} failing")
+  @ValueSource(ints = {31, 32})
+  @KnownBug(value = "unisolated-message-takes-the-buffer", cases = "32")
+  void oneThatTakesTheWholeBufferDelaysNoOtherLane(int failing) {
+    Shop shop = Shop.byHand(3, 2);
+    var limits = new HandlerLimits(1, 1, SimWorker.HANDLER_TIMEOUT_NANOS, 512 << 10);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT).hire(1, limits, 0, MILLISECOND);
+    ledger.throwOn(it -> it.message().subKey().equals("bad"));
+    LaneInfo lane = shop.startingLanes.getFirst();
+    List<String> keys = Shop.keysIn(lane.range(), 60);
+    shop.merchants(keys).ofBytes(100).at(50);
+    Traffic others =
+        shop.merchants(Shop.keysIn(shop.startingLanes.getLast().range(), 20)).ofBytes(2_000).at(20);
+    for (String key : keys.subList(0, failing)) {
+      shop.producers.getFirst().send(key, "bad");
+      shop.run(2);
+    }
+    assertThat(shop.cursorOf(lane).slices())
+        .filteredOn(it -> it.range().width() == 1)
+        .hasSize(failing);
+    long start = shop.world.now();
+    shop.producers.getFirst().send(keys.getLast(), "bad", 600_000);
+    shop.run(60);
+    ledger.throwOn(_ -> false);
+    shop.close();
+
+    assertThat(others.deliveriesTo(ledger).since(start).longest()).isLessThan(1_000);
   }
 
   /** It is evicted before its third attempt, and one worker is always the lighter. */

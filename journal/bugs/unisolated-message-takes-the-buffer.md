@@ -1,0 +1,22 @@
+# unisolated-message-takes-the-buffer
+
+- Status: open
+- Class: Delays
+- Found by: the developer who fixed [failing-message-takes-the-buffer](failing-message-takes-the-buffer.md), in the fourth session
+
+## How it showed
+
+In simulation, a worker with a buffer of 512 KiB had 32 failing messages in one lane, and then one more of 600 KB. Keys of another lane waited up to 5.4 s. Beside 31, they waited under 1 s.
+[The guarantees](../../docs/guarantees.md#exceptions-that-you-choose) let such a message hold up only its own slice.
+
+## Cause
+
+A page that is larger than the buffer is taken alone, and no other fits while its message backs off. Only an isolated slice backs off before it takes the page (`PageAdmission.wouldBackOffAlone`), and at most 32 of a lane are isolated.
+
+## Why it is open
+
+No fix was tried: it would change the worker's core, and no time was left to check that. Only buffers of under 2 MiB take a page alone; the default is 32 MiB.
+
+## Test
+
+`FullBufferTest.oneThatTakesTheWholeBufferDelaysNoOtherLane`, beside 32.
