@@ -796,3 +796,10 @@ At fab29f85 the protocol's number was 4, as at 6153070b, though `Heartbeat`, `Up
 | --- | --- | --- |
 | `OldBackupTest` | **Stricter.** It lost its mark, and kept its body | [Its bug](bugs/newer-than-an-old-backup.md) is fixed |
 | `DownAtTheBackupTest`, `newer-than-an-old-backup.sh` | Only additions: two tests, one of them marked, and the case `early` | [missed-node-starts-with-the-rest](bugs/missed-node-starts-with-the-rest.md), and a folder with no terms that starts with the restored nodes |
+
+## Round three, fourth session: the last changes
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `DownAtTheBackupTest.andTheyReopen` | Its old run has lost its mark, and a second one, with an older topic, is marked | [A fix](bugs/gives-way-with-a-lost-topic.md) mended the first, but not the bug |
+| `AccessIT.aRevocation…` | The first failure must say "revoked". If it is "unknown", a later send must be "not written" | It failed in 2 runs of 12 on starved cores, with "unknown: the token of checkout has been revoked". That is what a producer must say while a copy is unanswered. The old test then retried a paused sub-key until its limit |

@@ -13,7 +13,7 @@ In the simulator it showed after runs of 20, 100 and 400 ms, and not of 1.2 s.
 
 ## Cause
 
-A folder is known to be newer than the backup by its directory, which is saved up to a second late. Its replicas save the others' epochs at once. So this folder passes for one from before the backup, and its epochs supersede the restored ones.
+A folder is known to be newer than the backup by its directory, which is saved up to a second late, unless [the catalog has changed](gives-way-with-a-lost-topic.md). Its replicas save the others' epochs at once. So this folder passes for one from before the backup, and its epochs supersede the restored ones.
 
 ## Fix
 

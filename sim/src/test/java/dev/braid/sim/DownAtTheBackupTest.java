@@ -17,7 +17,6 @@ import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,13 +35,15 @@ class DownAtTheBackupTest {
   private List<Sent> sends;
   private List<Integer> servedWithoutIt;
 
-  @BeforeEach
-  void backUp() {
+  private void backUp(long ageOfTopic) {
     cluster.addNode();
     missed = cluster.addNode();
     world.runFor(30 * SECOND);
     cluster.awaitWhole();
     cluster.admin().createTopic("orders", 10, TopicSettings.DEFAULT);
+    if (ageOfTopic > 0) {
+      world.runFor(ageOfTopic);
+    }
     missed.machine().kill();
     world.runFor(6 * SECOND);
     others = List.copyOf(cluster.nodes().subList(0, 4));
@@ -53,6 +54,7 @@ class DownAtTheBackupTest {
   @ParameterizedTest(name = "their directory has passed its own: {0}")
   @ValueSource(booleans = {false, true})
   void itStopsAndCostsNoMessage(boolean passed) {
+    backUp(0);
     for (int starts = 0; starts < 3; starts++) {
       cluster.nodes().forEach(SimNode::start);
       cluster.awaitWhole();
@@ -81,9 +83,24 @@ class DownAtTheBackupTest {
     assertThatNothingIsLost();
   }
 
-  /** Such a folder does not show that it is newer, and closes its logs for good. */
   @Test
   void itsLogsTakeNothingBeforeItsReturnIfItRanTooBrieflyToSaveTheDirectory() {
+    backUp(0);
+    runBrieflyAndReturn();
+  }
+
+  /** With no new catalog to save, such a folder does not show that it is newer. */
+  @ParameterizedTest(name = "the topic was {0} s old when the node went down")
+  @ValueSource(ints = {0, 3})
+  @KnownBug(value = "newer-folder-with-an-old-directory", cases = "3")
+  void andTheyReopen(int seconds) {
+    backUp(seconds * SECOND);
+    runBrieflyAndReturn();
+
+    assertThatNothingIsLost();
+  }
+
+  private void runBrieflyAndReturn() {
     for (int starts = 0; starts < 3; starts++) {
       killAll();
       others.forEach(SimNode::start);
@@ -98,14 +115,6 @@ class DownAtTheBackupTest {
     world.runFor(7 * SECOND);
 
     assertThat(servedWithoutIt).isEmpty();
-  }
-
-  @Test
-  @KnownBug("newer-folder-with-an-old-directory")
-  void andTheyReopen() {
-    itsLogsTakeNothingBeforeItsReturnIfItRanTooBrieflyToSaveTheDirectory();
-
-    assertThatNothingIsLost();
   }
 
   @Test
@@ -131,6 +140,7 @@ class DownAtTheBackupTest {
   }
 
   private void startItWithTheRestoredNodesAndThenEmptyIt() {
+    backUp(0);
     cluster.nodes().forEach(SimNode::start);
     cluster.awaitWhole();
     cluster.admin().createTopic("abandoned", 3, TopicSettings.DEFAULT);

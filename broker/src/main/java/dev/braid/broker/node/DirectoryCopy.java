@@ -170,9 +170,12 @@ public final class DirectoryCopy {
     }
   }
 
-  /** Whether the cluster's ID, a fence or this disk's incarnation has yet to be saved. */
+  /**
+   * Whether the cluster's ID, a catalog, a fence or this disk's incarnation has yet to be saved.
+   */
   private boolean mustSave() {
     return (savedVersion == 0 && directory.version() > 0)
+        || directory.catalogVersion() > savedVersion
         || fence.hasUnsavedFence()
         || fence.incarnation() != incarnation;
   }
