@@ -67,6 +67,13 @@ final class BufferedProducer implements Producer {
 
   private boolean closed;
 
+  /** How a wait for room has ended. */
+  private enum Turn {
+    CAME,
+    MISSED,
+    AFTER_A_GAP
+  }
+
   /** What a {@link SendException} needs to be resent: its message, and which failure of it. */
   record Retry(BufferedProducer producer, Pending pending, int failures) {}
 
@@ -198,7 +205,7 @@ final class BufferedProducer implements Producer {
 
   @Override
   public synchronized CompletableFuture<MessageId> send(Message message) {
-    boolean acrossAGap = !hasRoom() && waitsAcrossAGap(message);
+    Turn turn = hasRoom() && waiting.isEmpty() ? Turn.CAME : awaitTurn(message);
     Pending pending = new Pending(Records.encode(id, counter++, loop.nanos(), message));
     overflowed |= paused.failures() >= maxFailures;
     if (closed) {
@@ -208,20 +215,27 @@ final class BufferedProducer implements Producer {
           "not written: the producer takes no new messages, because "
               + maxFailures
               + " failed sends were passed neither to resend() nor to resume()");
-    } else if (acrossAGap || isRefused(message)) {
+    } else if (turn == Turn.AFTER_A_GAP || isRefused(message)) {
       throw refuse(pending, PAUSED);
-    } else if (!hasRoom()) {
+    } else if (turn == Turn.MISSED || !hasRoom()) {
       throw refuse(pending, FULL);
     }
     return accept(pending, paused.isPaused(message));
   }
 
-  /** Waits for room, and says whether its sub-key's failures were given up meanwhile. */
-  private boolean waitsAcrossAGap(Message message) {
-    BooleanSupplier isOver = () -> closed || overflowed || isRefused(message) || hasRoom();
-    return waiting.hasGapDuring(
-        PausedSubKeys.asStored(message.key(), message.subKey()),
-        () -> await(isOver, maxBlockNanos));
+  /** Waits for room, behind the earlier calls for its sub-key. */
+  private Turn awaitTurn(Message message) {
+    SubKey subKey = PausedSubKeys.asStored(message.key(), message.subKey());
+    WaitingSends.Line line = waiting.join(subKey);
+    try {
+      BooleanSupplier mustFail = () -> closed || overflowed || line.hasGap() || isRefused(message);
+      await(() -> mustFail.getAsBoolean() || (line.isMyTurn() && hasRoom()), maxBlockNanos);
+      return line.hasGap() ? Turn.AFTER_A_GAP : line.isMyTurn() ? Turn.CAME : Turn.MISSED;
+    } finally {
+      if (waiting.leave(subKey)) {
+        notifyAll();
+      }
+    }
   }
 
   private boolean isRefused(Message message) {
@@ -331,8 +345,8 @@ final class BufferedProducer implements Producer {
   @Override
   public synchronized void resume(String key, String subKey) {
     SubKey resumed = PausedSubKeys.asStored(key, subKey);
-    if (paused.isPaused(resumed)) {
-      waiting.onGap(resumed);
+    if (paused.isPaused(resumed) && waiting.onGap(resumed)) {
+      notifyAll();
     }
     report.resume(paused, resumed);
   }

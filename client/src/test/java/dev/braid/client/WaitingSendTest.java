@@ -1,6 +1,7 @@
 package dev.braid.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.core.FakeHost;
 import dev.braid.protocol.model.Message;
@@ -57,6 +58,33 @@ class WaitingSendTest {
         });
 
     assertThat(refusal.get()).isNull();
+  }
+
+  /** If it waited, the next resume would fail it, and its own resume another, for ever. */
+  @Test
+  void noSendBeginsToWaitBehindOneThatMustFail() throws Exception {
+    var unused = producer.send(event("filler"));
+    beginToWait("order");
+    synchronized (producer) {
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(() -> producer.send(event("order"))).hasMessageContaining("full");
+      producer.resume("shop", "order");
+      assertThatThrownBy(() -> producer.send(event("order"))).hasMessageContaining("earlier");
+      assertThat(Thread.interrupted()).isTrue();
+    }
+    assertThat(refusal.get()).as("it fails without waiting for room").isNotNull();
+  }
+
+  @Test
+  void aLaterSendDoesNotOvertakeIt() throws Exception {
+    var first = producer.send(event("filler"));
+    beginToWait("order");
+    synchronized (producer) {
+      timeOut(first, () -> {});
+      Thread.currentThread().interrupt(); // So that it cannot wait for its turn.
+      assertThatThrownBy(() -> producer.send(event("order"))).isInstanceOf(SendException.class);
+      assertThat(Thread.interrupted()).isTrue();
+    }
   }
 
   private void beginToWait(String order) {
