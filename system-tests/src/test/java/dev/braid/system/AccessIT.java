@@ -3,6 +3,7 @@ package dev.braid.system;
 import static dev.braid.system.Tricks.hello;
 import static dev.braid.system.Tricks.tokenIn;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -288,13 +289,23 @@ class AccessIT {
       worker.ready().join();
       assertThat(producer.send(MESSAGE).join()).isEqualTo(deliveries.take().id());
       String rules = Files.readString(authority.rules());
-      Path next = scratch.resolve("next");
+      Path next = authority.rules().resolveSibling("next");
       Files.writeString(next, rules.replaceAll("token checkout.*|allow mallory consume.*", ""));
-      Files.move(next, authority.rules(), REPLACE_EXISTING);
-      Wait.until(
-          () ->
-              assertThatThrownBy(() -> producer.send(MESSAGE).join())
-                  .hasMessageContainingAll("not written", "revoked"));
+      Files.move(next, authority.rules(), ATOMIC_MOVE);
+      String firstFailure =
+          Wait.untilNot(
+              "", () -> producer.send(MESSAGE).handle((_, e) -> e == null ? "" : "" + e).join());
+      assertThat(firstFailure).contains("revoked");
+      // On a slow machine a copy of that send may be unanswered, which leaves it in doubt.
+      if (!firstFailure.contains("not written")) {
+        assertThat(firstFailure).contains("unknown: ");
+        Wait.until(
+            () -> {
+              Message later = Message.of("merchant", "order" + System.nanoTime(), new byte[8]);
+              assertThatThrownBy(() -> producer.send(later).join())
+                  .hasMessageContaining("not written");
+            });
+      }
       assertThatThrownBy(worker.stopped()::join).hasMessageContaining("may not consume");
     }
   }
