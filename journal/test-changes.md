@@ -804,3 +804,6 @@ At fab29f85 the protocol's number was 4, as at 6153070b, though `Heartbeat`, `Up
 | `DownAtTheBackupTest.andTheyReopen` | Its old run has lost its mark, and a second one, with an older topic, is marked | [A fix](bugs/gives-way-with-a-lost-topic.md) mended the first, but not the bug |
 | `AccessIT.aRevocation…` | The first failure must say "revoked". If it is "unknown", a later send must be "not written" | It failed in 2 runs of 12 on starved cores, with "unknown: the token of checkout has been revoked". That is what a producer must say while a copy is unanswered. The old test then retried a paused sub-key until its limit |
 | The same | It replaces the rules in one step | It deleted the old file first. In 1 run of 16 a node looked just then, and rightly logged an error |
+
+A fourth reader, who ran nothing, found `DownAtTheBackupTest` as strict, and the old `AccessIT` wrong on both counts; at 5a74cb27 the new one is as strict except that its later send need not say "revoked".
+`mustSave` cannot loop, and `awaitTurn` showed no gap or lost wake-up, but at c1fcbc94 waiting sends that are refused take their IDs in any order, so their resends can be stored out of the order of the calls.
