@@ -83,8 +83,9 @@ In two sales of each version the hot key was still over 50 ms after its first se
 - In `mounts`, on saturated cores, acknowledgements fell from 7,762 to 393 a second while a backlog stood.
 - Beside a topic with a retention of 1 s, a backlog of 600 lanes took 17 s to read, and not 5. Merges by hand often fail as "too busy" on a busy machine.
 - `produce` reports a failure only when its next line comes, or its input ends: once after 26 s, with a deadline of 2 s. By reading, it gives up on a full buffer after 60 s, whatever its `--deadline`.
-- By reading, a paused worker that once hung still counts as hung in `Failures.areEnoughHung`. And sends of several threads that are refused as they wait for room get their IDs, and so are resent, in the order in which they wake.
+- By reading, a paused worker that once hung still counts as hung in `Failures.areEnoughHung`.
 - A failing message's [back-off](bugs/failing-message-takes-the-buffer.md) begins again at each grant. With workers that lived for 4 s, it was hardly retried until they stayed up.
+- By reading: a node might take a lost history just after the controller sees it up; a node that is ahead in a lost history might briefly answer reads from it; and the first start after an upgrade might fail on a full disk.
 - A reviewer lists [pages that say "fixed" though a part is left](test-changes.md#round-three-third-session-a-second-reader). Three gaps that it found in the checkers are [closed](test-changes.md#round-three-fourth-session-the-seeds-excuses).
 
 ### Leads that were refuted

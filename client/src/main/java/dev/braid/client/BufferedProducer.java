@@ -228,8 +228,8 @@ final class BufferedProducer implements Producer {
     SubKey subKey = PausedSubKeys.asStored(message.key(), message.subKey());
     WaitingSends.Line line = waiting.join(subKey);
     try {
-      BooleanSupplier mustFail = () -> closed || overflowed || line.hasGap() || isRefused(message);
-      await(() -> mustFail.getAsBoolean() || (line.isMyTurn() && hasRoom()), maxBlockNanos);
+      BooleanSupplier isDue = () -> line.isMyTurn() && (hasRoom() || isRefused(message));
+      await(() -> closed || overflowed || line.hasGap() || isDue.getAsBoolean(), maxBlockNanos);
       return line.hasGap() ? Turn.AFTER_A_GAP : line.isMyTurn() ? Turn.CAME : Turn.MISSED;
     } finally {
       if (waiting.leave(subKey)) {

@@ -2,13 +2,16 @@ package dev.braid.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.braid.client.core.FakeHost;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.port.Clock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,7 +90,35 @@ class WaitingSendTest {
     }
   }
 
+  /** Resends go in the order of their IDs. */
+  @Test
+  void thoseThatAFailureRefusesGetTheirIdsInTurn() {
+    var first = producer.send(event("order"));
+    var refusals = Stream.generate(CompletableFuture<SendException>::new).limit(16).toList();
+    refusals.forEach(it -> beginToWait("order", it));
+    timeOut(first, () -> {});
+
+    assertThat(refusals.stream().map(it -> it.join().id().counter()).toList()).isSorted();
+  }
+
+  @Test
+  @KnownBug("refused-out-of-turn")
+  void soDoesOneThatStopsWaiting() throws Exception {
+    var first = producer.send(event("filler"));
+    beginToWait("order");
+    Thread.currentThread().interrupt();
+    var later = catchThrowableOfType(SendException.class, () -> producer.send(event("order")));
+    assertThat(Thread.interrupted()).isTrue();
+    timeOut(first, () -> {});
+
+    assertThat(refusal.get().id().counter()).isLessThan(later.id().counter());
+  }
+
   private void beginToWait(String order) {
+    beginToWait(order, refusal);
+  }
+
+  private void beginToWait(String order, CompletableFuture<SendException> refusal) {
     Thread sender =
         new Thread(
             () -> {

@@ -303,7 +303,7 @@ class AccessIT {
             () -> {
               Message later = Message.of("merchant", "order" + System.nanoTime(), new byte[8]);
               assertThatThrownBy(() -> producer.send(later).join())
-                  .hasMessageContaining("not written");
+                  .hasMessageContainingAll("not written", "token");
             });
       }
       assertThatThrownBy(worker.stopped()::join).hasMessageContaining("may not consume");
