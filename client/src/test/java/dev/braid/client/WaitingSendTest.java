@@ -92,10 +92,14 @@ class WaitingSendTest {
 
   /** Resends go in the order of their IDs. */
   @Test
-  void thoseThatAFailureRefusesGetTheirIdsInTurn() {
+  void thoseThatAFailureRefusesGetTheirIdsInTurn() throws Exception {
     var first = producer.send(event("order"));
     var refusals = Stream.generate(CompletableFuture<SendException>::new).limit(16).toList();
     refusals.forEach(it -> beginToWait("order", it));
+    synchronized (producer) {
+      producer.notify(); // A spurious wake-up, after which the first is last in the JVM's queue.
+    }
+    Thread.sleep(100);
     timeOut(first, () -> {});
 
     assertThat(refusals.stream().map(it -> it.join().id().counter()).toList()).isSorted();
