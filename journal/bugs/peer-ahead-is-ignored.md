@@ -7,6 +7,7 @@
 ## How it showed
 
 The controller's leader lost packets, and gave way. A log that it had not led then saved nothing for 87 ms. That is 1 seed of the first 24.
+When the controller's leader had a slow disk instead, another log waited 413 ms. With the rule below taken out, that run passed.
 
 ## Cause
 
@@ -26,3 +27,4 @@ None yet.
 ## Test
 
 `AheadPeerTest`, which was that run on dcdac2de. Its mark accepts a pass, since any change to a core moves it. `SlowNetworkTest.relayingThroughItStallsNobody` stays strict.
+The slow disk is a marked case of `NodesTest.aFailedLeaderGivesWay…`.

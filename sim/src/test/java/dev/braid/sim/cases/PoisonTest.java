@@ -15,7 +15,9 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimWorker;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -130,9 +132,17 @@ class PoisonTest {
     Sent poison = shop.producers.getFirst().send("hot", "bad");
     Predicate<Delivery> isPoison = delivery -> delivery.id().equals(poison.id());
     ledger.rejectOn(isPoison);
-    ledger.workers.forEach(
-        worker ->
-            worker.delaying(it -> isPoison.test(it) && it.attempt() > 3 ? 3_600 * SECOND : 0));
+    Set<SimWorker> met = new HashSet<>();
+    for (SimWorker worker : ledger.workers) {
+      worker.delaying(
+          it -> {
+            if (!isPoison.test(it)) {
+              return 0;
+            }
+            met.add(worker);
+            return it.attempt() > 3 || met.size() > 1 ? 3_600 * SECOND : 0;
+          });
+    }
     shop.run(35);
 
     NodeReport.OfCursor cursor = shop.cursorOf(shop.startingLaneOf("hot"));
