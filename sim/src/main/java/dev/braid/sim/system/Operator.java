@@ -151,18 +151,22 @@ public final class Operator {
 
   /**
    * A vouch may let the controller commit the admission of a disk that was used before it. That
-   * fences this disk and revokes the vouch, so the runbook says to vouch again.
+   * fences the disk that is back, on this node or another, and revokes any vouch for it.
    */
-  private void vouchAndRepeatIfFenced(SimNode node) {
-    long fenced = node.timesFenced();
-    vouchIfTrue(node);
-    world.after(
-        2 * SECOND,
-        () -> {
-          if (node.timesFenced() > fenced) {
-            vouchIfTrue(node);
-          }
-        });
+  private void vouchAndRepeatIfFenced(List<SimNode> heldBack, List<SimNode> left) {
+    for (SimNode node : left) {
+      long fenced = node.timesFenced();
+      if (heldBack.contains(node)) {
+        vouchIfTrue(node);
+      }
+      world.after(
+          2 * SECOND,
+          () -> {
+            if (node.timesFenced() > fenced) {
+              vouchIfTrue(node);
+            }
+          });
+    }
   }
 
   /**
@@ -187,7 +191,7 @@ public final class Operator {
       knownBugs = Set.of(Restarts.BUG);
       // The seed is counted apart, and goes on so that its safety is still checked.
       world.say("stopped by " + knownBugs);
-      heldBack.forEach(this::vouchAndRepeatIfFenced);
+      vouchAndRepeatIfFenced(heldBack, left);
     }
     commands.awaitAnswers();
     if (lostOne) {
