@@ -816,3 +816,6 @@ Saving the directory sooner moved the traces, and two scripted tests then failed
 | `NodesTest.aFailedLeaderGivesWay…` | One case of 16 is marked. Its body is the same | It shows [peer-ahead-is-ignored](bugs/peer-ahead-is-ignored.md), which is open |
 | `PoisonTest.aPolicyDeadLettersNothingForATimeout` | The message hangs on the second worker whichever attempt that is, as its comment says. The assertions are the same | It hung only from the fourth attempt. This time the second worker had the third, and rejected it, so it was rightly parked |
 | The seeds' `Operator` | In a seed that is already counted as stopped by [restart-beside-an-outage](bugs/restart-beside-an-outage.md), it repeats a vouch for any node that is fenced within 2 s, and not only for those that it has just vouched for | In seed 981 node 3 was destroyed, and node 2 was back on its volume and vouched for. The vouch for node 1 let the controller admit node 2's empty disk, which fenced node 2 and revoked its vouch. So it waited for node 3 |
+
+A fifth reader, who ran nothing, found `PoisonTest` and the `Operator` wrong, and the new `PoisonTest` as strict. It asked for two changes, which were made.
+The `Operator` repeats only a vouch that it has made, and an unmarked test keeps the other checks of the marked case in `NodesTest`.

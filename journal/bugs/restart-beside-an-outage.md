@@ -25,6 +25,7 @@ These still stop:
 | A goes down within about 3 s of C, or within 1 s of its own last start | There is no pledge yet. The time could be shortened, which was not tried, but not to nothing. With B cut off, A and C may or may not have saved a message before both lose power, and an old copy of A's disk looks the same in both cases |
 | Two of the controller's nodes restart while A is down, as when the whole cluster does | The controller may have lost a release, so it [releases every pledge](released-pledge-returns.md). So it does after one, if the third is not heard within 1 s, or if that one leads with no entry after its checkpoint |
 | The pledge tells of an entry that only its maker has, and that one is then lost | A may have acknowledged it, on a newer disk. It says whom it waits for, and a vouch ends that. Seed 2740 of 3e417c9b showed it, and `KnownStopsTest` has it |
+| A disk is back after its node ran on an empty one, and is then fenced | That counts as a restart, and revokes a vouch, which must be repeated |
 | C's node answers the controller, but its disk hangs; or the log is between two sets of voters, or its learner is out | Nobody pledges against those |
 
 The simulator's clusters have at most six nodes, and its faults come close together, so most of its stops are of these kinds. Of the first 1,000 seeds, 493 start with over three nodes. An operator was needed in 64 of those, and now in 55. Clusters of three are unchanged. With the checker and the seeds as they were changed since, it is 114 of the 1,000, and 59 of the 493.

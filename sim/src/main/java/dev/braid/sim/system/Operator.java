@@ -16,6 +16,7 @@ import dev.braid.sim.world.World;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Gives commands at random times and just after faults, going by a view that may be stale. Each
@@ -51,6 +52,7 @@ public final class Operator {
   private final LateGroup audit;
   private final List<Action> mix;
   private final Set<Action> used = EnumSet.noneOf(Action.class);
+  private final Set<Integer> vouchedFor = new TreeSet<>();
   private final Refunds refunds;
   private final KnownStops stops;
   private Set<String> knownBugs = Set.of();
@@ -145,6 +147,7 @@ public final class Operator {
   private void vouchIfTrue(SimNode node) {
     if (nemesis.mayBeVouchedFor(node.machine())) {
       nemesis.onVouch();
+      vouchedFor.add(node.id());
       cluster.admin().vouch(node);
     }
   }
@@ -162,7 +165,8 @@ public final class Operator {
       world.after(
           2 * SECOND,
           () -> {
-            if (node.timesFenced() > fenced) {
+            if (node.timesFenced() > fenced
+                && (heldBack.contains(node) || vouchedFor.contains(node.id()))) {
               vouchIfTrue(node);
             }
           });

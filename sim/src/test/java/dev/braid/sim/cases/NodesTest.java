@@ -86,6 +86,13 @@ class NodesTest {
         fault, controller ? governor : shop.cluster.nodes().get(governor.id() % NODES));
   }
 
+  /** What the marked case above must keep all the same. */
+  @Test
+  void aControllerWithASlowDiskGivesWayInTime() {
+    startTraffic(shop.producers);
+    assertItGivesWay(Fault.SLOW_DISK, shop.cluster.leaderOf(Ids.CONTROLLER_LOG));
+  }
+
   /** Its connections close, so nobody need wait out its silence. */
   @Test
   void aLeaderWhoseProcessEndsIsReplacedAtOnce() {
@@ -162,6 +169,11 @@ class NodesTest {
   }
 
   private void assertOnlyItsKeysNotice(Fault fault, SimNode victim) {
+    assertNobodyStalled(0, assertItGivesWay(fault, victim));
+  }
+
+  /** Returns the lanes that it led. */
+  private List<LaneInfo> assertItGivesWay(Fault fault, SimNode victim) {
     List<LaneInfo> its = shop.startingLanes.stream().filter(it -> victim.leads(it.log())).toList();
     fault.strike.accept(shop, victim.machine());
     shop.run(8);
@@ -177,8 +189,8 @@ class NodesTest {
           .as("afterwards")
           .isLessThan(QUIET_MILLIS);
     }
-    assertNobodyStalled(0, its);
     assertThat(shop.cluster.history().sends()).allMatch(Sent::isSaved);
+    return its;
   }
 
   @Test
