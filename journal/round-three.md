@@ -64,9 +64,9 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 
 **What changed for users** in the whole round is [in one list](../docs/changes.md). The protocol was then version 4.
 
-### What the fixes cost
+### What the first two sessions' fixes cost
 
-c79de7e and 315c4df3 ran in turn on one VM of 32 cores, with seed 1. These are all the runs. All were safe, and no send failed. The third session's fixes have not been timed.
+c79de7e and 315c4df3 ran in turn on one VM of 32 cores, with seed 1. These are all the runs. All were safe, and no send failed.
 
 | | longest write, ms | other keys' p99 in their worst second, ms | broker CPU, s per million | client CPU |
 | --- | --- | --- | --- | --- |
@@ -77,6 +77,46 @@ c79de7e and 315c4df3 ran in turn on one VM of 32 cores, with seed 1. These are a
 
 So clients take about 8% more CPU, and brokers 3 to 4%. In the two sales that missed 50 ms, the host stole a tenth of the CPU or more. Each failover run missed it in as many seconds as it logged slow syncs.
 In two sales of each version the hot key was still over 50 ms after its first second, which fails that workload too.
+
+## The fourth session
+
+An outage cut off its first try, and took 75 minutes of the second. So the last check is not whole.
+
+**The check** ran all 40 timetables on fab29f85, on a crowded machine: 3.6 million messages. Nothing was lost, reordered or stored twice, and the cluster always healed. Of its 46 promises it broke 7.
+Each was matched to its bug by fault and symptom, and was not traced.
+
+| promise | worst | why |
+| --- | --- | --- |
+| B14 (5 s) | 11.9 s | [restart-beside-an-outage](bugs/restart-beside-an-outage.md), and [copy-beside-a-dead-node](bugs/copy-beside-a-dead-node.md) |
+| B16, B17 (50 ms) | 212 ms; in 65 of 1,367 seconds, and 92 more while the machine stalled | [others-over-50-ms](bugs/others-over-50-ms.md) |
+| G1.10 (a seek) | 1,879 messages skipped | [seek-under-slow-clocks](bugs/seek-under-slow-clocks.md) |
+| G1.11 (timestamps) | 60 days back | [timestamps-go-back](bugs/timestamps-go-back.md) |
+| O3 (commands) | One seek refused | [future-start-is-refused](bugs/future-start-is-refused.md) |
+| G1.7 (the reserve) | 2.3 of 8 MiB left | [stale-free-space](bugs/stale-free-space.md), fixed since |
+
+Six fixes and protocol 5 came after that commit.
+
+**Testers found new bugs to the end,** several of them in this session's own fixes. The fixes of the last hour have been read by others, but not attacked.
+
+**Not run on the last commit:** more than CI's 3,000 seeds; a quarter of an hour of `bench chaos`; the slow classes and scripts that are outside CI, the runbook's among them, which passed on 6153070b.
+The commands under "Use it" passed from a clean clone with an empty Maven repository, also on 6153070b. `./braid demo` and `mvn verify` were not run that way.
+The scripted tests ran on seeds 2 to 5 at dcdac2de. [Two still fail on seed 4](test-changes.md), and have no mark.
+
+### What the fixes cost
+
+c79de7e and fab29f85 ran in turn on one VM of 32 cores, with seed 1. These are all the runs. All were safe, and no send failed. **Every run of both versions missed 50 ms.**
+
+| | longest write, ms | other keys' p99 in their worst second, ms | broker CPU, s per million | client CPU | stolen by the host, % |
+| --- | --- | --- | --- | --- | --- |
+| `flash-sale`, c79de7e | 106, 135, 215 | 54, 84, 102 | 42.3, 41.1, 41.7 | 44.2, 43.6, 44.2 | 3, 6, 4 |
+| fab29f85 | 287, 4,008, 723 | 129, 770, 173 | 40.7, 39.5, 41.1 | 45.6, 45.8, 46.6 | 10, 19, 11 |
+| `failover-at-peak`, c79de7e | 1,097, 1,009, 949 | 84, 67, 52 | 52.6, 48.8, 52.6 | 44.4, 41.8, 45.4 | 3, 0, 0 |
+| fab29f85 | 941, 1,021, 892 | 102, 111, 60 | 54.8, 52.6, 53.8 | 49.4, 47.6, 48.3 | 2, 0, 1 |
+
+Clients take 4 to 9% more CPU, and brokers about the same. **Every sale of fab29f85 was slower than every sale of c79de7e.** The host also stole more in each, so these runs cannot tell the code from the host.
+The protocol is version 5. [One list](../docs/changes.md) has every change for users.
+
+## Leads
 
 ### Leads that nobody has reproduced
 

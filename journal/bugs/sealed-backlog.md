@@ -31,6 +31,8 @@ A window that a standing delay had narrowed [now widens again](far-node.md), too
 | the same, with widening windows | 22.8, 21.5, 18.9 | 0.7 to 1.7 | 36.1 and 40.7 |
 | 6f46935 | 1.5, 16.3, 13.7 | 0, 0.3, 0 | 33.2 and 37.1 |
 | e1bfede2 | 25.3, 13.0, 10.8 | 0.6, 0.5, 0 | 35.0 and 39.8 |
+| 6f46935 | 32.5, 18.4, 13.3 | not measured | 34.1 and 38.3 |
+| fab29f85 | 16.0, 15.6, 15.8 | 0.0 to 1.9% | 35.2 and 40.5 |
 
 Seals are not the cause: one run that waited 6.6 s had only two, and runs that waited over 20 s had one. **The sale needs all 18 cores.** About one is idle in every run, and 6f46935 fails too when the host is a little slower.
 Today's code takes 5 to 7% more CPU for a message, which puts it past that edge every time. No node's loop then gets over half a core, since it shares them with the clients' threads.
