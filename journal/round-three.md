@@ -94,7 +94,8 @@ Each was matched to its bug by fault and symptom, and was not traced.
 | O3 (commands) | One seek refused | [future-start-is-refused](bugs/future-start-is-refused.md) |
 | G1.7 (the reserve) | 2.3 of 8 MiB left | [stale-free-space](bugs/stale-free-space.md), fixed since |
 
-Six fixes and protocol 5 came after that commit.
+Six fixes and protocol 5 came after that commit. On the last code, 9eb913d0, only `tight`, `mounts`, `retries`, `backups` and `restores` ran: 386,000 messages.
+They lost nothing and kept the reserve, and broke B14, B16 and G1.10 as above.
 
 **Testers found new bugs to the end,** several of them in this session's own fixes. The fixes of the last hour have been read by others, but not attacked.
 
@@ -104,16 +105,18 @@ The scripted tests ran on seeds 2 to 5 at dcdac2de. [Two still fail on seed 4](t
 
 ### What the fixes cost
 
-c79de7e and fab29f85 ran in turn on one VM of 32 cores, with seed 1. These are all the runs. All were safe, and no send failed. **Every run of both versions missed 50 ms.**
+c79de7e and fab29f85, or the last code, ran in turn on one VM of 32 cores, with seed 1. These are all the runs. All were safe, and no send failed. **Every run of both versions missed 50 ms.**
 
 | | longest write, ms | other keys' p99 in their worst second, ms | broker CPU, s per million | client CPU | stolen by the host, % |
 | --- | --- | --- | --- | --- | --- |
 | `flash-sale`, c79de7e | 106, 135, 215 | 54, 84, 102 | 42.3, 41.1, 41.7 | 44.2, 43.6, 44.2 | 3, 6, 4 |
 | fab29f85 | 287, 4,008, 723 | 129, 770, 173 | 40.7, 39.5, 41.1 | 45.6, 45.8, 46.6 | 10, 19, 11 |
+| `flash-sale` again, c79de7e | 4,502, 3,711, 36,873 | 578, 406, 26,870 | 40.3, 39.9, 28.8 | 43.1, 43.3, 36.2 | 13, 10, 47 |
+| 9eb913d0 | 3,196, 137, 220 | 537, 78, 119 | 40.7, 39.6, 41.0 | 44.4, 43.7, 45.3 | 2, 2, 6 |
 | `failover-at-peak`, c79de7e | 1,097, 1,009, 949 | 84, 67, 52 | 52.6, 48.8, 52.6 | 44.4, 41.8, 45.4 | 3, 0, 0 |
 | fab29f85 | 941, 1,021, 892 | 102, 111, 60 | 54.8, 52.6, 53.8 | 49.4, 47.6, 48.3 | 2, 0, 1 |
 
-Clients take 4 to 9% more CPU, and brokers about the same. **Every sale of fab29f85 was slower than every sale of c79de7e.** The host also stole more in each, so these runs cannot tell the code from the host.
+Clients take 2 to 9% more CPU, and brokers about the same. The new code had the slower sales in the first set, and the old in the second. Each time it was the one from which the host stole more, so these runs cannot tell the code from the host.
 The protocol is version 5. [One list](../docs/changes.md) has every change for users.
 
 ## Leads
