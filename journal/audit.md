@@ -8,7 +8,7 @@ a fifth [after the third round](#after-the-third-round), a sixth [after its last
 an eighth [after the fix for second sales](#after-the-fix-for-second-sales), a ninth [after the fifth round](#after-the-fifth-round),
 and a tenth, who extended it, [after the production round](#after-the-production-round).
 
-`audit/run` repeats it on one machine. [Its README](../audit/README.md) has the plan of faults for several.
+`audit/run` repeats it on one machine. [Its README](../testing/audit/README.md) has the plan of faults for several.
 
 ## What is promised
 

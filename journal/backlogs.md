@@ -50,7 +50,7 @@ again, on cold code. That starved the workers, and a starved worker reports ever
 | step | run | other keys' worst p99 in the drain's first second | drained in |
 | --- | --- | --- | --- |
 | before | `slow-drain` | 436 and 1,065 ms | 3.8 and 4.5 s |
-| [less compiling in a sale](../server/src/main/resources/dev/braid/server/node.options) | `slow-drain` | 107 | 3.7 |
+| [less compiling in a sale](../modules/server/src/main/resources/dev/braid/server/node.options) | `slow-drain` | 107 | 3.7 |
 | **a `BacklogThrottle` for each log** | `slow-drain` | 64, then 36 | 4.05 |
 | that, and records' constructors prepared | 2 million, 90,000 a second arriving | 54 | 1.9 |
 | that, and **no read-ahead** | 1.7 million, most of them evicted from the page cache; 60,000 a second | 44 (all other keys together; the run's worst class and second, 72) | 2.2 |

@@ -14,7 +14,7 @@ that node deleted a live voter to make room (`ChosenAgainTest`).
 
 ## Options
 
-[membership.pml](../models/membership.pml) has both designs, the controller, and the loss of a node or zone at any step.
+[membership.pml](../testing/models/membership.pml) has both designs, the controller, and the loss of a node or zone at any step.
 
 | Design | Spin |
 | --- | --- |

@@ -28,7 +28,7 @@ That one was held in B's memory, where no other node could end it. Now B holds n
 | `pledger` | The original is bound, vouch or no vouch. Its release tells it that the copy has superseded it (5) |
 | `both` | The controller orders the two new epochs. The later copy sees that its witness has been superseded |
 
-[pledge.pml](../models/pledge.pml) has vouches, copies, replaced nodes that run on, and a change of voters. It holds in 2.8 million states, with one pledge and two faults, and Spin rejects its 9 mutants.
+[pledge.pml](../testing/models/pledge.pml) has vouches, copies, replaced nodes that run on, and a change of voters. It holds in 2.8 million states, with one pledge and two faults, and Spin rejects its 9 mutants.
 It leaves out two lost disks that meet in an inquiry, which lose messages with no pledge at all.
 
 ## Cost

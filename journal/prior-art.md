@@ -50,7 +50,7 @@ at 26 s after midnight, and Shopify's sales are [mostly unscheduled](https://www
 ## 27 reported bugs, as test cases
 
 Each happened to someone else. "Report" marks one whose cause we did not see confirmed. Each is acted out in
-[the simulator](../sim/src/test/java/dev/braid/sim/priorart). On their first run we had two of them ourselves, 12 and 26, and the
+[the simulator](../testing/sim/src/test/java/dev/braid/sim/priorart). On their first run we had two of them ourselves, 12 and 26, and the
 test of 8 found a third bug: see [bugs.md](bugs.md).
 
 | # | Class | What happened | Test |

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: `audit/run`, on starved cores, in the third session
+- Found by: `testing/audit/run`, on starved cores, in the third session
 
 ## How it showed
 
@@ -29,4 +29,4 @@ Such a send fails, and needs a `resend` or a `resume` of its own. So does anothe
 
 `FailedSendsOrderTest`: `aSendFromBeforeAFailureIsReportedNeverFollowsItsGap` and `aSendFromJustBeforeACallbackNeverFollowsItsGap`.
 
-`audit/run` was run again with the first fix, and 162,000 of its 626,000 sends failed. A search of that history found no such message, where the same search of the first found all 7. The audit's own checker did not finish on it in the time that we had.
+`testing/audit/run` was run again with the first fix, and 162,000 of its 626,000 sends failed. A search of that history found no such message, where the same search of the first found all 7. The audit's own checker did not finish on it in the time that we had.

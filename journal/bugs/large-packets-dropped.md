@@ -25,4 +25,4 @@ A way that drops large packets only from clients is not this fault: their connec
 
 ## Test
 
-`LargePacketsTest`; `PromisesIT`, which runs `check/run mtu`.
+`LargePacketsTest`; `PromisesIT`, which runs `testing/check/run mtu`.

@@ -22,4 +22,4 @@ A machine that a restore missed stays known until the controller has committed i
 
 ## Test
 
-`UnmountedDisksTest.alsoIfTheThirdNodeHasMissedAnElectionOfTheController`; on real processes, `check/run mounts`.
+`UnmountedDisksTest.alsoIfTheThirdNodeHasMissedAnElectionOfTheController`; on real processes, `testing/check/run mounts`.

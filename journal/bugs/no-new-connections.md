@@ -26,4 +26,4 @@ While it lasts, relayed requests share a connection with Raft, at most 128 KB an
 
 ## Test
 
-`NoNewConnectionsTest`; `PromisesIT`, which runs `check/run syn`.
+`NoNewConnectionsTest`; `PromisesIT`, which runs `testing/check/run syn`.

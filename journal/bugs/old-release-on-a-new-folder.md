@@ -26,4 +26,4 @@ A higher format number would not do: c79de7e takes that for damage, and overwrit
 
 ## Test
 
-`OldReleaseTest`. On real processes, `old-release-on-a-new-folder.sh` in `system-tests/src/test/scripts`. It needs a built checkout of the old release, so it is run by hand.
+`OldReleaseTest`. On real processes, `old-release-on-a-new-folder.sh` in `testing/system-tests/src/test/scripts`. It needs a built checkout of the old release, so it is run by hand.

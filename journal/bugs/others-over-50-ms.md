@@ -29,4 +29,4 @@ That of the one fix.
 
 ## Test
 
-`PromisesIT`, which runs `check/run replaced`. It misses only in some runs.
+`PromisesIT`, which runs `testing/check/run replaced`. It misses only in some runs.

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-In `check/run replaced`, 10 s after a cut of 15 s was mended, all of one producer's sends to that node waited, for up to 622 ms. In simulation they wait 1.2 s.
+In `testing/check/run replaced`, 10 s after a cut of 15 s was mended, all of one producer's sends to that node waited, for up to 622 ms. In simulation they wait 1.2 s.
 
 ## Cause
 

@@ -27,4 +27,4 @@ It covers any older copy from before the replica's last start, and [cloned-disk]
 
 ## Test
 
-`ReadmittedDiskTest`, `EpochsTest`, `models/rejoin.pml`; on real processes, `ReadmittedDiskIT` and `check/run readmit`.
+`ReadmittedDiskTest`, `EpochsTest`, `testing/models/rejoin.pml`; on real processes, `ReadmittedDiskIT` and `testing/check/run readmit`.

@@ -22,4 +22,4 @@ While no node answers, a client dials its seeds about twice as often: up to 13 t
 
 ## Test
 
-`MovedClusterTest`; `check/run mixups`.
+`MovedClusterTest`; `testing/check/run mixups`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`ClonedDiskTest.relayedSendsFindTheCopyThatHasTheMajority`. It fails without either part. `check/run superseded`.
+`ClonedDiskTest.relayedSendsFindTheCopyThatHasTheMajority`. It fails without either part. `testing/check/run superseded`.

@@ -36,4 +36,4 @@ See [pledges.md](../pledges.md#cost). It brought two rarer stops, [bound-without
 
 ## Test
 
-`PledgeTest`, `OverlappingOutagesTest` and `MajorityAliveTest`. What is left: `RestartBesideAnOutageTest` and `PledgeTest.aReplicaThatCrashesWithAnotherServesAgain` and `…theControllerKeepsPledges…`, marked; `check/run restarts`.
+`PledgeTest`, `OverlappingOutagesTest` and `MajorityAliveTest`. What is left: `RestartBesideAnOutageTest` and `PledgeTest.aReplicaThatCrashesWithAnotherServesAgain` and `…theControllerKeepsPledges…`, marked; `testing/check/run restarts`.

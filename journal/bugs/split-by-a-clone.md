@@ -26,4 +26,4 @@ A stale hint can cost a client one needless dial a second.
 
 ## Test
 
-`ClonedDiskTest`; `check/run cloned`.
+`ClonedDiskTest`; `testing/check/run cloned`.

@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`StartingProducerIT`, `StoppedProducerTest`; `check/run requests`.
+`StartingProducerIT`, `StoppedProducerTest`; `testing/check/run requests`.

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-In `check/run narrow`, a leader could send only 500 kbit a second, and was stopped for 80 ms in every 400. It never gave way, and a write waited 15.1 s. Without the stops it gave way within 2 s. On a crowded host, with no signals, writes waited 12.2 and 7.3 s.
+In `testing/check/run narrow`, a leader could send only 500 kbit a second, and was stopped for 80 ms in every 400. It never gave way, and a write waited 15.1 s. Without the stops it gave way within 2 s. On a crowded host, with no signals, writes waited 12.2 and 7.3 s.
 
 ## Cause
 

@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`ClocksGoBackTest.timestampsNeverGoBack`, and `check/run eras`.
+`ClocksGoBackTest.timestampsNeverGoBack`, and `testing/check/run eras`.

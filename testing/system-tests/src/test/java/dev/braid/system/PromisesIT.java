@@ -1,0 +1,64 @@
+package dev.braid.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.knownbugs.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Bugs that only the check of promises shows. Each test plays one of its timetables, and looks at
+ * promises of docs/promises.md. It needs what {@code testing/check/README.md} says, and quiet
+ * cores.
+ */
+@Tag("slow")
+@Timeout(value = 20, unit = TimeUnit.MINUTES)
+class PromisesIT {
+  @TempDir private Path out;
+
+  @Test
+  void noWriteWaitsOverFiveSecondsWhileLargePacketsAreDropped() throws IOException {
+    assertHeld("mtu", "B14");
+  }
+
+  @Test
+  void noWriteWaitsOverFiveSecondsWhileALeaderTakesNoNewConnections() throws IOException {
+    assertHeld("syn", "B14");
+  }
+
+  @Test
+  @KnownBug(value = "others-over-50-ms", sometimes = true)
+  void otherKeysStayUnderFiftyMillisecondsAsANodeIsReplaced() throws IOException {
+    assertHeld("replaced", "B16", "B17");
+  }
+
+  private void assertHeld(String timetable, String... promises) throws IOException {
+    Path log = out.resolve("log");
+    ProcessBuilder check =
+        new ProcessBuilder("../check/run", timetable)
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    check.environment().put("CHECK_OUT", out.toString());
+    check.start().onExit().join();
+    String said = Files.readString(log);
+    Path file = out.resolve("01-" + timetable).resolve("counts.json");
+    assumeTrue(Files.exists(file), said);
+    JsonNode counts = new ObjectMapper().readTree(file.toFile());
+    JsonNode judged = counts.get(0);
+    JsonNode broken = counts.get(1);
+    assumeTrue(counts.get(3).asBoolean(), said);
+    for (String promise : promises) {
+      assumeTrue(judged.path(promise).asInt() > 0, said);
+      assertThat(broken.path(promise).asInt()).as("breaks of %s:%n%s", promise, said).isZero();
+    }
+  }
+}
