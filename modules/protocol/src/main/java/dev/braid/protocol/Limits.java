@@ -2,7 +2,7 @@ package dev.braid.protocol;
 
 /** The limits that both ends of a connection must agree on. */
 public final class Limits {
-  public static final int PROTOCOL_VERSION = 5;
+  public static final int PROTOCOL_VERSION = 6;
 
   /** A message's key, sub-key, headers and value together. */
   public static final int MESSAGE_BYTES = 1 << 20;
