@@ -52,6 +52,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Merging](merging.md): one seal across logs, by two-phase commit
 - [A broker that is full, though no lane is](relief.md)
 - [Tenants](tenants.md): limits at the decoder, and a fair share of the loop
+- [Stored formats](stored-formats.md): one number, and `@Since`
 
 **Evidence**
 - [Bugs](bugs), a page for each; and [those of earlier rounds](bugs.md)

@@ -819,3 +819,12 @@ Saving the directory sooner moved the traces, and two scripted tests then failed
 
 A fifth reader, who ran nothing, found `PoisonTest` and the `Operator` wrong, and the new `PoisonTest` as strict. It asked for two changes, which were made.
 The `Operator` repeats only a vouch that it has made, and an unmarked test keeps the other checks of the marked case in `NodesTest`.
+
+## Format 3
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `OldReleaseTest` | It decodes all that c79de7e decodes, and the byte at which 5e4459dc stops. The old file is built in format 2, with a plain and with a negated ID | The wrong ID is now in a preamble |
+| `OtherFormatTest` | It changes the directory's format byte behind the preamble, and has seven more cases | The same |
+| `StoreTest.aCheckpointOfTheVersionBeforeIsRead` | The old checkpoint is spelled out | It was today's, less a byte |
+| `DiskFuzzTest` | A decoder may throw `OtherFormatException` for bytes with a sound checksum | They were taken for damage |

@@ -16,7 +16,7 @@ The old release deletes each file in a replica's folder that it does not know, s
 
 The old release cannot be changed, so the folder must make it stop sooner. It does, before it opens any replica, if `node/directory` begins with another ID than its own. The ID is now written negated, and read in both forms. A folder with a plain one is saved anew before any replica opens.
 
-A higher format number would not do: c79de7e takes that for damage, and overwrites the file.
+A higher format number would not do: c79de7e takes that for damage, and overwrites the file. Since format 3, [a fixed preamble](../stored-formats.md) holds the wrong ID.
 
 ## Cost
 

@@ -9,12 +9,15 @@ import dev.braid.broker.lane.Lanes;
 import dev.braid.log.Segment;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
+import dev.braid.log.store.OtherFormatException;
 import dev.braid.log.store.Recovery;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.ReplicaId;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.provider.ArgumentsSource;
@@ -32,12 +35,15 @@ class DiskFuzzTest {
       Entry entry = Entry.parse(LOG, frame(rest));
       assertThat(entry.commitIndex()).isLessThan(entry.index());
       assertThat(entry.change() != null).isEqualTo(entry.kind() == Entry.Kind.MEMBERS);
-    } catch (MalformedException refused) {
-      // The one failure that a decoder is allowed.
+    } catch (MalformedException | OtherFormatException refused) {
+      // The only failures that a decoder is allowed.
     }
   }
 
-  /** Whatever follows a good entry, in its segment or as the next, recovery ends and keeps it. */
+  /**
+   * Whatever follows a good entry, in its segment or as the next, recovery ends and keeps it, or
+   * refuses an entry whose checksum is sound.
+   */
   @ArgumentsSource(Corpus.class)
   @FuzzTest(maxDuration = Decoders.DURATION)
   void segment(byte[] rest) {
@@ -48,7 +54,11 @@ class DiskFuzzTest {
           new ByteWriter().raw(good, 0, good.length).raw(after, 0, after.length).finish();
       Map<String, byte[]> files =
           Map.of(Checkpoint.FILE, GENESIS, Segment.logFile(1), first, Segment.logFile(2), after);
-      assertThat(new Recovery(LOG, 1, new FixedFiles(files)).term()).isGreaterThanOrEqualTo(5);
+      try {
+        assertThat(new Recovery(LOG, 1, new FixedFiles(files)).term()).isGreaterThanOrEqualTo(5);
+      } catch (OtherFormatException refused) {
+        assertThat(Checksum.isStamped(after, 0, ByteBuffer.wrap(after).getInt(4))).isTrue();
+      }
     }
   }
 
@@ -56,14 +66,23 @@ class DiskFuzzTest {
   @FuzzTest(maxDuration = Decoders.DURATION)
   void checkpoint(byte[] body) {
     byte[] file = Checksum.stamp(new ByteWriter().int32(0).raw(body, 0, body.length).finish());
-    Checkpoint.decode(file).ifPresent(it -> assertThat(Checkpoint.decode(it.encode())).isPresent());
+    Checkpoint found;
+    try {
+      found = Checkpoint.decode(file).orElse(null);
+    } catch (OtherFormatException refused) {
+      return;
+    }
+    if (found != null) {
+      assertThat(Checkpoint.decode(found.encode())).isPresent();
+    }
   }
 
   @ArgumentsSource(Corpus.class)
   @FuzzTest(maxDuration = Decoders.DURATION)
   void lanesState(byte[] state) {
     try {
-      assertThat(new Lanes(LOG, state).all()).hasSizeLessThanOrEqualTo(state.length);
+      assertThat(new Lanes(LOG, state, Format.CURRENT).all())
+          .hasSizeLessThanOrEqualTo(state.length);
     } catch (MalformedException refused) {
       // As above.
     }

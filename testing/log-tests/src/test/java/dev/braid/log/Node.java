@@ -137,7 +137,7 @@ final class Node implements StateMachine {
   }
 
   @Override
-  public void restore(byte[] state) {
+  public void restore(byte[] state, int format) {
     applied.clear();
     for (ByteReader in = new ByteReader(state); in.remaining() > 0 && state[in.at()] != 0; ) {
       record(in.varint());

@@ -18,6 +18,7 @@ import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.world.SimDisk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -90,8 +91,9 @@ class StoreTest {
   @Test
   void aCheckpointOfTheVersionBeforeIsRead() {
     byte[] now = Checkpoint.genesis(List.of()).encode();
+    byte[] before = HexFormat.of().parseHex("00000000" + "02" + "0000" + "02" + "0000000000");
 
-    assertThat(Checkpoint.decode(Checksum.stamp(Arrays.copyOf(now, now.length - 1))))
+    assertThat(Checkpoint.decode(Checksum.stamp(before)))
         .hasValueSatisfying(it -> assertThat(it.encode()).isEqualTo(now));
   }
 

@@ -2,26 +2,42 @@ package dev.braid.sim;
 
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.node.DirectoryFile;
 import dev.braid.log.disk.Files;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Format;
+import dev.braid.protocol.codec.MalformedException;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Earlier releases delete the files of a replica that they do not know. They stop before that only
  * if the saved directory is sound, in their format, and does not begin with their node's ID.
  */
 class OldReleaseTest {
-  private record Head(int node) {}
+  /** All that c79de7e reads. */
+  private record Head(
+      int node, long incarnation, List<Change.NodeAdmitted> promises, Directory.Image image) {}
 
-  private static final Codec<Head> HEAD = Codec.of(Head.class);
+  private static final Codec<Head> HEAD = Codec.of(Head.class).in(Format.OLDEST);
+
+  /** No promises, and an empty directory. */
+  private static final int EMPTY_BYTES = 19;
+
   private static final String FILE = "directory";
 
   private final SimCluster cluster = SimCluster.start(3);
@@ -32,14 +48,17 @@ class OldReleaseTest {
     assertThatItWouldRefuse(savedDirectory());
   }
 
-  @Test
-  void andAnOldOneBeforeAnyReplicaHasWrittenToIt() {
+  /** c79de7e wrote its ID plain, and 5e4459dc negated. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void andAnOldOneBeforeAnyReplicaHasWrittenToIt(int sign) {
     cluster.world().runFor(3 * SECOND);
     node.machine().kill();
     node.machine().boot();
-    byte[] old = savedDirectory();
-    byte[] head = SmallFile.encode(HEAD, new Head(node.id()));
-    System.arraycopy(head, 0, old, 0, head.length);
+    Head saved = headOf(savedDirectory());
+    ByteWriter out = new ByteWriter().int32(0).int8(Format.OLDEST);
+    out.varint(sign * node.id()).varint(saved.incarnation);
+    byte[] old = out.raw(new byte[EMPTY_BYTES], 0, EMPTY_BYTES).finish();
     Folder folder = node.machine().disk().open("node");
     SmallFile.replace(folder, FILE, Checksum.stamp(old));
     folder.sync(node.machine()::kill);
@@ -51,7 +70,13 @@ class OldReleaseTest {
     cluster.awaitWhole();
 
     assertThatItWouldRefuse(writes.getFirst());
-    assertThat(writes.getFirst()).hasSameSizeAs(old);
+    assertThat(headOf(writes.getFirst()).incarnation).isEqualTo(saved.incarnation);
+  }
+
+  private static Head headOf(byte[] directory) {
+    ByteReader in = new ByteReader(directory);
+    in.skip(DirectoryFile.BODY_AT + 5);
+    return Codec.of(Head.class).read(in);
   }
 
   private byte[] savedDirectory() {
@@ -60,6 +85,10 @@ class OldReleaseTest {
 
   private void assertThatItWouldRefuse(byte[] directory) {
     assertThat(directory[4]).as("any other format passes for damage").isEqualTo((byte) 2);
-    assertThat(SmallFile.decode(HEAD, directory)).contains(new Head(-node.id()));
+    assertThat(Checksum.isStamped(directory, 0, directory.length)).isTrue();
+    ByteReader in = new ByteReader(directory);
+    in.skip(5);
+    assertThat(HEAD.read(in).node()).as("what stops c79de7e").isNegative();
+    assertThatThrownBy(in::items).as("what stops 5e4459dc").isInstanceOf(MalformedException.class);
   }
 }

@@ -109,12 +109,12 @@ public final class Controller implements StateMachine {
   }
 
   @Override
-  public void restore(byte[] state) {
+  public void restore(byte[] state, int format) {
     directory = new Directory();
     receipts = new Receipts();
     restarts.onApplied(List.of());
     if (state.length > 0) {
-      Image image = IMAGE.decode(state);
+      Image image = IMAGE.in(format).decode(state);
       directory.restore(image.directory, image.terms, image.arbitrations, image.lastChanges);
       image.receipts.forEach(receipts::add);
     }
@@ -123,7 +123,10 @@ public final class Controller implements StateMachine {
   @Override
   public void apply(Entry entry, byte[] frame) {
     Changes changes =
-        CHANGES.read(new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES));
+        CHANGES
+            .in(entry.format())
+            .readToEnd(
+                new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES));
     changes.list.forEach(directory::apply);
     changes.receipts.forEach(receipts::add);
     restarts.onApplied(changes.epochs);

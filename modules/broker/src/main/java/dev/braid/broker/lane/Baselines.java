@@ -21,16 +21,14 @@ public final class Baselines {
   private final Map<Integer, Command.Baseline> byTopic = new TreeMap<>();
 
   /** From the end of a checkpoint, where earlier versions wrote nothing. */
-  Baselines(ByteReader in) {
+  Baselines(ByteReader in, int format) {
     if (in.remaining() > 0) {
-      IMAGE.read(in).all.forEach(this::apply);
+      IMAGE.in(format).read(in).all.forEach(this::apply);
     }
   }
 
   void write(ByteWriter out) {
-    if (!byTopic.isEmpty()) {
-      IMAGE.write(out, new Image(List.copyOf(byTopic.values())));
-    }
+    IMAGE.write(out, new Image(List.copyOf(byTopic.values())));
   }
 
   void apply(Command.Baseline baseline) {

@@ -22,9 +22,9 @@ final class GroupAdoptions {
   private Map<Integer, Long> uptimes = new TreeMap<>();
 
   /** From the end of a checkpoint, where earlier versions wrote nothing. */
-  GroupAdoptions(ByteReader in) {
+  GroupAdoptions(ByteReader in, int format) {
     if (in.remaining() > 0) {
-      IMAGE.read(in).adoptions.forEach(it -> uptimes.put(it.group, it.uptimeMillis));
+      IMAGE.in(format).read(in).adoptions.forEach(it -> uptimes.put(it.group, it.uptimeMillis));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Format;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,7 +26,9 @@ final class IndexFile {
   private static final int HEADER_BYTES = 8;
   private static final int ROW_BYTES = 28;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-  private static final Codec<Node> NODE = Codec.of(Node.class);
+
+  /** The file does not say its format, so its layout is fixed. */
+  private static final Codec<Node> NODE = Codec.of(Node.class).in(Format.OLDEST);
 
   /** As a row's segment number, it comes before every real one, and so is never retained. */
   private static final int UNUSED = 0;

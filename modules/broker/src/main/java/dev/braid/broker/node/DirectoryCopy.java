@@ -22,6 +22,7 @@ import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -78,8 +79,9 @@ public final class DirectoryCopy {
 
   public void start(Replicas hosted, Runnable started) {
     folder.read(
-        files -> SmallFile.read(files, FILE, bytes -> SmallFile.decode(Saved.CODEC, bytes)),
-        saved -> {
+        files -> SmallFile.read(files, FILE, bytes -> DirectoryFile.decode(Saved.CODEC, bytes)),
+        found -> {
+          Optional<Saved> saved = found.map(DirectoryFile.Found::value);
           replicas = hosted;
           saved.ifPresent(
               it -> {
@@ -103,7 +105,7 @@ public final class DirectoryCopy {
           if (saved.isEmpty()) {
             incarnation = Fence.incarnationAbove(0, node.host().random());
           }
-          if (saved.filter(it -> it.node < 0).isPresent()) {
+          if (found.filter(DirectoryFile.Found::isCurrent).isPresent()) {
             open.run();
           } else {
             save(open);
@@ -112,8 +114,7 @@ public final class DirectoryCopy {
   }
 
   /**
-   * @param node its ID, negated. Earlier releases wrote it plain, and so refuse the folder before
-   *     they delete the files that they do not know. They would take another format for damage.
+   * @param node its ID, which 5e4459dc wrote negated
    */
   private record Saved(
       int node,
@@ -183,7 +184,7 @@ public final class DirectoryCopy {
   private void save(Runnable then) {
     Saved saved =
         new Saved(
-            -node.id(),
+            node.id(),
             incarnation,
             fence.promises(),
             directory.image(),
@@ -192,7 +193,7 @@ public final class DirectoryCopy {
             directory.lastChanges().image());
     saving = true;
     savedVersion = directory.version();
-    SmallFile.replace(folder, FILE, SmallFile.encode(Saved.CODEC, saved));
+    SmallFile.replace(folder, FILE, DirectoryFile.encode(Saved.CODEC, saved));
     folder.sync(
         () -> {
           saving = false;

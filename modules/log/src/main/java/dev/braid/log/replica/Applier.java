@@ -4,7 +4,9 @@ import dev.braid.log.Members;
 import dev.braid.log.Point;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
+import dev.braid.log.store.OtherFormatException;
 import dev.braid.log.store.Tail;
+import dev.braid.protocol.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,7 +41,12 @@ final class Applier {
     this.onUnreadable = onUnreadable;
     this.applied = archive.latest().point();
     this.members = archive.latest().members();
-    machine.restore(archive.latest().state());
+    try {
+      machine.restore(archive.latest().state(), archive.latest().format());
+    } catch (MalformedException unknown) {
+      throw new OtherFormatException(
+          "a checkpoint's state", archive.latest().format(), unknown.getMessage());
+    }
   }
 
   Point applied() {
@@ -97,7 +104,11 @@ final class Applier {
     applied = entry.point();
     archive.onApplied(frame);
     if (entry.kind() == Entry.Kind.DATA) {
-      machine.apply(entry, frame);
+      try {
+        machine.apply(entry, frame);
+      } catch (MalformedException unknown) {
+        throw entry.unreadable(frame, unknown.getMessage());
+      }
     } else if (entry.kind() == Entry.Kind.MEMBERS) {
       members = entry.members();
     }

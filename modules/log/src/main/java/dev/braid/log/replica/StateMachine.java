@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 
 /** What a log carries. It changes only in {@link #apply}, in the same way on every replica. */
 public interface StateMachine extends Archive.Guard {
-  /** Starts again from a checkpoint's state, which is empty for a new log. */
-  void restore(byte[] state);
+  /** Starts again from a checkpoint's state, in its format. It is empty for a new log. */
+  void restore(byte[] state, int format);
 
   /** A committed entry of data. Its body starts at {@link Entry#HEADER_BYTES} of the frame. */
   void apply(Entry entry, byte[] frame);

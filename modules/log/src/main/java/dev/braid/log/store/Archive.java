@@ -6,6 +6,7 @@ import dev.braid.log.Members;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
 import dev.braid.log.disk.Folder;
+import dev.braid.protocol.codec.Format;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -172,7 +173,13 @@ public final class Archive {
     openChecksum.reset();
     Checkpoint checkpoint =
         new Checkpoint(
-            last.point(), number + 1, members, segments, snapshot.state(), last.secret());
+            last.point(),
+            number + 1,
+            members,
+            segments,
+            snapshot.state(),
+            last.secret(),
+            Format.CURRENT);
     tail.whenDurable(
         () -> {
           long at = 0;

@@ -9,6 +9,7 @@ import dev.braid.log.disk.Files;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import java.util.List;
 import java.util.Optional;
@@ -17,11 +18,15 @@ import java.util.Optional;
  * A small handle on one entry of the log, whose bytes may be in memory or only on disk.
  *
  * <pre>
- * checksum:4  length:4  log:4  index:8  term:4  uncommitted:4  secret:8  kind:1  closes:1
+ * checksum:4  length:4  log:4  index:8  term:4  uncommitted:4  secret:8  kind:1  flags:1
  * (node:4  unsynced:4) x 3  body
  * </pre>
+ *
+ * <p>The lowest bit of the flags says whether it closes its segment. The others are the {@link
+ * Format} of its kind and body, or 0 for format 2.
  */
 public final class Entry {
+  private static final int LOG_AT = 8;
   static final int SECRET_AT = 28;
   private static final int SLOTS_AT = 38;
   public static final int HEADER_BYTES = SLOTS_AT + Commit.SLOTS_BYTES;
@@ -49,6 +54,7 @@ public final class Entry {
   private final long secret;
   private final Kind kind;
   private final boolean closes;
+  private final int format;
   private final int length;
   private final MemberChange change;
 
@@ -66,21 +72,38 @@ public final class Entry {
     commitIndex = index - in.int32();
     secret = Math.min(in.int64(), NO_SECRET); // An earlier version had the time of day here.
     int kindNumber = in.int8();
-    closes = in.int8() != 0;
+    int flags = in.int8();
+    closes = (flags & 1) != 0;
+    format = flags >> 1 == 0 ? Format.OLDEST : flags >> 1;
     in.skip(Commit.SLOTS_BYTES);
     if (length != frame.length
         || owner != log
         || commitIndex >= index
-        || kindNumber >= KINDS.size()
         || !Checksum.isStamped(frame, 0, length)) {
       throw new MalformedException("not a frame of log " + log);
     }
+    if (!Format.isKnown(format) || kindNumber >= KINDS.size()) {
+      throw unreadable(frame, "no kind of entry is numbered " + kindNumber);
+    }
     kind = KINDS.get(kindNumber);
-    change = kind == Kind.MEMBERS ? MemberChange.CODEC.read(in) : null;
+    try {
+      change = kind == Kind.MEMBERS ? MemberChange.CODEC.in(format).readToEnd(in) : null;
+    } catch (MalformedException unknown) {
+      throw unreadable(frame, unknown.getMessage());
+    }
     this.frame = frame;
   }
 
-  /** Throws {@link MalformedException} unless the frame is whole, and of this log. */
+  /** The refusal of this entry, whose checksum is sound. */
+  public OtherFormatException unreadable(byte[] bytes, String detail) {
+    int log = new ByteReader(bytes, LOG_AT, Integer.BYTES).int32();
+    return new OtherFormatException("entry " + index() + " of log " + log, format, detail);
+  }
+
+  /**
+   * Throws {@link MalformedException} unless the frame is whole, and of this log; and {@link
+   * OtherFormatException} if it is, and is not understood.
+   */
   public static Entry parse(int log, byte[] frame) {
     return new Entry(log, frame);
   }
@@ -97,7 +120,7 @@ public final class Entry {
     out.int32((int) (point.index() - commit.index()))
         .int64(secret)
         .int8(KINDS.indexOf(kind))
-        .int8(closes ? 1 : 0);
+        .int8(Format.CURRENT << 1 | (closes ? 1 : 0));
     commit.writeSlots(out, point.index());
     return new Entry(log, Checksum.stamp(out.raw(body, 0, body.length).finish()));
   }
@@ -139,6 +162,11 @@ public final class Entry {
    */
   long secret() {
     return secret;
+  }
+
+  /** The {@link Format} of its body. */
+  public int format() {
+    return format;
   }
 
   public Kind kind() {

@@ -1,13 +1,48 @@
 package dev.braid.log.store;
 
-/** A file is sound, and was written by a version whose format this one cannot read. */
+import dev.braid.protocol.codec.Format;
+
+/**
+ * Stored bytes have a sound checksum, and this release cannot read them. They are not damaged, so
+ * the node must stop rather than repair them.
+ */
 public final class OtherFormatException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
-  OtherFormatException(String file, int found, int readable) {
+  private final int format;
+  private final String detail;
+
+  /**
+   * @param what such as "the file 'term'"
+   * @param detail what the reader met, if it knows the format
+   */
+  public OtherFormatException(String what, int format, String detail) {
     super(
-        ("the data folder is another version's: this one reads format %d, and cannot read its file"
-                + " '%s', which is in format %d. Start the version that wrote it")
-            .formatted(readable, file, found));
+        "the data folder is another release's: this one cannot read %s, which %s. Start the release that wrote it"
+            .formatted(what, explain(format, detail)));
+    this.format = format;
+    this.detail = detail;
+  }
+
+  static void refuseUnknown(String what, int format) {
+    if (!Format.isKnown(format)) {
+      throw new OtherFormatException(what, format, "");
+    }
+  }
+
+  OtherFormatException about(String what) {
+    return new OtherFormatException(what, format, detail);
+  }
+
+  private static String explain(int format, String detail) {
+    if (!Format.isKnown(format)) {
+      return "is in format %d; it reads formats %d to %d"
+          .formatted(format, Format.OLDEST, Format.CURRENT);
+    }
+    // Releases before c79de7e changed their layout and kept the number.
+    return format == Format.OLDEST
+        ? "has a layout from before c79de7e, such as that of 6f46935, for which there is no"
+            + " migration"
+        : "holds something that format %d does not have (%s)".formatted(format, detail);
   }
 }

@@ -6,50 +6,61 @@ import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** A file that holds one value under a checksum, and is replaced whole. */
+/**
+ * A file that holds one value, and is replaced whole.
+ *
+ * <pre>
+ * checksum:4  format:1  value
+ * </pre>
+ */
 public final class SmallFile {
-  /** Of the whole folder: no segment is read without its checkpoint. */
-  private static final int FORMAT = 2;
-
   private static final int FORMAT_AT = 4;
 
   private SmallFile() {}
 
   public static <T> byte[] encode(Codec<T> codec, T value) {
-    ByteWriter out = new ByteWriter().int32(0).int8(FORMAT);
+    ByteWriter out = new ByteWriter().int32(0).int8(Format.CURRENT);
     codec.write(out, value);
     return Checksum.stamp(out.finish());
   }
 
-  /** Empty if the bytes are damaged. */
+  /**
+   * Empty if the bytes are damaged. With a sound checksum they are not, so if they cannot be
+   * decoded to their end, this throws {@link OtherFormatException}.
+   */
   public static <T> Optional<T> decode(Codec<T> codec, byte[] bytes) {
-    try {
-      ByteReader in = new ByteReader(bytes);
-      in.skip(FORMAT_AT);
-      return Checksum.isStamped(bytes, 0, bytes.length) && in.int8() == FORMAT
-          ? Optional.of(codec.read(in))
-          : Optional.empty();
-    } catch (MalformedException damaged) {
+    if (bytes.length <= FORMAT_AT || !Checksum.isStamped(bytes, 0, bytes.length)) {
       return Optional.empty();
+    }
+    int format = formatOf(bytes);
+    OtherFormatException.refuseUnknown("a file", format);
+    ByteReader in = new ByteReader(bytes);
+    in.skip(FORMAT_AT + 1);
+    try {
+      return Optional.of(codec.in(format).readToEnd(in));
+    } catch (MalformedException unknown) {
+      throw new OtherFormatException("a file", format, unknown.getMessage());
     }
   }
 
-  /**
-   * Reads a file, off the loop. Empty if it is missing or damaged. One with a sound checksum is not
-   * damaged, so if that cannot be decoded, this throws {@link OtherFormatException}.
-   */
+  /** Of bytes that are not damaged. */
+  public static int formatOf(byte[] bytes) {
+    return bytes[FORMAT_AT] & 0xFF;
+  }
+
+  /** Reads a file, off the loop, and names it in any refusal. Empty if it is missing or damaged. */
   public static <T> Optional<T> read(
       Files files, String file, Function<byte[], Optional<T>> decoder) {
-    byte[] bytes = files.readAll(file).orElse(new byte[0]);
-    Optional<T> value = decoder.apply(bytes);
-    if (value.isEmpty() && bytes.length > FORMAT_AT && Checksum.isStamped(bytes, 0, bytes.length)) {
-      throw new OtherFormatException(file, bytes[FORMAT_AT], FORMAT);
+    try {
+      return decoder.apply(files.readAll(file).orElse(new byte[0]));
+    } catch (OtherFormatException e) {
+      throw e.about("the file '" + file + "'");
     }
-    return value;
   }
 
   /** A crash leaves the old file or the new, and perhaps a draft for {@link #discardDraft}. */

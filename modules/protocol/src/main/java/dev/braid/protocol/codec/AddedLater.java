@@ -5,7 +5,10 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/** A list that ends a file, and that earlier versions did not write. It is then read as empty. */
+/**
+ * A component at the end of a value, which only some releases of format 2 wrote. It is otherwise
+ * read as empty. Anything new is marked with {@link Since} instead.
+ */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)
 public @interface AddedLater {}

@@ -2,6 +2,7 @@ package dev.braid.protocol.codec;
 
 import static dev.braid.protocol.Invariant.check;
 
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -25,6 +27,8 @@ import java.util.stream.Stream;
  * <p>A record is its components in order. Numbers are varints; strings, byte arrays and lists start
  * with their length; an enum is its ordinal; an optional is a list of at most one; a sealed
  * interface is a {@link Tag} and then that record.
+ *
+ * <p>A codec is for {@link Format#CURRENT}, and {@link #in} gives that for another format.
  */
 public final class Codec<T> {
   private record Form(BiConsumer<ByteWriter, Object> write, Function<ByteReader, Object> read) {}
@@ -32,10 +36,17 @@ public final class Codec<T> {
   private final Class<T> type;
   private final Form form;
 
+  private final int format;
+
+  /** For the format before, once it has been needed. Threads that race make equal ones. */
+  private Codec<T> earlier;
+
   private final int mostStringBytes;
   private final int mostItems;
 
-  private Codec(Class<T> type, int mostStringBytes, int mostItems) {
+  private Codec(Class<T> type, int format, int mostStringBytes, int mostItems) {
+    check(Format.isKnown(format), "a codec's format is known");
+    this.format = format;
     this.mostStringBytes = mostStringBytes;
     this.mostItems = mostItems;
     this.type = type;
@@ -48,7 +59,23 @@ public final class Codec<T> {
 
   /** For input that is not trusted: it decodes no longer string or list, at any depth. */
   public static <T> Codec<T> bounded(Class<T> type, int stringBytes, int items) {
-    return new Codec<>(type, stringBytes, items);
+    return new Codec<>(type, Format.CURRENT, stringBytes, items);
+  }
+
+  /**
+   * The codec for this or an earlier format. It throws {@link IllegalArgumentException} rather than
+   * write a value of which that format would lose anything.
+   */
+  public Codec<T> in(int other) {
+    if (other == format) {
+      return this;
+    }
+    Codec<T> before = earlier;
+    if (before == null) {
+      before = new Codec<>(type, format - 1, mostStringBytes, mostItems);
+      earlier = before;
+    }
+    return before.in(other);
   }
 
   public byte[] encode(T value) {
@@ -58,7 +85,11 @@ public final class Codec<T> {
   }
 
   public T decode(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes).limitedTo(mostStringBytes, mostItems);
+    return readToEnd(new ByteReader(bytes).limitedTo(mostStringBytes, mostItems));
+  }
+
+  /** Refuses bytes that follow the value. */
+  public T readToEnd(ByteReader in) {
     T value = read(in);
     in.expectEnd();
     return value;
@@ -72,7 +103,7 @@ public final class Codec<T> {
     return type.cast(form.read.apply(in));
   }
 
-  private static Form formOf(Type type) {
+  private Form formOf(Type type) {
     if (type instanceof ParameterizedType generic) {
       Form list = listOf(formOf(generic.getActualTypeArguments()[0]));
       return generic.getRawType() == Optional.class ? optionalOf(list) : list;
@@ -122,25 +153,68 @@ public final class Codec<T> {
         in -> ((List<?>) list.read.apply(in)).stream().findFirst());
   }
 
-  private static Form emptyAtTheEnd(Form list) {
-    return new Form(list.write, in -> in.remaining() == 0 ? List.of() : list.read.apply(in));
+  private boolean has(AnnotatedElement element) {
+    return Format.of(element) <= format;
+  }
+
+  private String lacks(Object name) {
+    return "format " + format + " has no " + name;
+  }
+
+  private Form missing(String name) {
+    return new Form(
+        (out, value) -> {
+          throw new IllegalArgumentException(lacks(name));
+        },
+        in -> {
+          throw new MalformedException(lacks(name));
+        });
+  }
+
+  private Form componentOf(RecordComponent component) {
+    Form present = formOf(component.getGenericType());
+    if (format == Format.OLDEST && component.isAnnotationPresent(AddedLater.class)) {
+      Object absent = Format.absent(component);
+      return new Form(present.write, in -> in.remaining() == 0 ? absent : present.read.apply(in));
+    } else if (Format.of(component) == Format.OLDEST) {
+      return present;
+    }
+    Object absent = Format.absent(component);
+    String name = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
+    return has(component)
+        ? present
+        : new Form(
+            (out, value) -> {
+              if (!Objects.deepEquals(value, absent)) {
+                throw new IllegalArgumentException(lacks(name));
+              }
+            },
+            in -> absent);
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of an enum's constants is part of the format.
-  private static Form enumOf(Class<?> type) {
+  private Form enumOf(Class<?> type) {
     Object[] constants = type.getEnumConstants();
+    long known =
+        Stream.of(type.getFields()).filter(Field::isEnumConstant).filter(this::has).count();
     return new Form(
-        (out, value) -> out.int8(((Enum<?>) value).ordinal()),
+        (out, value) -> {
+          int ordinal = ((Enum<?>) value).ordinal();
+          if (ordinal >= known) {
+            throw new IllegalArgumentException(lacks(type.getSimpleName() + "." + value));
+          }
+          out.int8(ordinal);
+        },
         in -> {
           int ordinal = in.int8();
-          if (ordinal >= constants.length) {
+          if (ordinal >= known) {
             throw new MalformedException("no " + type.getSimpleName() + " is numbered " + ordinal);
           }
           return constants[ordinal];
         });
   }
 
-  private static Form recordOf(Class<?> type) {
+  private Form recordOf(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     Form[] forms = new Form[components.length];
     Field[] fields = new Field[components.length];
@@ -148,10 +222,7 @@ public final class Codec<T> {
     Constructor<?> constructor;
     try {
       for (int i = 0; i < components.length; i++) {
-        forms[i] = formOf(components[i].getGenericType());
-        if (components[i].isAnnotationPresent(AddedLater.class)) {
-          forms[i] = emptyAtTheEnd(forms[i]);
-        }
+        forms[i] = componentOf(components[i]);
         types[i] = components[i].getType();
         fields[i] = type.getDeclaredField(components[i].getName());
         fields[i].setAccessible(true);
@@ -190,13 +261,13 @@ public final class Codec<T> {
     }
   }
 
-  private static Form unionOf(Class<?> type) {
+  private Form unionOf(Class<?> type) {
     Form[] byTag = new Form[256];
     Map<Class<?>, Integer> tags = new HashMap<>();
     for (Class<?> member : membersOf(type).toList()) {
       int tag = member.getAnnotation(Tag.class).value();
       check(byTag[tag] == null, member + " reuses a tag");
-      byTag[tag] = recordOf(member);
+      byTag[tag] = has(member) ? recordOf(member) : missing(member.getSimpleName());
       tags.put(member, tag);
     }
     return new Form(

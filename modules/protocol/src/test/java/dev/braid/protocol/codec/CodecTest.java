@@ -82,7 +82,7 @@ class CodecTest {
 
   @Test
   void aListThatWasAddedLaterIsEmptyInAnOlderFile() {
-    Codec<Grown> codec = Codec.of(Grown.class);
+    Codec<Grown> codec = Codec.of(Grown.class).in(Format.OLDEST);
     Grown grown = new Grown(7, List.of(8L));
     assertThat(codec.decode(codec.encode(grown))).isEqualTo(grown);
     assertThat(codec.decode(Codec.of(Count.class).encode(new Count(7))))

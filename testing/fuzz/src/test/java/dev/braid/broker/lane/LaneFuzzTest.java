@@ -9,6 +9,7 @@ import dev.braid.fuzz.FixedFiles;
 import dev.braid.log.Segment;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
@@ -30,6 +31,7 @@ class LaneFuzzTest {
     try {
       Batch.read(
           frame,
+          Format.CURRENT,
           new Batch.Visitor() {
             @Override
             public void onClock(LogClock clock) {}

@@ -73,7 +73,7 @@ final class Tally implements StateMachine {
   }
 
   @Override
-  public void restore(byte[] state) {
+  public void restore(byte[] state, int format) {
     count = state.length == 0 ? 0 : ByteBuffer.wrap(state).getInt();
   }
 
