@@ -1,10 +1,7 @@
 package dev.braid.server;
 
-import java.io.IOException;
-import java.io.Reader;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -28,6 +24,9 @@ final class GivenSettings {
   private static final Pattern OF_A_SERVICE =
       Pattern.compile(".*_(SERVICE_HOST|SERVICE_PORT(_.+)?|PORT(_\\d+_(TCP|UDP|SCTP).*)?)");
 
+  /** A file of variables, as Docker reads it, passes these on as part of a value. */
+  private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^\\h*[\"']|\\h#");
+
   private record Value(String text, String source) {}
 
   private final Map<String, Value> values = new HashMap<>();
@@ -38,8 +37,7 @@ final class GivenSettings {
     environment.forEach(
         (variable, text) -> {
           if (isMeantAsASetting(variable)) {
-            String name = variable.substring(PREFIX.length()).replace('_', '-');
-            addLasting(name.toLowerCase(Locale.ROOT), text, variable);
+            addVariable(variable, text);
           }
         });
     get("config", Path::of).ifPresent(this::addFile);
@@ -99,7 +97,8 @@ final class GivenSettings {
 
   private void addFlags(List<String> flags) {
     for (Iterator<String> words = flags.iterator(); words.hasNext(); ) {
-      String[] parts = words.next().replaceFirst("^--insecure$", "$0=true").split("=", 2);
+      String[] parts =
+          words.next().replaceFirst("^--(insecure|unreplicated)$", "$0=true").split("=", 2);
       String flag = parts[0];
       String name = flag.startsWith("--") ? flag.substring(2) : "";
       requireKnown(name, flag);
@@ -113,15 +112,22 @@ final class GivenSettings {
   }
 
   private void addFile(Path file) {
-    Properties lines = new Properties();
-    try (Reader reader = Files.newBufferedReader(file)) {
-      lines.load(reader);
-    } catch (IOException e) {
-      throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
+    for (SettingsFile.Line line : SettingsFile.read(file)) {
+      String source = "'%s' in %s, line %d".formatted(line.name(), file, line.number());
+      if (line.name().equals("config")) {
+        throw new IllegalArgumentException(source + ": a file cannot include another");
+      }
+      addLasting(line.name(), line.value(), source);
     }
-    for (String name : lines.stringPropertyNames()) {
-      addLasting(name, lines.getProperty(name), "'" + name + "' in " + file);
+  }
+
+  private void addVariable(String variable, String text) {
+    if (QUOTE_OR_COMMENT.matcher(text).find()) {
+      throw new IllegalArgumentException(
+          variable + " is <" + text + ">: remove its quotes or its comment");
     }
+    String name = variable.substring(PREFIX.length()).replace('_', '-');
+    addLasting(name.toLowerCase(Locale.ROOT), text, variable);
   }
 
   /** From a source that will still be there at the next start, perhaps on a wiped disk. */

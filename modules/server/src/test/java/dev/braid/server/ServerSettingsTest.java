@@ -60,6 +60,8 @@ class ServerSettingsTest {
           --seeds=a:1,b | is not of the form host:port
           --listen=0.0.0.0:7400 | advertised
           --format=3 --seeds=a:1 | needs 3 seeds
+          --format=2 --seeds=a:1,b:1 | accept that with --unreplicated
+          --format=3 --seeds=a:1,b:1,c:1 --unreplicated | leave out --unreplicated
           --config=/no/such/file | cannot read /no/such/file
           """)
   void aBadFlagIsNamed(String flags, String message) {
@@ -94,6 +96,11 @@ class ServerSettingsTest {
     assertThat(formatNodes("--data=" + folder, "--id=1")).isZero();
     Files.createDirectory(folder.resolve("log-0"));
     assertThat(formatNodes("--data=" + folder)).isZero();
+  }
+
+  @Test
+  void twoNodesFoundAClusterOnceOneCopyIsAccepted() {
+    assertThat(formatNodes("--unreplicated", "--format=2", "--seeds=a:1,b:1")).isEqualTo(2);
   }
 
   private static int formatNodes(String... flags) {

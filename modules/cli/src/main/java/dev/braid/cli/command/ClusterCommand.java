@@ -1,6 +1,7 @@
 package dev.braid.cli.command;
 
 import dev.braid.protocol.model.Address;
+import dev.braid.server.ServerSettings;
 import dev.braid.server.Setting;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
@@ -41,6 +42,9 @@ final class ClusterCommand {
       // loopback. Turn it on to try rights, or on a shared machine. See journal/security.md.
       @Option(names = "--secure", description = "Gives a new cluster TLS and rules.")
           boolean secure,
+      // Setting says why this is off. See journal/command-line-defaults.md.
+      @Option(names = "--unreplicated", description = "With --nodes 2: accepts one copy.")
+          boolean unreplicated,
       @Option(
               names = "--dir",
               paramLabel = "FOLDER",
@@ -51,6 +55,9 @@ final class ClusterCommand {
       throws IOException {
     if (nodes != null && (nodes < 1 || nodes > MOST_NODES)) {
       throw new IllegalArgumentException("a local cluster has 1 to " + MOST_NODES + " nodes");
+    }
+    if (nodes != null && !LocalCluster.exists(folder)) {
+      ServerSettings.checkFounding(nodes, unreplicated);
     }
     Address usual = Address.parse(Setting.DEFAULT_ADDRESS);
     Address first = port == null ? usual : new Address(usual.host(), port);
@@ -68,7 +75,7 @@ final class ClusterCommand {
     Latest.FOLDER.write(folder.toString());
     int count = cluster.nodes().size();
     String text = (count == 1 ? "1 node serves" : count + " nodes serve") + " at " + seeds + ".";
-    if (cluster.founders() == 1) {
+    if (cluster.founders() < REPLICAS) {
       text += " It is unreplicated: for development only.";
     }
     text +=

@@ -2,9 +2,13 @@ package dev.braid.protocol.model;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Where a node listens. */
 public record Address(String host, int port) {
+  /** A host has no space, quote or separator, so a list that lacks its commas is no address. */
+  private static final Pattern FORM = Pattern.compile("\\s*[^\\s\\h,;/\"']*\\s*:\\s*\\d{1,5}\\s*");
+
   public Address {
     if (host.isBlank() || port < 1 || port > 65_535) {
       throw new IllegalArgumentException("'" + host + ":" + port + "' is not a host and port");
@@ -13,7 +17,7 @@ public record Address(String host, int port) {
 
   public static Address parse(String text) {
     int colon = text.lastIndexOf(':');
-    if (colon < 0 || !text.substring(colon + 1).strip().matches("\\d{1,5}")) {
+    if (!FORM.matcher(text).matches()) {
       throw new IllegalArgumentException("'" + text + "' is not of the form host:port");
     }
     return new Address(

@@ -68,7 +68,10 @@ public final class LocalCluster implements AutoCloseable {
         addresses.add(cluster.freeAddress());
       }
       addresses.forEach(address -> cluster.define(address, addresses));
-      cluster.nodes.forEach(node -> node.start("--format=" + nodeCount));
+      String format = "--format=" + nodeCount;
+      String[] founding =
+          nodeCount == 2 ? new String[] {format, "--unreplicated"} : new String[] {format};
+      cluster.nodes.forEach(node -> node.start(founding));
       cluster.awaitReady();
       return cluster;
     } catch (RuntimeException e) {
@@ -193,13 +196,18 @@ public final class LocalCluster implements AutoCloseable {
       Files.write(
           Files.createDirectories(home).resolve(CONFIG),
           settings.entrySet().stream()
-              .map(line -> line.getKey() + " = " + line.getValue())
+              .map(line -> line.getKey() + " = " + quoted(line.getValue()))
               .toList());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     nodes.add(new LocalNode(id, home, address, launch));
     return nodes.getLast();
+  }
+
+  private static String quoted(String value) {
+    String quote = value.matches("[\\w.,:/-]*") ? "" : value.contains("\"") ? "'" : "\"";
+    return quote + value + quote;
   }
 
   private ServerSettings settingsOf(int id) {

@@ -1,5 +1,6 @@
 package dev.braid.server.security;
 
+import static dev.braid.net.TextFile.read;
 import static java.nio.file.StandardOpenOption.APPEND;
 
 import dev.braid.broker.access.Rules;
@@ -189,14 +190,6 @@ public final class Authority {
       Files.createFile(
           file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Files.writeString(file, text);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static String read(Path file) {
-    try {
-      return Files.readString(file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
