@@ -6,8 +6,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -21,7 +20,7 @@ public final class Machine {
   private final int index;
   private final Dice dice;
   private final SimDisk disk;
-  private final Map<Machine, Long> heardAt = new HashMap<>();
+  private long[] heardAt = {};
   private SimProcess process;
   private Bottleneck outward;
   private Bottleneck inward;
@@ -162,11 +161,14 @@ public final class Machine {
   /** How long a frame that is sent now, to or from here, queues here. */
   /** When a frame from another machine last arrived; 0 if none has. */
   public long heardAt(Machine other) {
-    return heardAt.getOrDefault(other, 0L);
+    return other.index < heardAt.length ? heardAt[other.index] : 0;
   }
 
   void onHeard(Machine other) {
-    heardAt.put(other, world.now());
+    if (other.index >= heardAt.length) {
+      heardAt = Arrays.copyOf(heardAt, 2 * other.index + 1);
+    }
+    heardAt[other.index] = world.now();
   }
 
   /** How long its link takes to carry so many bytes, once they have their turn. */

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -24,14 +23,7 @@ public final class World {
 
   private static final ThreadLocal<World> RUNNING = new ThreadLocal<>();
 
-  private record Event(long at, long order, Runnable task) implements Comparable<Event> {
-    @Override
-    public int compareTo(Event other) {
-      return at != other.at ? Long.compare(at, other.at) : Long.compare(order, other.order);
-    }
-  }
-
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final EventQueue events = new EventQueue();
   private final List<BiConsumer<Machine, String>> watchers = new ArrayList<>();
   private final long seed;
   private final Dice dice;
@@ -40,7 +32,6 @@ public final class World {
   private Machine acting;
   private Violation failure;
   private long now;
-  private long scheduled;
   private long steps;
   private long stepLimit = STEPS_PER_MILLISECOND;
   private long trace;
@@ -119,7 +110,7 @@ public final class World {
   /** Runs a task outside every machine, so that no fault stops it. */
   public void after(long delayNanos, Runnable task) {
     check(delayNanos >= 0, "a task cannot run in the past");
-    events.add(new Event(now + delayNanos, scheduled++, task));
+    events.add(now + delayNanos, task);
   }
 
   /** Runs a task again and again until a time, after random gaps of this mean length. */
@@ -145,11 +136,11 @@ public final class World {
     RUNNING.set(this);
     try {
       while (!condition.getAsBoolean()) {
-        if (events.isEmpty() || events.peek().at > end) {
+        if (events.firstTime() > end) {
           now = end;
           return false;
         }
-        step(events.remove());
+        step(events.firstTime(), events.removeFirst());
       }
       return true;
     } finally {
@@ -157,14 +148,14 @@ public final class World {
     }
   }
 
-  private void step(Event event) {
-    if (event.at / Clock.MILLISECOND != now / Clock.MILLISECOND) {
+  private void step(long at, Runnable task) {
+    if (at / Clock.MILLISECOND != now / Clock.MILLISECOND) {
       stepLimit = steps + STEPS_PER_MILLISECOND;
     }
     check(steps++ < stepLimit, "time has stopped: some task keeps rescheduling itself");
-    now = event.at;
+    now = at;
     record(now);
-    event.task.run();
+    task.run();
     if (failure != null) {
       throw failure;
     }
