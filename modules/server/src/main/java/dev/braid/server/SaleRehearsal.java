@@ -7,6 +7,7 @@ import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.HandlerCall;
 import dev.braid.client.core.HandlerLimits;
+import dev.braid.client.core.ProducerBudget;
 import dev.braid.client.core.ProducerCore;
 import dev.braid.client.core.Send;
 import dev.braid.client.core.WorkerCore;
@@ -138,7 +139,7 @@ final class SaleRehearsal {
         created -> {});
     runUntil(() -> brokers.getFirst().view().topic(TOPIC).isPresent());
     hire("prompt");
-    ProducerCore producer = new ProducerCore(clients, contact, TOPIC, NODES);
+    ProducerCore producer = new ProducerCore(clients, contact, TOPIC, new ProducerBudget(NODES));
     producer.start(PATIENCE_NANOS, problem -> {});
     for (int i = 0; i < 100; i++) {
       send(producer, "quiet-" + i, 40 * Clock.MILLISECOND);

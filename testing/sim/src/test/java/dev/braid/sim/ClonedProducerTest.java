@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.ProducerBudget;
 import dev.braid.client.core.ProducerCore;
 import dev.braid.client.core.Send;
 import dev.braid.protocol.codec.Checksum;
@@ -122,7 +123,7 @@ class ClonedProducerTest {
     Clone(String name) {
       host = cluster.client(name).boot();
       Contact contact = new Contact(List.of(cluster.nodes().getFirst().machine().address()), "");
-      core = new ProducerCore(host, contact, TOPIC, 32);
+      core = new ProducerCore(host, contact, TOPIC, new ProducerBudget(32));
       host.loop().execute(() -> core.start(10 * SECOND, _ -> {}));
       cluster.world().runFor(SECOND);
     }

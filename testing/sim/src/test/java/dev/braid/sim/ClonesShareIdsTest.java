@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.ProducerBudget;
 import dev.braid.client.core.ProducerCore;
 import dev.braid.client.core.Send;
 import dev.braid.protocol.model.Message;
@@ -43,7 +44,7 @@ class ClonesShareIdsTest {
   private void cloneSends(String name) {
     Host host = cluster.client(name).boot();
     Contact contact = new Contact(List.of(cluster.nodes().getFirst().machine().address()), "");
-    ProducerCore core = new ProducerCore(host, contact, "payments", 32);
+    ProducerCore core = new ProducerCore(host, contact, "payments", new ProducerBudget(32));
     host.loop().execute(() -> core.start(10 * SECOND, _ -> {}));
     cluster.world().runFor(SECOND);
     host.loop().execute(() -> IntStream.range(0, 10).forEach(i -> core.send(send(host, name, i))));

@@ -2,6 +2,7 @@ package dev.braid.sim.cluster;
 
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.ProducerBudget;
 import dev.braid.client.core.ProducerCore;
 import dev.braid.client.core.Send;
 import dev.braid.protocol.model.Message;
@@ -40,7 +41,8 @@ public final class SimProducer {
     this.history = history;
     this.topic = topic;
     this.deadlineNanos = options.deadline().toNanos();
-    this.core = new ProducerCore(host, contact, topic, options.directConnections());
+    this.core =
+        new ProducerCore(host, contact, topic, new ProducerBudget(options.directConnections()));
     this.id = host.random().nextLong(1, Long.MAX_VALUE);
     host.loop()
         .execute(

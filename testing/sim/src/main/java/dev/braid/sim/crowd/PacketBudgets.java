@@ -1,4 +1,4 @@
-package dev.braid.sim.scale;
+package dev.braid.sim.crowd;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;

@@ -1,4 +1,4 @@
-package dev.braid.sim.scale;
+package dev.braid.sim.crowd;
 
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.wire.Reply;
@@ -6,6 +6,7 @@ import dev.braid.protocol.wire.Request;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimNetwork;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,8 +14,13 @@ import java.util.TreeMap;
 /** Counts frames by who sends them and what they hold, from a random sample. */
 final class FrameKinds implements SimNetwork.Tap {
   private static final int ONE_IN = 32;
+  private static final byte RELAY_TAG = Request.CODEC.encode(new Request.Relay(0, new byte[0]))[0];
 
   final Map<String, Long> counts = new TreeMap<>();
+
+  /** How many requests each broker has been asked to relay. This is exact. */
+  final Map<Machine, Long> relayed = new HashMap<>();
+
   private final Dice dice = new Dice(0);
   private final Set<Machine> brokers;
 
@@ -24,6 +30,9 @@ final class FrameKinds implements SimNetwork.Tap {
 
   @Override
   public long onSend(SimNetwork.Frame frame) {
+    if (frame.bytes()[0] == RELAY_TAG && !brokers.contains(frame.from())) {
+      relayed.merge(frame.to(), 1L, Long::sum);
+    }
     if (dice.nextInt(ONE_IN) == 0) {
       counts.merge(kindOf(frame), (long) ONE_IN, Long::sum);
     }

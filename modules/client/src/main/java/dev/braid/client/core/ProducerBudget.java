@@ -1,5 +1,6 @@
 package dev.braid.client.core;
 
+import dev.braid.protocol.TokenBucket;
 import dev.braid.protocol.port.Clock;
 
 /**
@@ -7,23 +8,27 @@ import dev.braid.protocol.port.Clock;
  * to itself. If each late one could ask freely, delay would add packets, and packets delay. So
  * questions are earned by prompt answers, which stop when machines are full.
  */
-final class Rations {
-  private static final long HEDGE_NANOS = Clock.SECOND;
+public final class ProducerBudget {
   private static final long PROMPT_NANOS = 50 * Clock.MILLISECOND;
   private static final double EARNED = 1.0 / 16;
 
   /** An outbox's first question to its relay, which is what finds a dead one. */
-  final Ration firstDoubts = new Ration();
+  final TokenBucket firstDoubts = new TokenBucket(Clock.SECOND / 2, 5);
 
-  final Ration laterDoubts = new Ration();
-  final Ration probes = new Ration();
-  final Ration locates = new Ration();
+  final TokenBucket laterDoubts = new TokenBucket(Clock.SECOND / 2, 5);
+  final TokenBucket probes = new TokenBucket(Clock.SECOND / 2, 5);
+  final TokenBucket locates = new TokenBucket(Clock.SECOND / 2, 5);
 
-  private int homes;
-  private long hedgeAt = Long.MIN_VALUE;
+  /** One a second. Enough are saved up for the homes that a zone would take with it. */
+  final TokenBucket hedges = new TokenBucket(Clock.SECOND, 17);
 
-  void addHomes(int count) {
-    homes += count;
+  final int connections;
+
+  /** What is late is judged by these. */
+  final RoundTrips trips = new RoundTrips();
+
+  public ProducerBudget(int connections) {
+    this.connections = Math.max(1, connections);
   }
 
   void onSaved(long tripNanos) {
@@ -38,14 +43,5 @@ final class Rations {
   /** After the loss of a zone, a hundred logs must be found in a moment. */
   void onLeaderFound() {
     locates.earn(2);
-  }
-
-  /** One a second. Enough are saved up for the homes that a zone would take with it. */
-  boolean mayHedge(long now) {
-    if (now < hedgeAt) {
-      return false;
-    }
-    hedgeAt = Math.max(hedgeAt, now - Math.max(2, homes / 2) * HEDGE_NANOS) + HEDGE_NANOS;
-    return true;
   }
 }

@@ -1,0 +1,210 @@
+package dev.braid.sim.crowd;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+
+import dev.braid.broker.Tuning;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.crowd.PacketBudgets.Port;
+import dev.braid.sim.crowd.Second.Spread;
+import dev.braid.sim.world.Dice;
+import dev.braid.sim.world.Machine;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Tallyway's ordinary day, on machines that are short of packets. At size 1 it has 30 brokers with
+ * a third of the full size's load on each, and 5 load machines with all of theirs. It measures time
+ * and packets, and does not check order or loss.
+ */
+final class Crowd {
+  /** Workers' statuses to the nodes that are left out are charged as packets only. */
+  private static final int FAR_NODES = 270;
+
+  /** The part of a broker's budget that does not follow the size: Raft's packets and probes. */
+  private static final double FIXED_SHARE = 0.1;
+
+  /** A run ends early once this many seconds of load wait, which is slow to simulate. */
+  private static final double HOPELESS_SECONDS = 1.5;
+
+  /** What is counted in the nodes' logs. */
+  private static final Map<String, String> EVENTS =
+      Map.of("sheds", "not keeping up", "seals", "sealed: ", "elections", "leading in term");
+
+  private final CrowdOptions options;
+  private final Map<String, Long> events = new TreeMap<>();
+  private final List<Port> brokerPorts = new ArrayList<>();
+  private final List<Port> loadPorts = new ArrayList<>();
+  private final World world;
+  private final Dice dice;
+  private final SimCluster cluster;
+  private final Machine victim;
+  private final PacketBudgets budgets;
+  private final FrameKinds kinds;
+  private final CrowdClients clients;
+
+  /** Cumulative. The keys are every so many of Tallyway's 60,000. */
+  private final double[] keyShares = new double[2_000];
+
+  private long began;
+
+  Crowd(CrowdOptions options, long seed) {
+    this.options = options;
+    world = new World(seed);
+    dice = new Dice(seed); // So that every version of the code meets the same machines.
+    cluster = SimCluster.launch(world, CrowdOptions.BROKERS, CrowdOptions.ZONES, Tuning.DEFAULT);
+    cluster.await("it has formed", () -> cluster.nodes().stream().allMatch(SimNode::isReady));
+    victim = cluster.nodes().get(CrowdOptions.VICTIM - 1).machine();
+    budgets = new PacketBudgets(world, (long) (options.latencyMillis * MILLISECOND));
+    double brokerPackets = options.brokerPackets * (FIXED_SHARE + (1 - FIXED_SHARE) * options.size);
+    for (SimNode node : cluster.nodes()) {
+      node.machine().disk().onDurable(_ -> {});
+      node.machine().disk().syncTime((long) (options.syncMillis * MILLISECOND));
+      brokerPorts.add(budgets.add(node.machine(), brokerPackets, drawStolen(0.3)));
+    }
+    kinds = new FrameKinds(Set.copyOf(cluster.nodes().stream().map(SimNode::machine).toList()));
+    world.network().tap(kinds);
+    List<Machine> machines = new ArrayList<>();
+    for (int index = 0; index < CrowdOptions.LOAD_MACHINES; index++) {
+      machines.add(cluster.client("10.0.0." + index));
+      loadPorts.add(
+          budgets.add(machines.getLast(), options.loadPackets * options.size, drawStolen(0.16)));
+    }
+    clients = new CrowdClients(cluster, machines, options);
+    Arrays.setAll(keyShares, key -> StrictMath.pow(options.topRank + key * 30.0, -0.8));
+    for (int key = 1; key < keyShares.length; key++) {
+      keyShares[key] += keyShares[key - 1];
+    }
+    world.runFor(6 * SECOND);
+  }
+
+  /** As measured: a median of 4%, and one machine in ten over 12%. */
+  private double drawStolen(double most) {
+    return Math.min(most, 0.04 * StrictMath.exp(0.85 * dice.nextGaussian()));
+  }
+
+  /** Returns its seconds, and shows each as it ends. */
+  List<Second> run(Consumer<Second> progress) {
+    began = world.now();
+    world.watch(this::onLine);
+    world.after(options.faultSecond * SECOND, this::strike);
+    offer();
+    tellFarNodes();
+    double hopeless =
+        options.rate() * (HOPELESS_SECONDS + (options.surge - 1) * options.surgeSeconds);
+    List<Second> seconds = new ArrayList<>();
+    do {
+      seconds.add(runSecond(seconds.size() + 1));
+      progress.accept(seconds.getLast());
+    } while (seconds.size() < options.seconds && seconds.getLast().unanswered() < hopeless);
+    return seconds;
+  }
+
+  private void offer() {
+    double second = (double) (world.now() - began) / SECOND;
+    double warmed = second >= options.coldSeconds ? 1 : second / options.coldSeconds;
+    budgets.warmth = options.cold + (1 - options.cold) * warmed;
+    double sale = options.saleRate * Math.clamp((second - options.faultSecond) / 3, 0, 1);
+    double rate = options.rate() * (options.isSurging(second) ? options.surge : 1) + sale;
+    int sends = (int) Math.ceil(10 * options.size);
+    for (int i = 0; i < sends; i++) {
+      double share = dice.nextDouble() * keyShares[keyShares.length - 1];
+      String key = "m" + ~Arrays.binarySearch(keyShares, share);
+      clients.send(dice.chance(sale / rate) ? CrowdClients.SALE : key, dice);
+    }
+    world.after((long) (sends * SECOND / rate), this::offer);
+  }
+
+  private void tellFarNodes() {
+    budgets.exchange(dice.pick(loadPorts), dice.pick(brokerPorts));
+    world.after(SECOND / options.workers() / FAR_NODES, this::tellFarNodes);
+  }
+
+  private void onLine(Machine machine, String line) {
+    EVENTS.forEach(
+        (event, text) -> {
+          if (line.contains(text)) {
+            events.merge(event, 1L, Long::sum);
+            events.merge(event + " on " + victim, machine == victim ? 1L : 0L, Long::sum);
+          }
+        });
+  }
+
+  private void strike() {
+    brokerPorts.get(CrowdOptions.VICTIM - 1).packetsPerSecond *= options.slow;
+    if (options.loss > 0) {
+      world.network().impair(victim, 0, options.loss);
+    }
+    for (int i = 0; i < options.kill; i++) {
+      int index = (CrowdOptions.VICTIM - 1 + CrowdOptions.ZONES * i) % CrowdOptions.BROKERS;
+      cluster.nodes().get(index).machine().losePower();
+    }
+  }
+
+  /** Every count so far. */
+  private Map<String, Long> totals() {
+    Map<String, Long> totals = new TreeMap<>(events);
+    kinds.counts.forEach((kind, count) -> totals.put("frame " + kind, count));
+    cluster.marks().forEach((mark, count) -> totals.put("mark " + mark, count));
+    totals.put("frame (bare TCP acknowledgement)", budgets.bareAcks);
+    totals.put("dials", budgets.dials);
+    totals.put("sent", clients.sent);
+    totals.put("saved", clients.saved);
+    totals.put("failed", clients.failed);
+    totals.put("redirects", clients.redirects());
+    totals.put("broker in", brokerPorts.stream().mapToLong(port -> port.in).sum());
+    totals.put("broker out", brokerPorts.stream().mapToLong(port -> port.out).sum());
+    totals.put("load in", loadPorts.stream().mapToLong(port -> port.in).sum());
+    totals.put("load out", loadPorts.stream().mapToLong(port -> port.out).sum());
+    totals.put("packets", totals.get("broker out") + totals.get("load out"));
+    return totals;
+  }
+
+  private void wander(boolean all) {
+    for (Port port : brokerPorts) {
+      if (options.wanderMillis > 0 && (all || dice.chance(0.1))) {
+        double times =
+            options.outliers ? StrictMath.exp(dice.nextGaussian()) : 2 * dice.nextDouble();
+        port.extraNanos = (long) (options.wanderMillis * Math.min(8, times) * MILLISECOND);
+      }
+    }
+  }
+
+  private Second runSecond(int number) {
+    Map<String, Long> before = totals();
+    wander(number == 1);
+    clients.acks.clear();
+    clients.deliveries.clear();
+    kinds.relayed.clear();
+    world.runFor(SECOND);
+    Map<String, Long> counts = totals();
+    counts.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
+    List<Machine> up =
+        cluster.nodes().stream().map(SimNode::machine).filter(Machine::isUp).toList();
+    return new Second(
+        number,
+        counts,
+        clients.sent - clients.saved - clients.failed,
+        Math.max(0, clients.saved - clients.handled),
+        clients.acks.millisAt(0.5),
+        clients.acks.millisAt(0.99),
+        clients.deliveries.millisAt(0.99),
+        Math.max(clients.acks.millisAt(1), clients.oldestUnansweredMillis()),
+        Spread.of(up.stream().mapToLong(Machine::connections)),
+        Spread.of(up.stream().mapToLong(it -> kinds.relayed.getOrDefault(it, 0L))),
+        kinds.relayed.getOrDefault(victim, 0L),
+        queues(brokerPorts),
+        queues(loadPorts));
+  }
+
+  private Spread queues(List<Port> ports) {
+    return Spread.of(ports.stream().mapToLong(it -> it.queueNanos(world.now()) / MILLISECOND));
+  }
+}

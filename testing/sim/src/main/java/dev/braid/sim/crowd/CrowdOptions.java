@@ -1,0 +1,106 @@
+package dev.braid.sim.crowd;
+
+import picocli.CommandLine.Option;
+
+/** The machines, load and faults of one run. */
+final class CrowdOptions {
+  static final int BROKERS = 30;
+  static final int ZONES = 3;
+  static final int LOAD_MACHINES = 5;
+
+  /** The node that a fault strikes. */
+  static final int VICTIM = 17;
+
+  @Option(names = "--seconds", description = "How long the load lasts.")
+  int seconds = 8;
+
+  @Option(
+      names = "--size",
+      description = "Scales clients, load and packet budgets. 1 is 50,000 messages a second.")
+  double size = 1;
+
+  @Option(names = "--lanes", description = "The topic's starting lanes.")
+  int lanes = 90;
+
+  @Option(names = "--districts", description = "How many districts the 30 brokers form.")
+  int districts = 3;
+
+  @Option(names = "--top-rank", description = "The busiest key's rank among Tallyway's.")
+  int topRank = 15;
+
+  @Option(names = "--broker-packets", description = "A broker's packets a second, each way.")
+  double brokerPackets = 15_000;
+
+  @Option(names = "--load-packets", description = "A load machine's.")
+  double loadPackets = 42_000;
+
+  @Option(names = "--latency-ms", description = "A packet's time on the wire.")
+  double latencyMillis = 2.5;
+
+  @Option(names = "--sync-ms", description = "An fsync's time.")
+  double syncMillis = 3;
+
+  @Option(
+      names = "--wander-ms",
+      description = "Each broker adds up to twice this to every packet, redrawn now and then.")
+  double wanderMillis;
+
+  @Option(names = "--outliers", description = "A few add up to eight times that.")
+  boolean outliers;
+
+  @Option(names = "--cold", description = "The share of its budget that a machine starts with.")
+  double cold = 1;
+
+  @Option(names = "--cold-seconds", description = "How long it takes to get all of it.")
+  double coldSeconds = 3;
+
+  @Option(names = "--fault-at", description = "The second at which the next five begin.")
+  int faultSecond = 2;
+
+  @Option(names = "--loss", description = "The share of its packets that node 17 loses.")
+  double loss;
+
+  @Option(names = "--slow", description = "The share of its budget that node 17 keeps.")
+  double slow = 1;
+
+  @Option(names = "--kill", description = "How many nodes of node 17's zone lose power.")
+  int kill;
+
+  @Option(names = "--surge", description = "Multiplies the load for --surge-seconds.")
+  double surge = 1;
+
+  @Option(names = "--sale-rate", description = "One more key rises to this rate, over 3 s.")
+  double saleRate;
+
+  @Option(names = "--surge-seconds", description = "How long a surge lasts.")
+  int surgeSeconds = 10;
+
+  double rate() {
+    return 50_000 * size;
+  }
+
+  int producers() {
+    return (int) Math.ceil(rate() / 75);
+  }
+
+  int workers() {
+    return (int) Math.ceil(rate() / 1_500);
+  }
+
+  boolean isSurging(double second) {
+    return surge > 1 && second >= faultSecond && second < faultSecond + surgeSeconds;
+  }
+
+  boolean hasSickBroker() {
+    return loss > 0 || slow < 1;
+  }
+
+  boolean areValid() {
+    return seconds > Verdict.JUDGED_SECONDS
+        && size >= 0.01
+        && Math.min(lanes, Math.min(districts, topRank)) > 0
+        && Math.min(Math.min(brokerPackets, loadPackets), Math.min(cold, slow)) > 0
+        && loss < 1
+        && surge >= 1;
+  }
+}
