@@ -1,29 +1,27 @@
 # refused-out-of-turn
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
-- Found by: a tester and a reader of the fix of [waiting-sends-overtake](waiting-sends-overtake.md), in the fourth session
+- Found by: a tester and a reader of the fix of [waiting-sends-overtake](waiting-sends-overtake.md)
 
 ## How it showed
 
-Several threads were waiting for room to send to one sub-key, and were refused. They got their IDs out of the order of their calls, and resends go in the order of IDs. It has been shown only in unit tests.
-It takes calls of `send` that overlap, which a full buffer allows even under the producer's monitor. A thread's own sends keep their order.
+Several threads were waiting for room to send to one sub-key, and some gave up. They got their IDs out of the order of their calls, and resends go in the order of IDs.
+With twelve threads and two nodes of three stalling, 6 to 10 messages of a run were stored out of order.
 
 ## Cause
 
-A send gets its ID when its wait ends.
+A send got its ID when its wait ended, so its place depended on when its thread woke.
 
 ## Fix
 
-In part. Those that an earlier failure refuses now leave in turn.
-
-**Still open:** one that stops waiting, by a timeout or an interrupt or because it is in a callback, goes before the others. And after a `resume` they all leave at once, [as they must](resume-chain-never-ends.md).
-Giving a send its ID before it waits should mend both. There was no time for that.
+A send gets its ID when it is called. It is admitted only if no lower ID of its sub-key is waiting or has failed.
+When one is refused, or the sub-key is resumed, all that are waiting for that sub-key fail in the same step, under the lock. Their threads only learn of it. See [waiting for room](../waiting-for-room.md).
 
 ## Cost
 
-None.
+A waiting send holds its encoded record. An interrupt of one thread fails the earlier waiting sends of its sub-key too.
 
 ## Test
 
-`WaitingSendTest.thoseThatAFailureRefuses…`; and what is left, `soDoesOneThatStopsWaiting`, marked.
+`WaitingSendTest.soDoesOneThatStopsWaiting`, `RefusedInTurnIT`, and the check's timetable `waiting`.

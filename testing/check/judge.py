@@ -175,7 +175,7 @@ class Judge:
             if any(answer.outcome in ("unknown", "not-written") for answer in it.answers):
                 final = finals.get(n)
                 self.case("J11", not final or final.at > doomed.get(it.send.topic, NEVER), it.send.at, it, final)
-                if it.send.kind in ("RESENDING", "RETRYING"):
+                if it.send.kind in ("RESENDING", "RETRYING", "WAITING"):
                     self.case("B15", final or it.acked < NEVER, it.send.at, it, it.answers[-1].text)
 
     def copies(self):

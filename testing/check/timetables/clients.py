@@ -162,6 +162,20 @@ def retries(s):
         s.tell("producers", "stop", "gone")
 
 
+@timetable(nodes=3)
+def waiting(s):
+    """Threads wait for room in a small buffer, and give up, while two nodes of three stall again and again."""
+    for _ in range(2):
+        s.produce("pay", "waiting", 100)
+    for turn in range(8):
+        sleep(3)
+        two = [node for node in s.nodes if node != turn % 3 + 1]
+        with s.fault(f"nodes {two} stall"), s.outage():
+            s.pause(*two)
+            sleep(1.5)
+            s.resume(*two)
+
+
 @timetable(nodes=5, stale_producers=60)
 def calm(s):
     """Sales and storms with no fault, and 60 producers with old maps."""

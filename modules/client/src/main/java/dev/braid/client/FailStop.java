@@ -42,6 +42,16 @@ final class FailStop implements Loop, Network {
     report();
   }
 
+  /** From any thread: runs a step that must not be left half done, and throws what it throws. */
+  void failOnError(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | Error e) {
+      fail(e);
+      throw e;
+    }
+  }
+
   /** Tells the owner of a failure, unless that has been done. */
   void report() {
     if (failure != null && !isReported) {

@@ -1,6 +1,5 @@
 package dev.braid.client;
 
-import dev.braid.client.BufferedProducer.Pending;
 import dev.braid.protocol.model.SubKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,10 +16,10 @@ import java.util.TreeMap;
  */
 final class FailureReport {
   /** Less some that have been reported. */
-  private final ArrayDeque<Pending> unreported = new ArrayDeque<>();
+  private final ArrayDeque<PendingSend> unreported = new ArrayDeque<>();
 
   /** By the counters of their IDs. They take room in the buffer. */
-  private final TreeMap<Long, Pending> held = new TreeMap<>();
+  private final TreeMap<Long, PendingSend> held = new TreeMap<>();
 
   /** Null between reports. */
   private SubKey subKey;
@@ -31,7 +30,7 @@ final class FailureReport {
   /** The sub-key was resumed while a send was held, which may know nothing of the gap. */
   private boolean heldAcrossAGap;
 
-  void begin(SubKey failed, List<Pending> sends) {
+  void begin(SubKey failed, List<PendingSend> sends) {
     unreported.addAll(sends);
     subKey = failed;
     reporter = Thread.currentThread();
@@ -48,12 +47,12 @@ final class FailureReport {
         && (reporter != Thread.currentThread() || !held.isEmpty());
   }
 
-  void hold(Pending pending) {
+  void hold(PendingSend pending) {
     held.put(pending.messageId.counter(), pending);
   }
 
   /** In the order of their sends. */
-  List<Pending> held() {
+  List<PendingSend> held() {
     return List.copyOf(held.values());
   }
 
@@ -66,7 +65,7 @@ final class FailureReport {
   }
 
   /** The held sends that could not be admitted are reported next, and no more are held. */
-  void stopHolding(List<Pending> refused) {
+  void stopHolding(List<PendingSend> refused) {
     unreported.clear();
     unreported.addAll(refused);
     held.clear();
@@ -87,9 +86,9 @@ final class FailureReport {
   }
 
   /** The sends whose futures it may have yet to complete. */
-  List<Pending> unanswered() {
+  List<PendingSend> unanswered() {
     forgetReported();
-    List<Pending> sends = new ArrayList<>(unreported);
+    List<PendingSend> sends = new ArrayList<>(unreported);
     sends.addAll(held.values());
     return sends;
   }

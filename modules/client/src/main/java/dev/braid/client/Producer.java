@@ -40,6 +40,10 @@ import java.util.concurrent.CompletableFuture;
  * callbacks have run, so with that retry it is refused only for a full buffer, or behind a failure
  * that is final. What it then throws must be resent or given up too.
  *
+ * <p>A send that waits for room keeps its place: its ID is given when it is called. If it stops
+ * waiting, so do the others of its sub-key. Resend what they throw in the order of their IDs'
+ * counters.
+ *
  * <p>Never retry with {@link #send}. That makes a new message, whatever its contents, and the
  * paused sub-key refuses it.
  */

@@ -14,8 +14,10 @@ import java.util.Map;
  * touched is a cache miss.
  */
 final class UnansweredSends<S extends UnansweredSends.Linked<S>> {
-  /** A send that can be in the list. */
+  /** A send that can be in the list, and in a {@link SendBuffer}. */
   abstract static class Linked<S> extends Send {
+    final int bytes;
+    boolean holdsRoom;
     S previous;
     S next;
 
@@ -24,6 +26,7 @@ final class UnansweredSends<S extends UnansweredSends.Linked<S>> {
 
     Linked(byte[] record, long deadlineNanos) {
       super(record, deadlineNanos);
+      this.bytes = record.length + SendBuffer.SEND_OVERHEAD_BYTES;
     }
   }
 

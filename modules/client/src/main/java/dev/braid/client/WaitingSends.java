@@ -1,57 +1,77 @@
 package dev.braid.client;
 
 import dev.braid.protocol.model.SubKey;
-import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * The sends that are waiting for room, in the order of their calls. Such a send has no ID yet, so
- * it cannot fail with the others of its sub-key, and must learn of their gap here. Guarded by the
- * producer's lock.
+ * The sends that have their IDs, and whose calls are still waiting. Those of a sub-key leave in the
+ * order of their calls. Guarded by the producer's lock.
  */
 final class WaitingSends {
   /** Those of one sub-key. */
-  static final class Line {
-    private final ArrayDeque<Thread> threads = new ArrayDeque<>();
-    private boolean hasGap;
-
-    /** If so, all of them must fail, and so must any that comes before they have. */
-    boolean hasGap() {
-      return hasGap;
-    }
-
-    boolean isMyTurn() {
-      return threads.peek() == Thread.currentThread();
-    }
+  private static final class Line {
+    final Map<PendingSend, Waiters.Waiter> sends = new LinkedHashMap<>();
+    boolean hasGap;
   }
 
-  /** At most one entry for each of the application's threads. */
+  /** At most one send for each of the application's threads. */
   private final Map<SubKey, Line> lines = new HashMap<>();
 
   boolean isEmpty() {
     return lines.isEmpty();
   }
 
-  Line join(SubKey subKey) {
-    Line line = lines.computeIfAbsent(subKey, unused -> new Line());
-    line.threads.add(Thread.currentThread());
-    return line;
-  }
-
-  /** Says whether others are left in its line. */
-  boolean leave(SubKey subKey) {
+  /** In the order of their calls. */
+  Set<PendingSend> of(SubKey subKey) {
     Line line = lines.get(subKey);
-    line.threads.remove(Thread.currentThread());
-    return !line.threads.isEmpty() || !lines.remove(subKey, line);
+    return line == null ? Set.of() : line.sends.keySet();
   }
 
-  /** Says whether any send is waiting. */
-  boolean onGap(SubKey subKey) {
+  /** Whether no earlier send of its sub-key is waiting. */
+  boolean isFirst(PendingSend send) {
+    Set<PendingSend> line = of(send.subKey);
+    return line.isEmpty() || line.iterator().next() == send;
+  }
+
+  void join(PendingSend send, Waiters.Waiter waiter) {
+    lines.computeIfAbsent(send.subKey, unused -> new Line()).sends.put(send, waiter);
+  }
+
+  void leave(PendingSend send) {
+    Line line = lines.get(send.subKey);
+    if (line != null) {
+      line.sends.remove(send);
+      if (line.sends.isEmpty()) {
+        lines.remove(send.subKey);
+      }
+      wakeFirst(send.subKey);
+    }
+  }
+
+  void wakeFirst(SubKey subKey) {
+    Line line = lines.get(subKey);
+    if (line != null) {
+      line.sends.values().iterator().next().wakeIfDue();
+    }
+  }
+
+  void wakeEveryFirst() {
+    lines.keySet().forEach(this::wakeFirst);
+  }
+
+  /** The sub-key was resumed, so the sends that are waiting have failed. */
+  void onGap(SubKey subKey) {
     Line line = lines.get(subKey);
     if (line != null) {
       line.hasGap = true;
     }
-    return line != null;
+  }
+
+  /** If so, none may join: the next resume would fail it, and its own resume another, for ever. */
+  boolean hasGap(SubKey subKey) {
+    return lines.containsKey(subKey) && lines.get(subKey).hasGap;
   }
 }

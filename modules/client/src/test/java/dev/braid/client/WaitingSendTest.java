@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.braid.client.core.FakeHost;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.port.Clock;
@@ -106,7 +105,6 @@ class WaitingSendTest {
   }
 
   @Test
-  @KnownBug("refused-out-of-turn")
   void soDoesOneThatStopsWaiting() throws Exception {
     var first = producer.send(event("filler"));
     beginToWait("order");

@@ -45,6 +45,11 @@ public abstract class Send {
     this.deadlineNanos = deadlineNanos;
   }
 
+  /** Only before it is handed to the core. */
+  public final void setDeadline(long nanos) {
+    deadlineNanos = nanos;
+  }
+
   public final Message message() {
     return Records.message(record, 0, record.length);
   }

@@ -1,0 +1,92 @@
+package dev.braid.client;
+
+import dev.braid.client.SendException.Outcome;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.SubKey;
+import java.util.concurrent.CompletableFuture;
+
+/** A message of a {@link BufferedProducer}, through all its failures and resends. */
+final class PendingSend extends UnansweredSends.Linked<PendingSend> implements Runnable {
+  /** What a {@link SendException} needs to be resent: its message, and which failure of it. */
+  record Retry(PendingSend pending, int failures) {}
+
+  final BufferedProducer producer;
+  final MessageId messageId;
+
+  // Written under the lock, and by other threads only while the core owes it no answer.
+  CompletableFuture<MessageId> future;
+  long admission;
+  boolean isAccepted;
+  int failures;
+
+  /** Null until it has waited or failed. */
+  SubKey subKey;
+
+  /** Its call has waited for as long as it may. */
+  volatile boolean isOverdue;
+
+  /** Whether the core owes it an answer. Used only on the loop. */
+  boolean isInCore;
+
+  PendingSend(BufferedProducer producer, byte[] record, long deadlineNanos) {
+    super(record, deadlineNanos);
+    this.producer = producer;
+    this.messageId = Records.id(record, 0, record.length);
+  }
+
+  /** Hands it to the core, on the loop and in order, unless it has failed on its way. */
+  @Override
+  public void run() {
+    if (failures == 0) {
+      isInCore = true;
+      producer.core.send(this);
+    }
+  }
+
+  void runAgain(int afterFailures, long deadlineNanos) {
+    if (failures == afterFailures) {
+      isInCore = true;
+      producer.core.resend(this, deadlineNanos);
+    }
+  }
+
+  Outcome outcome() {
+    return mayBeWritten() ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN;
+  }
+
+  Retry retry() {
+    return new Retry(this, failures);
+  }
+
+  void report(String reason) {
+    if (!isRetriable()) {
+      producer.onStuck(this, reason);
+    }
+    future.completeExceptionally(
+        new SendException(messageId, outcome(), reason, isRetriable() ? retry() : null));
+  }
+
+  @Override
+  protected void saved() {
+    future.complete(messageId);
+    producer.onSaved(this);
+  }
+
+  @Override
+  protected void failed(String reason) {
+    if (isInCore) {
+      producer.reportFailures(SubKey.of(message()), reason);
+    }
+  }
+
+  @Override
+  protected boolean mayBeResent() {
+    return producer.mayResend(this);
+  }
+
+  @Override
+  protected void released() {
+    producer.freeRoomIfIdle(this);
+  }
+}
