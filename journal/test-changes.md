@@ -828,3 +828,12 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | `OtherFormatTest` | It changes the directory's format byte behind the preamble, and has seven more cases | The same |
 | `StoreTest.aCheckpointOfTheVersionBeforeIsRead` | The old checkpoint is spelled out | It was today's, less a byte |
 | `DiskFuzzTest` | A decoder may throw `OtherFormatException` for bytes with a sound checksum | They were taken for damage |
+
+## A declared restore
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `NewerThanTheBackupTest.aRestoredNodeIsNotStoppedByAnAbandonedController` | It declares its restore, has lost its mark, and also asks that both clusters are ready | The fix is [a command](declared-restore.md). Without it the nodes are meant to stop |
+| `DownAtTheBackupTest.andEmptyingItsFolderIsEnough`, now `afterADeclaredRestore…` | It declares its restore, and has lost its mark | The same. The unmarked test of an undeclared restore is unchanged |
+| `DownAtTheBackupTest.andTheyReopen` | Its marked case declares its restore. The other runs both ways | The same |
+| `runbook.sh restore` | It runs the command | It follows the runbook |

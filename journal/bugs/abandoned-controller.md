@@ -1,6 +1,6 @@
 # abandoned-controller
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a reviewer's reading, in the third session
 
@@ -15,15 +15,14 @@ There are two clusters with one ID, and each has a controller that commits. Each
 
 ## Fix
 
-None is possible from what the nodes know. Both histories follow on from the backup, and both have a majority. A restore that was meant, and three old snapshots that were started by mistake, leave the same bytes on every disk; and in the second case it is right that they stop.
-To let both run would be worse, since clients would write to either. So nothing was built. It would take a command by which the operator gives a restored cluster a new ID.
+[A restore is declared](../declared-restore.md), and the restored cluster has a new ID. The two clusters ignore each other, and each client works with one of them.
 
-A node that is stopped so deletes nothing. Stop the cluster that is not wanted, and start the other. The runbook says to empty every folder first.
+Without the command the nodes still stop, and delete nothing. That is right: three old snapshots that were started by mistake leave the same bytes on every disk.
 
 ## Cost
 
-None.
+One more step in a restore.
 
 ## Test
 
-`NewerThanTheBackupTest.aRestoredNodeIsNotStoppedByAnAbandonedController`, marked.
+`NewerThanTheBackupTest.aRestoredNodeIsNotStoppedByAnAbandonedController`.

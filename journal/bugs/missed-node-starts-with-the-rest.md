@@ -1,6 +1,6 @@
 # missed-node-starts-with-the-rest
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of the core, late in the fourth session
 
@@ -15,14 +15,14 @@ Until the restored controller has committed its first term, the abandoned histor
 
 ## Fix
 
-Only the runbook's wrong advice is mended. It now says to empty the missed folder, and to restore every node again, which works.
-The stop is left, and no fix was tried. A node that holds a replica of the controller could decline to save, or delete by, a term that its own replica has never applied, until a controller answers.
+[A restore is declared](../declared-restore.md), and the restored cluster has a new ID. No restored node hears the missed one, so it is enough to empty that folder.
+
+If the operator leaves out the command too, the stop is as before, and a second restore mends it.
 
 ## Cost
 
-None.
+One more step in a restore.
 
 ## Test
 
-`DownAtTheBackupTest`: `andEmptyingItsFolderIsEnough` is marked, and `ifItStartedWithTheOthersASecondRestoreMendsTheCluster` follows the runbook.
-On real processes, `missed-node-starts-with-the-rest.sh`, whose case `again` follows the runbook.
+`DownAtTheBackupTest.afterADeclaredRestoreEmptyingItsFolderIsEnough`; without the command, `ifItStartedWithTheOthersASecondRestoreMendsTheCluster`. On real processes, `RestoredClusterIT`.

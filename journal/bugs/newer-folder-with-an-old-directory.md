@@ -1,6 +1,6 @@
 # newer-folder-with-an-old-directory
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a developer's attack on [node-newer-than-the-backup](node-newer-than-the-backup.md), in the fourth session
 
@@ -17,15 +17,16 @@ A folder is known to be newer than the backup by its directory, which is saved u
 
 ## Fix
 
-**The loss is mended, and a stop is left.** The restored replicas had served without that node on the pledges in the backup. [Those are now released](released-pledge-returns.md), so its logs acknowledge nothing until it is back.
-If it then returns with such a folder, they close as in any [uneven backup](uneven-backup.md), and the restore must be done again.
+[A restore is declared](../declared-restore.md), and the restored cluster has a new ID. The missed folder has the old one, however briefly it ran, so nobody hears its epochs.
 
-Also built and run: a node hears no replica of a later term until it has saved that term. It passed the test, but would have slowed every restart after an election, and was not needed.
+If the operator leaves out the command too, its logs acknowledge nothing until it is back, since [the backup's pledges are released](released-pledge-returns.md). They then close, and the restore must be done again.
+
+Also built and run: a node hears no replica of a later term until it has saved that term. It passed the test, but would have slowed every restart after an election.
 
 ## Cost
 
-That of [released-pledge-returns](released-pledge-returns.md).
+One more step in a restore.
 
 ## Test
 
-`DownAtTheBackupTest.itsLogsTakeNothingBeforeItsReturn…`; and what is left, `…andTheyReopen`, marked.
+`DownAtTheBackupTest.andTheyReopen`; without the command, `itsLogsTakeNothingBeforeItsReturn…`.

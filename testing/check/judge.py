@@ -49,6 +49,7 @@ PROMISES = {
     "O8": "the lag shown is true",
     "O11": "a folder serves only its own node",
     "O13": "alters and drains hold",
+    "O16": "a declared restore shuts out the old cluster",
     "A1": "an offset holds one message",
     "J1": "what is delivered was sent, unchanged",
     "J2": "the limits on a message",

@@ -1,4 +1,6 @@
 """Disks fail, and are mixed up."""
+import json
+from subprocess import PIPE
 from time import gmtime, sleep, strftime, time
 
 from sandbox import addresses, sh, within
@@ -334,3 +336,54 @@ def backups(s):
             s.kill(*restarted)
             s.start(*restarted)
         sleep(8)
+
+
+@timetable(nodes=4, settings={"replace-after-millis": 600_000})
+def declared(s):
+    """A restore is declared. One node, a producer and a worker of the old cluster run on through it."""
+    def client(*words, **pipes):
+        return s.spawn(None, "side", *words, "--seeds", s.seeds, **pipes)
+
+    def save(lines):
+        producer = client("produce", "side", "--key=k", stdin=PIPE, stdout=PIPE)
+        producer.communicate("".join(f"{it}\n" for it in lines), timeout=60)
+        s.fact("O16", producer.returncode == 0, f"{lines[0]} and the lines after it were not saved")
+
+    early, abandoned, late = ([f"{name}{it}" for it in range(200)] for name in ("early", "abandoned", "late"))
+    s.command("topic create side --lanes 2")
+    save(early)
+    sleep(8)
+    # The usual clients stop, so every message of theirs is still owed.
+    with s.fault("a backup is restored and declared on nodes 1 to 3, while node 4 runs on"), s.without_clients():
+        s.terminate(*s.nodes)
+        for node in 1, 2, 3:
+            s.copy_disk(node)
+        s.restore()
+        s.heals()
+        s.command("topic create abandoned --lanes 6")
+        worker = client("consume", "side", "--group=side", stdout=open("/run/old-worker", "w"))
+        producer = client("produce", "side", "--key=old", stdin=PIPE, stdout=PIPE)
+        print("first", file=producer.stdin, flush=True)
+        save(abandoned)
+        s.fact("O16", within(30, lambda: {"first", *abandoned} <= set(open("/run/old-worker").read().split())), "the old clients never ran")
+        s.kill(1, 2, 3)
+        flag = ""
+        for node in 1, 2, 3:
+            s.put_copy_back(node)
+            flag = "--id " + json.loads(sh(f"{s.braid} cluster restore --json {flag} {s.data(node)}"))["id"]
+        s.restore()
+        sleep(8)
+        s.kill(4)
+        s.wipe(4)
+        s.restore()
+        s.heals()
+        print("stale", file=producer.stdin, flush=True)
+        save(late)
+        sleep(5)
+        s.fact("O16", not set(late) & set(open("/run/old-worker").read().split()), "the restored cluster served the old worker")
+        got = client("consume", "side", "--group=side", "--idle=5s", stdout=PIPE).communicate(timeout=60)[0].split()
+        s.fact("O16", got == early + late, f"the group got {len(got)} lines, and not the backup's 200 and the 200 since")
+        s.command("topic create abandoned --lanes 2")
+        for process in worker, producer:
+            process.kill()
+    sleep(8)

@@ -147,6 +147,7 @@ do_restore() {
   split_a_lane
   end_load forfeit
   stop_all 1 2 3 4 && rm -r "$work"/[1234] && cp -a "$work"/backup/* "$work"
+  "$braid" cluster restore "$work"/[1234] >/dev/null || broken "the restore was not declared"
   boot_all 1 2 3 4 && well
   says 0 'Created refunds' topic create refunds --lanes 2
   begin_load && finish

@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -34,6 +34,7 @@ class DownAtTheBackupTest {
   private List<SimDisk.Backup> backups;
   private List<Sent> sends;
   private List<Integer> servedWithoutIt;
+  private boolean declared;
 
   private void backUp(long ageOfTopic) {
     cluster.addNode();
@@ -90,10 +91,10 @@ class DownAtTheBackupTest {
   }
 
   /** With no new catalog to save, such a folder does not show that it is newer. */
-  @ParameterizedTest(name = "the topic was {0} s old when the node went down")
-  @ValueSource(ints = {0, 3})
-  @KnownBug(value = "newer-folder-with-an-old-directory", cases = "3")
-  void andTheyReopen(int seconds) {
+  @ParameterizedTest(name = "the topic was {0} s old when the node went down; declared: {1}")
+  @CsvSource({"0, false", "0, true", "3, true"})
+  void andTheyReopen(int seconds, boolean declares) {
+    declared = declares;
     backUp(seconds * SECOND);
     runBrieflyAndReturn();
 
@@ -127,8 +128,8 @@ class DownAtTheBackupTest {
   }
 
   @Test
-  @KnownBug("missed-node-starts-with-the-rest")
-  void andEmptyingItsFolderIsEnough() {
+  void afterADeclaredRestoreEmptyingItsFolderIsEnough() {
+    declared = true;
     startItWithTheRestoredNodesAndThenEmptyIt();
     panics.clear();
 
@@ -146,7 +147,7 @@ class DownAtTheBackupTest {
     cluster.admin().createTopic("abandoned", 3, TopicSettings.DEFAULT);
     world.runFor(5 * SECOND);
     killAll();
-    others.forEach(node -> node.machine().disk().restore(backups.get(node.id() - 1)));
+    restore();
     cluster.nodes().forEach(node -> node.machine().onPanic(panics::add));
     // One of them hears it before their controller has begun a term.
     missed.start();
@@ -162,8 +163,15 @@ class DownAtTheBackupTest {
     cluster.nodes().forEach(node -> node.machine().kill());
   }
 
-  private void restoreAndSave() {
+  private void restore() {
     others.forEach(node -> node.machine().disk().restore(backups.get(node.id() - 1)));
+    if (declared) {
+      Restore.declare(cluster, others);
+    }
+  }
+
+  private void restoreAndSave() {
+    restore();
     others.forEach(SimNode::start);
     SimProducer producer = cluster.producer("orders");
     sends = IntStream.range(0, 100).mapToObj(i -> producer.send("m" + i, "")).toList();

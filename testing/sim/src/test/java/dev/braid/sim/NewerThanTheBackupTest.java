@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.WrongFolderException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -146,7 +145,6 @@ class NewerThanTheBackupTest {
 
   /** The restored nodes have the others among their seeds. */
   @Test
-  @KnownBug("abandoned-controller")
   void aRestoredNodeIsNotStoppedByAnAbandonedController() {
     List<SimDisk.Backup> backups = backUp();
     founders.forEach(_ -> cluster.addNode());
@@ -162,11 +160,13 @@ class NewerThanTheBackupTest {
       restored.getLast().machine().disk().restore(backups.get(founder.id() - 1));
       restored.getLast().machine().onPanic(panics::add);
     }
+    Restore.declare(cluster, restored);
     cluster.updateSeeds();
     for (int starts = 0; starts < 2; starts++) {
       restored.forEach(SimNode::start);
       cluster.world().runFor(8 * SECOND);
       assertThat(panics).isEmpty();
+      assertThat(cluster.nodes()).allMatch(SimNode::isReady);
       restored.forEach(node -> node.machine().kill());
     }
   }

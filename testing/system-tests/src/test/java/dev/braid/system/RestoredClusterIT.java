@@ -3,6 +3,7 @@ package dev.braid.system;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,5 +17,10 @@ class RestoredClusterIT {
   @ValueSource(strings = {"control", "trigger"})
   void theGroupIsGivenEveryLaterMessage(String which, @TempDir Path folder) throws Exception {
     Script.passes("restored-cluster-skips", which, folder);
+  }
+
+  @Test
+  void aDeclaredRestoreShutsOutTheOldNodesAndClients(@TempDir Path folder) throws Exception {
+    Script.passes("declared-restore", "declared", folder);
   }
 }

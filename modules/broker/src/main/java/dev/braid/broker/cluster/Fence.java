@@ -15,7 +15,8 @@ import java.util.random.RandomGenerator;
  * two leaders.
  *
  * <p><b>Clusters.</b> A node learns its cluster's ID from one of its own seeds, and never from any
- * other node that dials it. It ignores every other cluster.
+ * other node that dials it. It ignores every other cluster. A restore that is declared makes
+ * another cluster: see {@link RestoredIds}.
  *
  * <p><b>Disks.</b> Each disk holds an incarnation number, and the controller admits one incarnation
  * for each node ID, each higher than the last. A replica on a newly admitted disk takes no part
@@ -34,7 +35,10 @@ import java.util.random.RandomGenerator;
 public final class Fence {
   private final Directory directory;
   private final List<Address> seeds;
-  private long seedsClusterId;
+
+  /** The first that this node learnt: from its folder, a seed or its own founding. */
+  private long firstClusterId;
+
   private long incarnation;
   private long savedFenceVersion;
   private boolean controllerAnswers;
@@ -51,6 +55,7 @@ public final class Fence {
   Fence(Directory directory, List<Address> seeds) {
     this.seeds = seeds;
     this.directory = directory;
+    directory.takeRestoredIdFrom(() -> firstClusterId);
   }
 
   /** A counter, and random bits that keep apart the disks that draw the same count. */
@@ -60,7 +65,7 @@ public final class Fence {
 
   /** 0 until the cluster has been founded, and this node has heard of it. */
   public long clusterId() {
-    return directory.clusterId() != 0 ? directory.clusterId() : seedsClusterId;
+    return directory.clusterId() != 0 ? directory.clusterId() : firstClusterId;
   }
 
   /** Whether both that cluster ID and this node's are known, and they differ. */
@@ -92,7 +97,12 @@ public final class Fence {
   }
 
   void onSeedIn(long clusterId) {
-    seedsClusterId = seedsClusterId == 0 ? clusterId : seedsClusterId;
+    keepClusterId(clusterId);
+  }
+
+  /** Does nothing if this node knows its cluster already. */
+  public void keepClusterId(long clusterId) {
+    firstClusterId = firstClusterId == 0 ? clusterId : firstClusterId;
   }
 
   /** This node's. It is on disk. */

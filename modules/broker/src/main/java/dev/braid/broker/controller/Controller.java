@@ -49,7 +49,7 @@ public final class Controller implements StateMachine {
   private final Restarts restarts;
   private final Runnable onNews;
   private final QuorumReadReplies readReplies;
-  private Directory directory = new Directory();
+  private Directory directory;
   private Receipts receipts = new Receipts();
 
   /** Null unless this replica leads. */
@@ -61,8 +61,15 @@ public final class Controller implements StateMachine {
     this.restarts = new Restarts(node.id(), epochs);
     this.node = node;
     this.onNews = onNews;
+    this.directory = emptyDirectory();
     this.replica = replicas.apply(this);
     this.readReplies = new QuorumReadReplies(node, this);
+  }
+
+  private Directory emptyDirectory() {
+    Directory empty = new Directory();
+    empty.takeRestoredIdFrom(node.peers().fence()::clusterId);
+    return empty;
   }
 
   static byte[] encode(
@@ -110,7 +117,7 @@ public final class Controller implements StateMachine {
 
   @Override
   public void restore(byte[] state, int format) {
-    directory = new Directory();
+    directory = emptyDirectory();
     receipts = new Receipts();
     restarts.onApplied(List.of());
     if (state.length > 0) {

@@ -2,20 +2,15 @@ package dev.braid.broker.node;
 
 import dev.braid.broker.RolledBackException;
 import dev.braid.broker.WrongFolderException;
-import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.History;
-import dev.braid.broker.cluster.LastChanges;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
-import dev.braid.log.Arbitration;
 import dev.braid.log.disk.Folder;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.SmallFile;
-import dev.braid.protocol.codec.AddedLater;
-import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeInfo;
@@ -48,7 +43,6 @@ public final class DirectoryCopy {
   private static final long TURN_NANOS = 100 * Clock.MILLISECOND;
   private static final int TURNS = 5;
   private static final int FOUNDERS = 3;
-  private static final String FILE = "directory";
 
   private final NodeContext node;
   private final Directory directory;
@@ -69,33 +63,30 @@ public final class DirectoryCopy {
   /** The disk's incarnation. The {@link Fence} uses it once it has been saved. */
   private long incarnation;
 
+  /** What the {@link ClusterIdFile} says; or 0. */
+  private long declaredId;
+
   public DirectoryCopy(NodeContext node) {
     this.node = node;
     this.directory = node.directory();
     this.fence = node.peers().fence();
-    this.folder = node.disk().open("node");
+    this.folder = node.disk().open(SavedDirectory.FOLDER);
     this.startedAt = node.nanos();
   }
 
+  private record OnDisk(Optional<DirectoryFile.Found<SavedDirectory>> found, long declaredId) {}
+
   public void start(Replicas hosted, Runnable started) {
     folder.read(
-        files -> SmallFile.read(files, FILE, bytes -> DirectoryFile.decode(Saved.CODEC, bytes)),
-        found -> {
-          Optional<Saved> saved = found.map(DirectoryFile.Found::value);
+        files -> new OnDisk(SavedDirectory.find(files), ClusterIdFile.read(files)),
+        onDisk -> {
           replicas = hosted;
-          saved.ifPresent(
-              it -> {
-                int owner = Math.abs(it.node);
-                if (owner != node.id()) {
-                  throw new WrongFolderException(
-                      "the data folder belongs to node " + owner + ", not to node " + node.id());
-                }
-                directory.restore(it.image, it.terms, it.arbitrations, it.lastChanges);
-                incarnation = it.incarnation;
-                fence.onSaved(incarnation, directory.fenceVersion(), it.promises);
-              });
+          declaredId = onDisk.declaredId;
+          fence.keepClusterId(declaredId);
+          Optional<SavedDirectory> saved = onDisk.found.map(DirectoryFile.Found::value);
+          saved.ifPresent(this::load);
           savedVersion = directory.version();
-          SmallFile.discardDraft(folder, FILE);
+          SmallFile.discardDraft(folder, SavedDirectory.FILE);
           Runnable open =
               () -> {
                 replicas.start();
@@ -105,7 +96,8 @@ public final class DirectoryCopy {
           if (saved.isEmpty()) {
             incarnation = Fence.incarnationAbove(0, node.host().random());
           }
-          if (found.filter(DirectoryFile.Found::isCurrent).isPresent()) {
+          if (onDisk.found.filter(DirectoryFile.Found::isCurrent).isPresent()
+              && saved.orElseThrow().image().view().clusterId() == directory.clusterId()) {
             open.run();
           } else {
             save(open);
@@ -113,18 +105,15 @@ public final class DirectoryCopy {
         });
   }
 
-  /**
-   * @param node its ID, which 5e4459dc wrote negated
-   */
-  private record Saved(
-      int node,
-      long incarnation,
-      List<Change.NodeAdmitted> promises,
-      Directory.Image image,
-      @AddedLater List<History.Point> terms,
-      @AddedLater List<Arbitration> arbitrations,
-      @AddedLater List<LastChanges.Image> lastChanges) {
-    static final Codec<Saved> CODEC = Codec.of(Saved.class);
+  private void load(SavedDirectory saved) {
+    if (saved.owner() != node.id()) {
+      throw new WrongFolderException(
+          "the data folder belongs to node " + saved.owner() + ", not to node " + node.id());
+    }
+    fence.keepClusterId(saved.image().view().clusterId());
+    directory.restore(saved.image(), saved.terms(), saved.arbitrations(), saved.lastChanges());
+    incarnation = saved.incarnation();
+    fence.onSaved(incarnation, directory.fenceVersion(), saved.promises());
   }
 
   List<PeerMessage.Load> quietestLogs() {
@@ -182,8 +171,13 @@ public final class DirectoryCopy {
   }
 
   private void save(Runnable then) {
-    Saved saved =
-        new Saved(
+    if (directory.clusterId() != directory.founding().clusterId()
+        && directory.clusterId() != declaredId) {
+      declaredId = directory.clusterId();
+      new ClusterIdFile(declaredId).write(folder);
+    }
+    var saved =
+        new SavedDirectory(
             node.id(),
             incarnation,
             fence.promises(),
@@ -193,16 +187,16 @@ public final class DirectoryCopy {
             directory.lastChanges().image());
     saving = true;
     savedVersion = directory.version();
-    SmallFile.replace(folder, FILE, DirectoryFile.encode(Saved.CODEC, saved));
+    saved.write(folder);
     folder.sync(
         () -> {
           saving = false;
           saveAt = node.nanos() + SAVE_NANOS;
-          if (saved.incarnation != fence.incarnation()) {
+          if (saved.incarnation() != fence.incarnation()) {
             // No sooner: a testimony given to the last incarnation promises nothing to this one.
             replicas.all().toList().forEach(Replica::distrust);
           }
-          fence.onSaved(saved.incarnation, saved.image.fenceVersion(), saved.promises);
+          fence.onSaved(saved.incarnation(), saved.image().fenceVersion(), saved.promises());
           then.run();
         });
   }
@@ -365,6 +359,7 @@ public final class DirectoryCopy {
       update.changes().stream().skip(before - update.since()).forEach(directory::apply);
     }
     if (directory.version() != before) {
+      fence.keepClusterId(directory.clusterId());
       onAdmissions(before);
       replicas.onDirectoryChanged();
     }

@@ -16,7 +16,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "cluster", description = "Starts and stops a local cluster; checks any cluster.")
+@Command(
+    name = "cluster",
+    description = "Starts and stops a local cluster; checks or restores any cluster.",
+    subcommands = RestoreCommand.class)
 final class ClusterCommand {
   private static final int DEFAULT_NODES = 3;
   private static final int REPLICAS = 3;

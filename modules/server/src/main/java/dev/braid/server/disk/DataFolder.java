@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class DataFolder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
-  private static final String LOCK = ".lock";
+  static final String LOCK = ".lock";
 
   /** Not hidden, since a shell's * must match it. */
   private static final Pattern START = Pattern.compile("start-[0-9a-f]{16}");

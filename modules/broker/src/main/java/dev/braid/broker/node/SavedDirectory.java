@@ -1,0 +1,52 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.History;
+import dev.braid.broker.cluster.LastChanges;
+import dev.braid.log.Arbitration;
+import dev.braid.log.disk.Files;
+import dev.braid.log.disk.Folder;
+import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.codec.AddedLater;
+import dev.braid.protocol.codec.Codec;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A node's copy of the directory, as it is on disk.
+ *
+ * @param node its ID, which 5e4459dc wrote negated
+ */
+public record SavedDirectory(
+    int node,
+    long incarnation,
+    List<Change.NodeAdmitted> promises,
+    Directory.Image image,
+    @AddedLater List<History.Point> terms,
+    @AddedLater List<Arbitration> arbitrations,
+    @AddedLater List<LastChanges.Image> lastChanges) {
+  /** Within a data folder. */
+  public static final String FOLDER = "node";
+
+  static final String FILE = "directory";
+  private static final Codec<SavedDirectory> CODEC = Codec.of(SavedDirectory.class);
+
+  /** Empty if it is missing or damaged. */
+  public static Optional<SavedDirectory> read(Files files) {
+    return find(files).map(DirectoryFile.Found::value);
+  }
+
+  static Optional<DirectoryFile.Found<SavedDirectory>> find(Files files) {
+    return SmallFile.read(files, FILE, bytes -> DirectoryFile.decode(CODEC, bytes));
+  }
+
+  void write(Folder folder) {
+    SmallFile.replace(folder, FILE, DirectoryFile.encode(CODEC, this));
+  }
+
+  /** The ID of the node whose folder this is. */
+  public int owner() {
+    return Math.abs(node);
+  }
+}
