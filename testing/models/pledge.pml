@@ -14,15 +14,20 @@
  *
  * The log may stop, but must not go on without a committed entry.
  *
- * A log is its length. An epoch is twice its count, and one more on a second machine.
+ * A log is its length. An epoch is eight times its count, plus the number of its claim for the random bits.
  */
+#ifndef MOST_FAULTS
 #define MOST_FAULTS 2
+#endif
+#ifndef MOST_CLAIMS
+#define MOST_CLAIMS MOST_FAULTS
+#endif
 #ifndef MOST_PLEDGES
 #define MOST_PLEDGES 1
 #endif
 #define MOST_ENTRIES (1 + moved)
 
-#define FIRST_EPOCH 2
+#define FIRST_EPOCH 8
 #define A 0
 #define B 1
 #define C 2
@@ -32,24 +37,27 @@
 #define id(n)        ((n) % 4)
 #define has(set, n)  (((set) >> (n)) & 1)
 #define higher(a, b) (a > b -> a : b)
-#define supersedes(recorded, epoch) ((recorded) != (epoch) && (recorded) / 2 >= (epoch) / 2)
-#define note(record, e) record = ((e) / 2 > record / 2 -> (e) : record)
+#define supersedes(recorded, epoch) ((recorded) != (epoch) && (recorded) / 8 >= (epoch) / 8)
+#define note(record, e) record = ((e) / 8 > record / 8 -> (e) : record)
 
 mtype = { OFF, FIRST_ROUND, SECOND_ROUND, JOINED, NONE, HELD, RELEASED };
 
 typedef Process {
   /* On its disk. */
   byte log, epoch[3];
-  bit lost, bound;
+  bit lost;
+  byte bound;  /* The serial of its bond; or 0. */
+  byte heirOf; /* The epoch whose pledge it took over with its own epoch; or 0. */
   /* In its memory. */
   mtype role = OFF;
   byte floor, former, heard, heardLost, heardEpoch[3];
-  byte shown; /* The pledgers in its copy of the directory, once that has its new epoch. */
+  byte witnessed; /* Its replica's epoch, as the third gave it in the first round. */
+  byte shownEpoch[2], shownLog[2]; /* The pledges in its copy of the directory, once that has its new epoch. */
   /* Only the model knows: it is on a copy, and has yet to catch up. */
   bit copy
 }
 
-typedef Slot { mtype state = NONE; byte log, epoch }
+typedef Slot { mtype state = NONE; byte serial, log, epoch }
 
 Process process[6];
 Slot slot[2];
@@ -65,8 +73,10 @@ bit rolledBack;
 
 /* Raft. D has no faults, and so needs no epoch. */
 
-#ifdef BROKEN_PLEDGER_GOES_ON_TALKING
+#if defined(BROKEN_PLEDGER_GOES_ON_TALKING)
 #define shuns(n, m) false
+#elif defined(BROKEN_HEIR_IS_NOT_BOUND)
+#define shuns(n, m) (process[n].bound && !process[n].heirOf && id(m) == C)
 #else
 #define shuns(n, m) (process[n].bound && id(m) == C)
 #endif
@@ -99,18 +109,21 @@ inline move(one, other) {
 /* The controller. */
 
 inline beginRound(n, round) {
-  me.role = round; me.floor = 0; me.heard = 0; me.heardLost = 0; me.shown = 0;
+  me.role = round; me.floor = 0; me.heard = 0; me.heardLost = 0; me.witnessed = 0;
+  me.shownEpoch[A] = 0; me.shownEpoch[B] = 0; me.shownLog[A] = 0; me.shownLog[B] = 0;
   me.heardEpoch[A] = 0; me.heardEpoch[B] = 0; me.heardEpoch[C] = 0
 }
 
+#define mine slot[id(n) % 2]
+
 inline pledge(n) {
-  if
-  :: d_step { slot[n].state == NONE && me.role == JOINED && me.floor == 0 && !me.lost && !me.copy && !knowsOfD(me.log) && pledges < MOST_PLEDGES ->
-       pledges++; me.bound = 1; slot[n].state = HELD; slot[n].log = me.log; slot[n].epoch = own(n);
-       for (i : A .. C) { note(directory[i], me.epoch[i]) }; i = 0; printf("%d pledges\n", n) }
-  :: d_step { slot[n].state == HELD -> slot[n].state = RELEASED; printf("%d is released\n", n) }
-  fi
+  d_step { mine.state != HELD && me.role == JOINED && !me.bound && me.floor == 0 && !me.lost && !me.copy &&
+           !knowsOfD(me.log) && pledges < MOST_PLEDGES ->
+    pledges++; mine.serial++; me.bound = mine.serial; mine.state = HELD; mine.log = me.log; mine.epoch = own(n);
+    for (i : A .. C) { note(directory[i], me.epoch[i]) }; i = 0; printf("%d pledges\n", n) }
 }
+
+inline release(n) { d_step { mine.state == HELD -> mine.state = RELEASED; printf("%d is released\n", n) } }
 
 inline onRecorded(n, record) {
   if
@@ -125,8 +138,10 @@ inline onRecorded(n, record) {
 #ifdef BROKEN_THIRD_FORGETS_WHOM_IT_WITNESSED
 #define mayCorrect(n) true
 #else
-#define mayCorrect(n) (n == C && isPledged)
+#define mayCorrect(n) false
 #endif
+
+#define isShown(n, p) (directory[id(n)] == own(n) && slot[p].state == HELD)
 
 inline heartbeat(n) {
   d_step { me.role != OFF ->
@@ -141,9 +156,14 @@ inline heartbeat(n) {
     }; i = 0;
     onRecorded(n, directory[id(n)]);
 #endif
-    me.bound = me.bound && slot[id(n) % 2].state != RELEASED;
-    me.shown = (me.role == SECOND_ROUND && directory[id(n)] == own(n) ->
-                (slot[A].state == HELD) | (slot[B].state == HELD) << 1 : 0) }
+    if
+    :: me.bound != mine.serial || mine.state != HELD -> me.bound = 0; me.heirOf = 0
+    :: else -> mine.epoch = (mine.epoch == me.heirOf -> own(n) : mine.epoch)
+    fi;
+    for (i : A .. B) {
+      kept = me.role == SECOND_ROUND && isShown(n, i);
+      me.shownEpoch[i] = (kept -> slot[i].epoch : 0); me.shownLog[i] = (kept -> slot[i].log : 0)
+    }; i = 0; kept = 0 }
 }
 
 /* The inquiry. */
@@ -158,7 +178,7 @@ inline heartbeat(n) {
 #ifdef BROKEN_BOUND_WITNESS_TAKES_ANY_EPOCH
 #define withholds(w, n) false
 #else
-#define withholds(w, n) (process[w].bound && own(n) / 2 > process[w].epoch[id(n)] / 2)
+#define withholds(w, n) (process[w].bound && own(n) / 8 > process[w].epoch[id(n)] / 8)
 #endif
 
 inline hear(n, w) {
@@ -178,26 +198,33 @@ inline hear(n, w) {
     if :: w != D -> me.heardEpoch[id(w) % 3] = own(w) :: else fi;
     me.floor = higher(me.floor, process[w].log);
     if :: me.role == FIRST_ROUND -> me.former = higher(me.former, process[w].epoch[id(n)]) :: else fi;
+    if :: me.role == FIRST_ROUND && id(n) + id(w) == A + B -> me.witnessed = process[w].epoch[id(n)] :: else fi;
     onRecorded(n, process[w].epoch[id(n)]); printf("%d hears from %d\n", n, w) }
 }
 
-#ifdef BROKEN_PLEDGE_SPEAKS_FOR_A_LATER_PROCESS
-#define isOfTheLatest(n, p) true
-#else
-#define isOfTheLatest(n, p) (slot[p].epoch == (p == id(n) && me.role == SECOND_ROUND -> me.former : (p == id(n) -> higher(higher(me.epoch[p], me.former), directory[p]) : me.epoch[p])))
-#endif
-#define wasHeld(p) (slot[p].state == HELD || slot[p].state == RELEASED)
+/* The first round may go by any old directory. */
 #ifdef BROKEN_OLD_DIRECTORY_WILL_DO
-#define isShown(n, p) wasHeld(p)
+#define pledgedEpoch(p) slot[p].epoch
+#define pledgedLog(p)   slot[p].log
 #else
-#define isShown(n, p) (me.role == FIRST_ROUND -> wasHeld(p) : has(me.shown, p))
+#define pledgedEpoch(p) (me.role == FIRST_ROUND -> slot[p].epoch : me.shownEpoch[p])
+#define pledgedLog(p)   me.shownLog[p]
+#endif
+#define latestKnown(n) higher(higher(own(n), me.former), (me.lost -> directory[id(n)] : 0))
+#if defined(BROKEN_PLEDGE_SPEAKS_FOR_A_LATER_PROCESS)
+#define isOfTheLatest(n, p) true
+#elif defined(BROKEN_SUPERSEDED_DISK_USES_ITS_OLD_PLEDGE)
+#define isOfTheLatest(n, p) (pledgedEpoch(p) == me.epoch[p])
+#else
+#define isOfTheLatest(n, p) (p == id(n) && me.role == FIRST_ROUND -> \
+  slot[p].epoch == me.witnessed && slot[p].epoch / 8 == latestKnown(n) / 8 : pledgedEpoch(p) == me.epoch[p])
 #endif
 #ifdef BROKEN_PLEDGE_OUTLASTS_THE_VOTERS
 #define hasSameVoters(n) true
 #else
 #define hasSameVoters(n) (!hasD(n))
 #endif
-#define mayUse(n, p) (isShown(n, p) && (id(n) == p || id(n) == C) && !me.lost && \
+#define mayUse(n, p) (pledgedEpoch(p) != 0 && (id(n) == p || id(n) == C) && \
   isOfTheLatest(n, p) && counts(n, 1 - p) && !has(me.heardLost, 1 - p) && hasSameVoters(n))
 
 inline join(n) {
@@ -209,13 +236,18 @@ inline hearOne(n) {
   if :: hear(n, A) :: hear(n, B) :: hear(n, C) :: hear(n, D) :: hear(n, A2) :: hear(n, B2) :: true fi
 }
 
+inline claim(n) {
+  claims++; own(n) = (latestKnown(n) / 8 + 1) * 8 + claims;
+  me.former = 0; beginRound(n, SECOND_ROUND); printf("%d takes epoch %d\n", n, own(n))
+}
+
 /* It is one step, since the second round asks all of it again. */
 inline firstRound(n) {
   hearOne(n); hearOne(n);
   if
-  :: d_step { (heardAll(n) || mayUse(n, A) || mayUse(n, B)) && claims < MOST_FAULTS ->
-       claims++; kept = (me.lost -> higher(higher(own(n), me.former), directory[id(n)]) : own(n)); own(n) = (higher(higher(kept, me.former), (me.lost -> directory[id(n)] : 0)) / 2 + 1) * 2 + n / 4;
-       me.former = kept; kept = 0; beginRound(n, SECOND_ROUND); printf("%d takes epoch %d\n", n, own(n)) }
+  :: d_step { (heardAll(n) || n == C && (mayUse(n, A) || mayUse(n, B))) && claims < MOST_CLAIMS -> me.heirOf = 0; claim(n) }
+  :: d_step { n != C && mayUse(n, (id(n) % 2)) && claims < MOST_CLAIMS ->
+       me.bound = mine.serial; me.heirOf = mine.epoch; printf("with the pledge, "); claim(n) }
   :: d_step { beginRound(n, FIRST_ROUND); me.former = 0 }
   fi
 }
@@ -227,11 +259,11 @@ inline act(n) {
   :: atomic { me.role == SECOND_ROUND -> hearOne(n);
        if :: me.role == FIRST_ROUND -> beginRound(n, FIRST_ROUND); me.former = 0 :: else fi }
   :: d_step { me.role == SECOND_ROUND && heardAll(n) -> join(n) }
-  :: d_step { me.role == SECOND_ROUND && mayUse(n, A) -> printf("by A's pledge, "); me.floor = higher(me.floor, slot[A].log); join(n) }
+  :: d_step { me.role == SECOND_ROUND && mayUse(n, A) -> printf("by A's pledge, "); me.floor = higher(me.floor, pledgedLog(A)); join(n) }
 #ifdef BROKEN_PLEDGE_STATES_NO_LOG
   :: d_step { me.role == SECOND_ROUND && mayUse(n, B) -> join(n) }
 #else
-  :: d_step { me.role == SECOND_ROUND && mayUse(n, B) -> printf("by B's pledge, "); me.floor = higher(me.floor, slot[B].log); join(n) }
+  :: d_step { me.role == SECOND_ROUND && mayUse(n, B) -> printf("by B's pledge, "); me.floor = higher(me.floor, pledgedLog(B)); join(n) }
 #endif
   fi
 }
@@ -253,7 +285,7 @@ inline restart(n) {
 
 inline rollBack(n, epochsToo) {
   d_step { faults < MOST_FAULTS && !anyCopy ->
-    start(n); me.log = 0; me.bound = 0; me.lost = 0; me.copy = 1; rolledBack = 1;
+    start(n); me.log = 0; me.bound = 0; me.heirOf = 0; me.lost = 0; me.copy = 1; rolledBack = 1;
     if :: epochsToo -> for (i : A .. C) { me.epoch[i] = FIRST_EPOCH }; i = 0 :: else fi;
     printf("%d is rolled back\n", n) }
 }
@@ -262,7 +294,7 @@ inline twin(n, isEmpty) {
   d_step { faults < MOST_FAULTS && me.role == OFF && !rolledBack && (!isEmpty || !anyCopy) && moved == 0 ->
     start(n); me.copy = 1; me.lost = isEmpty || process[id(n)].lost; rolledBack = isEmpty;
     if
-    :: !isEmpty -> me.log = process[id(n)].log; me.bound = process[id(n)].bound;
+    :: !isEmpty -> me.log = process[id(n)].log; me.bound = process[id(n)].bound; me.heirOf = process[id(n)].heirOf;
        for (i : A .. C) { me.epoch[i] = process[id(n)].epoch[i] }; i = 0
     :: else
     fi; printf("%d starts\n", n) }
@@ -279,10 +311,12 @@ end:
   :: act(A) :: act(B) :: act(C) :: act(A2) :: act(B2)
   :: commit(A, B) :: commit(A, B2) :: commit(A2, B) :: commit(A2, B2)
   :: commit(A, C) :: commit(A2, C) :: commit(B, C) :: commit(B2, C)
+  :: pledge(A) :: pledge(A2) :: release(A)
+  :: restart(A) :: rollBack(A, false) :: rollBack(A, true) :: twin(A2, false) :: twin(A2, true)
+#ifndef ONLY_A
   :: commit(A, D) :: commit(C, D) :: move(A, B) :: move(A, C) :: move(B, C)
-  :: pledge(A) :: pledge(B)
-  :: restart(A) :: restart(C)
-  :: rollBack(A, false) :: rollBack(A, true) :: rollBack(C, false)
-  :: twin(A2, false) :: twin(B2, false) :: twin(B2, true)
+  :: pledge(B) :: pledge(B2) :: release(B)
+  :: restart(C) :: rollBack(C, false) :: rollBack(C, true) :: twin(B2, false) :: twin(B2, true)
+#endif
   od
 }

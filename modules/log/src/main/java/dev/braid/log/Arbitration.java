@@ -32,6 +32,16 @@ public record Arbitration(int log, List<Epochs.Latest> epochs, List<Slot> slots)
       return from.equals(replica) || bond.against.equals(replica);
     }
 
+    /** What binds a replica that uses it: nothing, unless that is the pledger. */
+    public Optional<Bond> bondOf(ReplicaId user) {
+      return Optional.of(bond).filter(_ -> from.equals(user));
+    }
+
+    /** The same word, from the next process, which has inherited the bond. */
+    public Pledge passedTo(long epoch) {
+      return new Pledge(from, bond, testimony.withEpoch(new Epochs.Latest(from, epoch)));
+    }
+
     public List<ReplicaId> voters() {
       return testimony.members().getFirst().voters();
     }
@@ -52,7 +62,17 @@ public record Arbitration(int log, List<Epochs.Latest> epochs, List<Slot> slots)
   public record Bond(ReplicaId against, ReplicaId third, long serial) {}
 
   /** Holds one pledge of a replica's, with this serial. Only a release empties it. */
-  public record Slot(ReplicaId replica, long serial, Optional<Pledge> pledge) {}
+  public record Slot(ReplicaId replica, long serial, Optional<Pledge> pledge) {
+    /** It takes the first pledge, and then the same one as it passes from epoch to epoch. */
+    public boolean takes(Pledge offered) {
+      return offered.bond.serial == serial
+          && pledge.stream()
+              .allMatch(
+                  held ->
+                      Epochs.follows(offered.epoch(), held.epoch())
+                          && offered.equals(held.passedTo(offered.epoch())));
+    }
+  }
 
   public static Arbitration none(int log) {
     return new Arbitration(log, List.of(), List.of());
@@ -77,8 +97,7 @@ public record Arbitration(int log, List<Epochs.Latest> epochs, List<Slot> slots)
   public boolean isNews(Request request, List<ReplicaId> voters) {
     return switch (request) {
       case Pledge it ->
-          voters.contains(it.from)
-              && slotOf(it.from).equals(new Slot(it.from, it.bond.serial, Optional.empty()));
+          voters.contains(it.from) && slotOf(it.from).takes(it);
       case Release it -> voters.contains(it.from) && it.serial >= slotOf(it.from).serial;
       case EpochsSeen(List<Epochs.Latest> seen) ->
           seen.stream()

@@ -34,6 +34,10 @@ public final class Epochs {
     return count(epoch) > count(other);
   }
 
+  public static boolean follows(long epoch, long other) {
+    return count(epoch) == count(other) + 1;
+  }
+
   /** 0 if it is not among them. */
   public static long find(ReplicaId replica, List<Latest> among) {
     return among.stream()

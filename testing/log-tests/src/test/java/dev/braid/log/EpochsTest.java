@@ -43,7 +43,7 @@ class EpochsTest {
 
   /** A copy has asked both witnesses, and the controller has recorded the original's epoch. */
   @Test
-  void theThirdOfAPledgeIsAWitnessToOnlyOneOfTwoDisksWithOneCount() {
+  void eachReplicaIsAWitnessToOnlyOneOfTwoDisksWithOneCount() {
     swapped.machine.kill();
     long original = Epochs.above(swapped.epoch(), new Random(1));
     long copy = Epochs.above(swapped.epoch(), new Random(2));
@@ -63,7 +63,7 @@ class EpochsTest {
     cluster.world.runFor(SECOND);
 
     assertThat(leader.recordOf(swapped)).isEqualTo(copy);
-    assertThat(behind.recordOf(swapped)).isEqualTo(original);
+    assertThat(behind.recordOf(swapped)).isEqualTo(copy);
   }
 
   @Test

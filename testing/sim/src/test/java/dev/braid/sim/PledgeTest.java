@@ -1,5 +1,6 @@
 package dev.braid.sim;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -202,7 +203,6 @@ class PledgeTest {
   }
 
   @Test
-  @KnownBug("copy-beside-a-dead-node")
   void aStartOnACopyCanBeUndone() {
     c.destroy();
     a.machine().kill();
@@ -215,6 +215,61 @@ class PledgeTest {
     cluster.admin().vouch(a);
 
     save();
+  }
+
+  /** The copy is stopped at each step of its joining, and the real disk then crashes as soon. */
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(ints = {5, 30, 110, 210, 320, 450, 700, 3000})
+  void aStartOnACopyIsUndoneWithNoVouch(int millis) {
+    c.destroy();
+    a.machine().kill();
+    SimDisk.Backup own = a.machine().disk().backUp();
+    restartAOn(old);
+    world.runFor(millis * MILLISECOND);
+    a.machine().losePower();
+    world.runFor(SECOND);
+
+    restartAOn(own);
+    world.runFor(millis * MILLISECOND);
+    a.machine().losePower();
+    a.start();
+
+    save();
+    assertThatNothingIsLost();
+  }
+
+  @Test
+  void aStartOnACopyIsUndoneThoughCIsBackWithAnEmptyDisk() {
+    a.machine().kill();
+    SimDisk.Backup own = a.machine().disk().backUp();
+    restartAOn(old);
+    world.runFor(3 * SECOND);
+    a.machine().losePower();
+    c.destroy();
+    var _ = cluster.replace(c);
+    world.runFor(3 * SECOND);
+
+    restartAOn(own);
+
+    save();
+    assertThatNothingIsLost();
+  }
+
+  /** The copy is released, and saves messages with C alone. The real disk lacks those. */
+  @Test
+  void aSupersededDiskUsesNoPledgeThatItsCopyWasReleasedFrom() {
+    a.machine().kill();
+    SimDisk.Backup own = a.machine().disk().backUp();
+    restartAOn(old);
+    save();
+    moveTheCutToB();
+    world.runFor(3 * SECOND);
+    save();
+
+    old = own;
+    meetOnAnOldCopy(2, c);
+
+    assertThatNothingIsLost();
   }
 
   @ParameterizedTest(name = "B's heir: {0}; the controller goes meanwhile: {1}")

@@ -28,6 +28,9 @@ final class EpochFile {
   /** A vouch skips the inquiry and keeps the epoch, so a pledge must bind after a restart too. */
   private Optional<Arbitration.Bond> bond = Optional.empty();
 
+  /** Whether this disk took the bond together with its epoch, and so has been bound throughout. */
+  private boolean inherited;
+
   private Arbitration arbitration;
   private boolean changed;
   private int writing;
@@ -43,15 +46,27 @@ final class EpochFile {
   void load(Recovery recovery) {
     recovery.epochs().forEach(it -> epochs.advance(it.replica(), it.epoch()));
     own = Math.max(own, epochs.of(context.self()));
-    bond = bond.or(recovery::bond);
+    if (bond.isEmpty()) {
+      bond = recovery.bond();
+      inherited = recovery.isBondInherited();
+    }
+  }
+
+  long own() {
+    return own;
   }
 
   Optional<Arbitration.Bond> bond() {
     return bond;
   }
 
+  Optional<Arbitration.Bond> inheritedBond() {
+    return bond.filter(_ -> inherited);
+  }
+
   void bind(Arbitration.Bond made) {
     bond = Optional.of(made);
+    inherited = false;
     changed = true;
   }
 
@@ -60,31 +75,21 @@ final class EpochFile {
     return arbitration;
   }
 
-  /** Whoever is released thereby learns of every epoch that was taken on its pledge. */
+  /**
+   * Whoever is released thereby learns of every epoch that was taken on its pledge. Of two disks
+   * that took the same count, a witness remembers the one that it heard, or it would clear both.
+   */
   void adopt(Arbitration latest) {
     arbitration = latest;
-    boolean bypassed = isOnlyBypassedBy(latest.pledges());
     for (Epochs.Latest it : latest.epochs()) {
       if (!it.replica().equals(context.self())) {
-        changed |=
-            bypassed
-                ? epochs.correct(it.replica(), it.epoch())
-                : epochs.advance(it.replica(), it.epoch());
+        changed |= epochs.advance(it.replica(), it.epoch());
       }
     }
     if (bond.isPresent() && bond.get().serial() < latest.slotOf(context.self()).serial()) {
       bond = Optional.empty();
       changed = true;
     }
-  }
-
-  /**
-   * Of two disks that took the same count, the third must remember which it witnessed, or it would
-   * clear both. Only the witness that a pledge stands in for may take the controller's word.
-   */
-  private boolean isOnlyBypassedBy(List<Arbitration.Pledge> pledges) {
-    return pledges.stream().anyMatch(it -> it.bond().against().equals(context.self()))
-        && pledges.stream().noneMatch(it -> it.bond().third().equals(context.self()));
   }
 
   /**
@@ -118,13 +123,12 @@ final class EpochFile {
     }
   }
 
-  /** Takes an epoch above this one and its own, and calls back once its messages carry that. */
-  void claimAbove(long recorded, Runnable then) {
-    long claim =
-        Epochs.above(
-            Math.max(Math.max(own, recorded), arbitration.epochOf(context.self())),
-            context.host().random());
+  /** Takes the next epoch, with a bond if one is given, and calls back once its messages carry it. */
+  void claimAbove(long latest, Optional<Arbitration.Bond> toInherit, Runnable then) {
+    long claim = Epochs.above(latest, context.host().random());
     own = claim;
+    bond = toInherit.or(this::bond);
+    inherited = toInherit.isPresent();
     changed = true;
     whenSaved(
         () -> {
@@ -143,7 +147,7 @@ final class EpochFile {
       saved.removeIf(it -> it.replica().equals(context.self()));
       saved.add(new Epochs.Latest(context.self(), own));
       writing++;
-      folder.saveEpochs(new Recovery.SavedEpochs(saved, bond.stream().toList()), () -> writing--);
+      folder.saveEpochs(new Recovery.SavedEpochs(saved, bond.stream().toList(), inherited), () -> writing--);
     }
   }
 

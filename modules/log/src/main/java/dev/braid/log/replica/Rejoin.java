@@ -48,7 +48,7 @@ final class Rejoin {
   }
 
   void inquireAnew() {
-    inquiry = new Inquiry(context, trust, epochs);
+    inquiry = new Inquiry(context, trust, epochs, pledges);
   }
 
   void load(Recovery recovery) {
