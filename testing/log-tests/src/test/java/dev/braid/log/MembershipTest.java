@@ -64,6 +64,21 @@ class MembershipTest {
   }
 
   @Test
+  void aNewcomerIsAddedThoughOneThatWasChosenLaterGotInFirst() {
+    Cluster log = new Cluster(Cluster.ROOMY);
+    Node earlier = log.add();
+    log.want(List.of(log.node(1), log.node(2), earlier));
+    Node later = log.add();
+    log.want(List.of(log.node(1), later, earlier));
+    later.start();
+    log.await("the first repair", () -> log.node(1).replica.voters().contains(later.id));
+
+    earlier.start();
+
+    log.await("the second repair", () -> log.node(1).replica.voters().contains(earlier.id));
+  }
+
+  @Test
   void fourVotersCommitOnlyOnThreeCopies() {
     stayAtFourVoters();
     cluster.node(2).machine.kill();

@@ -71,6 +71,32 @@ class RestartTest {
   }
 
   /** The leader sent an entry, was acknowledged, and testifies while its own sync is under way. */
+  /** The leader's last entry reached one follower, and not its own disk. */
+  @Test
+  void aReplicaNamesTheLostWitnessThatAloneHadAnEntry() {
+    Cluster log = new Cluster(Cluster.ROOMY);
+    Node restarted = log.node(1);
+    Node ahead = log.node(2);
+    SimDisk.Backup synced = restarted.disk.backUp();
+    long before = ahead.replica.report().lastIndex();
+    log.lose = it -> it.message() instanceof LogMessage.OfRaft && it.to() != ahead;
+    log.offer(1);
+    log.await("the entry", () -> ahead.replica.report().lastIndex() > before);
+    restarted.machine.losePower();
+    restarted.disk.restore(synced);
+    restarted.start();
+    log.await("the rejoin", () -> restarted.replica.report().role() == Role.CATCHING_UP);
+
+    ahead.machine.losePower();
+    log.heal();
+    log.world.runFor(10 * SECOND);
+
+    assertThat(log.leader()).isEmpty();
+    assertThat(restarted.replica.report().detail()).endsWith("waits to hear from nodes [2]");
+    restarted.run(restarted.replica::vouch);
+    log.write(1);
+  }
+
   @Test
   void aTestimonyCoversWhatIsStillBeingSynced() {
     SimDisk.Backup old = forgetful.disk.backUp();

@@ -1,5 +1,7 @@
 package dev.braid.sim;
 
+import org.junit.jupiter.api.Test;
+import dev.braid.log.store.Checkpoint;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
@@ -80,6 +82,23 @@ class SlowFoundingTest {
     }
     leader.startAsFounder();
     restartWithASoundDisk(late);
+
+    cluster.awaitWhole();
+  }
+
+  /** The others have yet to write the log, so neither can say that it is intact. */
+  @Test
+  void aClusterIsFoundedThoughTheFirstFounderCannotReadItsEmptyLog() {
+    World world = World.scripted();
+    SimCluster cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);
+    world.runUntil(() -> cluster.nodes().stream().anyMatch(SlowFoundingTest::hasALog), 10 * SECOND);
+    SimNode first =
+        cluster.nodes().stream().filter(SlowFoundingTest::hasALog).findFirst().orElseThrow();
+
+    cluster.nodes().forEach(it -> it.machine().losePower());
+    cluster.nodes().stream().filter(it -> it != first).forEach(it -> it.machine().disk().wipe());
+    first.machine().disk().spoil("log-0-0", Checkpoint.FILE, 0, 8, true);
+    cluster.nodes().forEach(SimNode::startAsFounder);
 
     cluster.awaitWhole();
   }

@@ -21,7 +21,7 @@ record Directive(LogInfo info, long version) {
   }
 
   /** Whether the directory has known of the replica, and no longer lists it. */
-  private boolean hasDropped(ReplicaId replica) {
+  boolean hasDropped(ReplicaId replica) {
     return replica.generation() <= version && !info.replicas().contains(replica);
   }
 

@@ -21,6 +21,7 @@ final class EpochFile {
   private final ReplicaFolder folder;
   private final Epochs epochs;
   private final Supplier<List<Members>> views;
+  private final Supplier<Directive> directive;
 
   /** This replica's epoch as last written. Its messages carry it only once it is durable. */
   private long own;
@@ -35,7 +36,8 @@ final class EpochFile {
   private boolean changed;
   private int writing;
 
-  EpochFile(ReplicaContext context, ReplicaFolder folder, Supplier<List<Members>> views) {
+  EpochFile(ReplicaContext context, ReplicaFolder folder, Supplier<List<Members>> views, Supplier<Directive> directive) {
+    this.directive = directive;
     this.views = views;
     this.context = context;
     this.folder = folder;
@@ -160,8 +162,10 @@ final class EpochFile {
     }
   }
 
-  private static boolean isOrMayJoin(ReplicaId replica, List<ReplicaId> members) {
+  /** Newcomers need not be added in the order in which they were chosen. */
+  private boolean isOrMayJoin(ReplicaId replica, List<ReplicaId> members) {
     return members.contains(replica)
+        || !directive.get().hasDropped(replica)
         || members.stream().allMatch(it -> it.generation() <= replica.generation());
   }
 }

@@ -29,9 +29,9 @@ final class Rejoin {
   /** The term that was found on a disk that has no log. */
   private int termWhileEmpty;
 
-  Rejoin(ReplicaContext given, ReplicaFolder folder, Supplier<List<Members>> views) {
+  Rejoin(ReplicaContext given, ReplicaFolder folder, Supplier<List<Members>> views, Supplier<Directive> directive) {
     this.trust = new DiskTrust(folder, given.settings().trustDisk());
-    this.epochs = new EpochFile(given, folder, views);
+    this.epochs = new EpochFile(given, folder, views, directive);
     this.pledges = new Pledges(given, epochs);
     this.context =
         given.sendingBy(
@@ -88,8 +88,12 @@ final class Rejoin {
   }
 
   /** What it may still be waiting for once it has joined. */
-  Optional<String> describeJoined(boolean caughtUp) {
-    return pledges.describe().or(() -> inquiry.describeCatchingUp().filter(_ -> !caughtUp));
+  Optional<String> describeJoined(OpenLog open) {
+    boolean stuck =
+        !inquiry.isCoveredBy(open.tail.last())
+            && open.leader().isEmpty()
+            && open.applier.views().getLast().voters().contains(context.self());
+    return pledges.describe().or(() -> inquiry.describeCatchingUp().filter(_ -> stuck));
   }
 
   /** Why it has yet to join, in an operator's words. */

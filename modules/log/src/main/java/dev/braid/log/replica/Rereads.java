@@ -58,7 +58,7 @@ final class Rereads {
 
   private void onRead(Recovery recovery) {
     reading = false;
-    if (!recovery.metReadError()) {
+    if (!recovery.metReadError() || recovery.isUnused()) {
       finish(recovery);
       return;
     } else if (failed == null) {
