@@ -12,6 +12,12 @@
  * both lose it unnoticed, and no copy meets another, or a disk that has lost data, in an inquiry. Those
  * are two lost disks, which are beyond noticing, pledge or no pledge.
  *
+ * A process that uses its own replica's pledge inherits the bond, and the pledge passes to its epoch.
+ * It may do so whatever its disk has lost.
+ *
+ * One search has one pledge, and another has two, with faults only on A. Longer ones take flags:
+ * -DDEEP has two pledges with every fault, and -DONLY_A -DMOST_FAULTS=3 has a third fault.
+ *
  * The log may stop, but must not go on without a committed entry.
  *
  * A log is its length. An epoch is eight times its count, plus the number of its claim for the random bits.
@@ -22,8 +28,12 @@
 #ifndef MOST_CLAIMS
 #define MOST_CLAIMS MOST_FAULTS
 #endif
-#ifndef MOST_PLEDGES
-#define MOST_PLEDGES 1
+#ifdef DEEP
+#define MOST_PLEDGES 2
+#define deep true
+#else
+#define MOST_PLEDGES (1 + onlyA)
+#define deep onlyA
 #endif
 #define MOST_ENTRIES (1 + moved)
 
@@ -63,7 +73,7 @@ Process process[6];
 Slot slot[2];
 byte directory[3], committed, faults, claims, pledges;
 byte moved; /* The entry with which D took B's place; or 0. */
-bit rolledBack;
+bit rolledBack, onlyA;
 
 #define me     process[n]
 #define own(n) process[n].epoch[id(n) % 3]
@@ -118,7 +128,7 @@ inline beginRound(n, round) {
 
 inline pledge(n) {
   d_step { mine.state != HELD && me.role == JOINED && !me.bound && me.floor == 0 && !me.lost && !me.copy &&
-           !knowsOfD(me.log) && pledges < MOST_PLEDGES ->
+           !knowsOfD(me.log) && pledges < MOST_PLEDGES && (n < A2 || deep) ->
     pledges++; mine.serial++; me.bound = mine.serial; mine.state = HELD; mine.log = me.log; mine.epoch = own(n);
     for (i : A .. C) { note(directory[i], me.epoch[i]) }; i = 0; printf("%d pledges\n", n) }
 }
@@ -136,9 +146,9 @@ inline onRecorded(n, record) {
 #define isPledged (slot[A].state == HELD || slot[B].state == HELD)
 
 #ifdef BROKEN_THIRD_FORGETS_WHOM_IT_WITNESSED
-#define mayCorrect(n) true
+#define noteFromDirectory(record, e) record = (supersedes(e, record) -> (e) : record)
 #else
-#define mayCorrect(n) false
+#define noteFromDirectory(record, e) note(record, e)
 #endif
 
 #define isShown(n, p) (directory[id(n)] == own(n) && slot[p].state == HELD)
@@ -147,13 +157,7 @@ inline heartbeat(n) {
   d_step { me.role != OFF ->
     if :: me.bound || isPledged -> for (i : A .. C) { note(directory[i], me.epoch[i]) }; i = 0 :: else fi;
 #ifndef BROKEN_RELEASE_TELLS_OF_NO_EPOCH
-    for (i : A .. C) {
-      if
-      :: i == id(n)
-      :: i != id(n) && mayCorrect(n) && supersedes(directory[i], me.epoch[i]) -> me.epoch[i] = directory[i]
-      :: else -> note(me.epoch[i], directory[i])
-      fi
-    }; i = 0;
+    for (i : A .. C) { if :: i == id(n) :: else -> noteFromDirectory(me.epoch[i], directory[i]) fi }; i = 0;
     onRecorded(n, directory[id(n)]);
 #endif
     if
@@ -306,17 +310,26 @@ active proctype Run() {
     for (kept : A .. D) { for (i : A .. C) { process[kept].epoch[i] = FIRST_EPOCH } };
     process[A].role = JOINED; process[B].role = JOINED; process[C].role = JOINED; i = 0; kept = 0
   }
+#ifdef ONLY_A
+  onlyA = 1;
+#else
+  if :: onlyA = !deep :: skip fi;
+#endif
 end:
   do
   :: act(A) :: act(B) :: act(C) :: act(A2) :: act(B2)
   :: commit(A, B) :: commit(A, B2) :: commit(A2, B) :: commit(A2, B2)
   :: commit(A, C) :: commit(A2, C) :: commit(B, C) :: commit(B2, C)
   :: pledge(A) :: pledge(A2) :: release(A)
-  :: restart(A) :: rollBack(A, false) :: rollBack(A, true) :: twin(A2, false) :: twin(A2, true)
-#ifndef ONLY_A
-  :: commit(A, D) :: commit(C, D) :: move(A, B) :: move(A, C) :: move(B, C)
-  :: pledge(B) :: pledge(B2) :: release(B)
-  :: restart(C) :: rollBack(C, false) :: rollBack(C, true) :: twin(B2, false) :: twin(B2, true)
-#endif
+  :: restart(A) :: rollBack(A, false) :: rollBack(A, true) :: twin(A2, false)
+  :: atomic { deep -> if :: twin(A2, true) :: else fi }
+  :: atomic { deep && !onlyA -> if :: rollBack(C, true) :: else fi }
+  :: atomic { !onlyA ->
+       if
+       :: commit(A, D) :: commit(C, D) :: move(A, B) :: move(A, C) :: move(B, C)
+       :: pledge(B) :: pledge(B2) :: release(B)
+       :: restart(C) :: rollBack(C, false) :: twin(B2, false) :: twin(B2, true)
+       :: true
+       fi }
   od
 }
