@@ -65,9 +65,9 @@ public final class Relays {
   public void onDetoured(
       int from, PeerMessage.Detoured detoured, BiConsumer<Client, Request> handler) {
     if (detoured.message() instanceof PeerMessage.Relayed relayed) {
-      Inlet.ofDetour(node, from, detoured.principal(), handler).onRelayed(relayed);
+      Inlet.ofDetour(node, from, detoured, handler).onRelayed(relayed);
     } else if (outletsOf(detoured.principal()).containsKey(from)) {
-      outletsOf(detoured.principal()).get(from).onDetoured(detoured.message());
+      outletsOf(detoured.principal()).get(from).onDetoured(detoured);
     }
   }
 
