@@ -7,8 +7,8 @@
 1. The pledger saves a **bond** on its disk, and from then on exchanges no Raft message with C. The pledge is its testimony at that moment, which so covers all that those two have done together.
 2. Only a **release**, committed by the controller, ends a bond. The pledger asks for one when C is back.
 3. A bound replica is a witness to no epoch that the controller has not recorded.
-4. When the pledger or C restarts, the pledge stands in for the other's testimony. The third must testify as intact, the voters must be the same, and the pledge must be of the pledger's latest epoch. A disk that is known to have lost data uses none.
-5. The replica joins only if a directory that has its new epoch still shows the pledge. So it has seen every earlier release, and whoever is released later learns of the epoch. B [keeps the epoch that it witnessed](bugs/third-clears-two-disks.md).
+4. When the pledger or C restarts, the pledge stands in for the other's testimony. The third must testify as intact, the voters must be the same, and the pledge must be of the pledger's latest epoch. What the restarted disk has lost does not matter. A pledger that uses its own pledge [inherits the bond](bugs/copy-beside-a-dead-node.md), and the pledge passes to its new epoch.
+5. The replica joins only if a directory that has its new epoch still shows the pledge. So it has seen every earlier release, and whoever is released later learns of the epoch. Each replica [keeps the epoch that it witnessed](bugs/third-clears-two-disks.md).
 6. A controller that may have lost a release [releases every pledge](bugs/released-pledge-returns.md).
 
 No clock or address is part of the argument. The controller's own log has no pledges, nor has any that is wholly on its nodes. So a cluster of three has none.
@@ -28,13 +28,21 @@ That one was held in B's memory, where no other node could end it. Now B holds n
 | `pledger` | The original is bound, vouch or no vouch. Its release tells it that the copy has superseded it (5) |
 | `both` | The controller orders the two new epochs. The later copy sees that its witness has been superseded |
 
-[pledge.pml](../testing/models/pledge.pml) has vouches, copies, replaced nodes that run on, and a change of voters. It holds in 2.8 million states, with one pledge and two faults, and Spin rejects its 9 mutants.
+## The model
+
+[pledge.pml](../testing/models/pledge.pml) has vouches, copies, replaced nodes that run on, and a change of voters. Spin rejects its 11 mutants.
+
+| Search | States | Result |
+| --- | --- | --- |
+| As CI runs it: one pledge and any two faults; two pledges and two faults on A | 7.7 million | holds |
+| Two pledges and three faults on A, under hash compaction | 13 million | found [a loss in an older rule](bugs/third-clears-two-disks.md), and holds without that rule |
+
 It leaves out two lost disks that meet in an inquiry, which lose messages with no pledge at all.
 
 ## Cost
 
-- Availability: [bound-without-a-controller](bugs/bound-without-a-controller.md). A replica that returns catches up about 0.5 s later. A copy of a disk that starts beside an outage now supersedes its original, as it does at any other time, and [the original cannot then come back](bugs/copy-beside-a-dead-node.md) while the outage lasts.
-- An outage adds about four changes to the directory for each log of the node, and a restart beside it three more. A healthy cluster sends nothing more.
+- Availability: [bound-without-a-controller](bugs/bound-without-a-controller.md). A replica that returns catches up about 0.5 s later. A copy of a disk that starts beside an outage now supersedes its original, as it does at any other time.
+- An outage adds about four changes to the directory for each log of the node, and a restart beside it one or two more. A healthy cluster sends nothing more.
 - Protocol: a change to the directory, and a field in its updates. So it is version 4, and earlier nodes and clients are refused by name.
 - Format: a list at the end of the directory, and of a replica's `epochs`. Old folders open, and cannot go back.
 - Two lost disks are outside promise 1, but C often noticed them. It may now miss them, if the log runs for a time out of the controller's reach. Either two old copies meet C, which has not heard of an epoch that was taken on a pledge;

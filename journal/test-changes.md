@@ -837,3 +837,9 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | `DownAtTheBackupTest.andEmptyingItsFolderIsEnough`, now `afterADeclaredRestore…` | It declares its restore, and has lost its mark | The same. The unmarked test of an undeclared restore is unchanged |
 | `DownAtTheBackupTest.andTheyReopen` | Its marked case declares its restore. The other runs both ways | The same |
 | `runbook.sh restore` | It runs the command | It follows the runbook |
+## Inherited pledges
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `EpochsTest.eachReplicaIsAWitnessToOnlyOneOfTwoDisksWithOneCount` | The replica that a pledge stands in for must keep the epoch that it witnessed. It had to take the controller's | Spin showed that [the old rule loses an entry](bugs/third-clears-two-disks.md) |
+| `pledge.pml` | Each claim of an epoch has bits of its own, where each machine had | One machine that was rolled back took the very same epoch twice, which random bits rule out |

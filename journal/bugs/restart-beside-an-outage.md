@@ -32,7 +32,7 @@ The simulator's clusters have at most six nodes, and its faults come close toget
 
 ## Cost
 
-See [pledges.md](../pledges.md#cost). It brought two rarer stops, [bound-without-a-controller](bound-without-a-controller.md) and [copy-beside-a-dead-node](copy-beside-a-dead-node.md).
+See [pledges.md](../pledges.md#cost). It brought two rarer stops, [bound-without-a-controller](bound-without-a-controller.md) and [copy-beside-a-dead-node](copy-beside-a-dead-node.md), which proved to be a loss, and is fixed.
 
 ## Test
 

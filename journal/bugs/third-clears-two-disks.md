@@ -14,7 +14,10 @@ B had witnessed the copy's epoch. It then replaced that record with the controll
 
 ## Fix
 
-Only the replica that a pledge stands in for takes the controller's word between two epochs of one count (`EpochFile.adopt`). The third keeps what it witnessed, so A learns that it is superseded.
+Between two epochs of one count, no replica takes the controller's word (`EpochFile.adopt`). Each keeps what it witnessed, so A learns that it is superseded.
+
+The first fix still let C take that word, since a pledge stands in for it. With a third fault, Spin found that this loses an entry too. A, bound, takes an epoch, restarts before anyone has heard it, and is truly vouched for.
+Another disk takes the same count, and B and C witness it. A reports its own epoch to the controller, C adopts it, and once A is released, A and C commit without what the other disk committed with B.
 
 ## Cost
 
@@ -22,4 +25,4 @@ In that race, a disk may count as having lost data though it has not.
 
 ## Test
 
-`EpochsTest.theThirdOfAPledgeIsAWitnessToOnlyOneOfTwoDisksWithOneCount` shows the cause, and the model's `BROKEN_THIRD_FORGETS_WHOM_IT_WITNESSED` the loss.
+`EpochsTest.eachReplicaIsAWitnessToOnlyOneOfTwoDisksWithOneCount` shows the cause, and the model's `BROKEN_THIRD_FORGETS_WHOM_IT_WITNESSED` the loss.

@@ -220,7 +220,7 @@ class FaultsIT {
     return cluster.processes.node(id);
   }
 
-  private static void copy(Path from, Path to) throws IOException {
+  static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> paths = Files.walk(from)) {
       for (Path path : paths.toList()) {
         if (Files.isDirectory(path)) {
