@@ -96,8 +96,7 @@ public record Arbitration(int log, List<Epochs.Latest> epochs, List<Slot> slots)
   /** Whether a request would change this, in a log with those voters. */
   public boolean isNews(Request request, List<ReplicaId> voters) {
     return switch (request) {
-      case Pledge it ->
-          voters.contains(it.from) && slotOf(it.from).takes(it);
+      case Pledge it -> voters.contains(it.from) && slotOf(it.from).takes(it);
       case Release it -> voters.contains(it.from) && it.serial >= slotOf(it.from).serial;
       case EpochsSeen(List<Epochs.Latest> seen) ->
           seen.stream()

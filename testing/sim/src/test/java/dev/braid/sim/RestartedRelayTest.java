@@ -43,7 +43,8 @@ class RestartedRelayTest {
     sendAndWait(producers, 5 * SECOND);
     assertThat(cluster.marks()).containsKey("relay.detoured");
 
-    Stream.of(leader, followers.getLast()).forEach(it -> it.machine().disk().stall(millis * MILLISECOND));
+    Stream.of(leader, followers.getLast())
+        .forEach(it -> it.machine().disk().stall(millis * MILLISECOND));
     sendAndWait(producers, 20 * MILLISECOND);
     relay.machine().kill();
     unblock.run();

@@ -1,17 +1,17 @@
 package dev.braid.sim;
 
-import org.junit.jupiter.api.Test;
-import dev.braid.log.store.Checkpoint;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.broker.Tuning;
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.store.Checkpoint;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.World;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -30,7 +30,7 @@ class CopyBesideADeadNodeIT {
 
   @Test
   void everyAcknowledgedMessageCanBeReadWithNoVouch() throws IOException {
-    cluster.start(6, Map.of("replace-after", "1h"));
+    cluster.start(6, Map.of("replace-after-millis", "3600000"));
     cluster.admin.createTopic("pay", 12, TopicSettings.DEFAULT);
     List<String> values = IntStream.range(0, MESSAGES).mapToObj(Integer::toString).toList();
     try (Producer producer = cluster.braid.producer("pay")) {
@@ -60,7 +60,11 @@ class CopyBesideADeadNodeIT {
     Files.move(own, swapped.data());
     swapped.start();
 
-    String read = new Release(folder).text("consume pay --group g --from earliest --idle 60s --count %d --seeds %s".formatted(MESSAGES, cluster.seeds()));
+    String read =
+        new Release(folder)
+            .text(
+                "consume pay --group g --idle 60s --count %d --seeds %s"
+                    .formatted(MESSAGES, cluster.seeds()));
     assertThat(read.lines().distinct().count()).isEqualTo(MESSAGES);
     assertThat(read.lines()).isSubsetOf(values);
   }
@@ -69,7 +73,9 @@ class CopyBesideADeadNodeIT {
     List<LogInfo> logs = cluster.admin.cluster().logs();
     List<Integer> controlling = logs.getFirst().voters().stream().map(ReplicaId::node).toList();
     return logs.stream()
-        .map(log -> log.voters().stream().map(ReplicaId::node).filter(it -> !controlling.contains(it)))
+        .map(
+            log ->
+                log.voters().stream().map(ReplicaId::node).filter(it -> !controlling.contains(it)))
         .map(nodes -> nodes.map(cluster.processes::node).toList())
         .filter(nodes -> nodes.size() > 1)
         .findFirst()

@@ -36,7 +36,11 @@ final class EpochFile {
   private boolean changed;
   private int writing;
 
-  EpochFile(ReplicaContext context, ReplicaFolder folder, Supplier<List<Members>> views, Supplier<Directive> directive) {
+  EpochFile(
+      ReplicaContext context,
+      ReplicaFolder folder,
+      Supplier<List<Members>> views,
+      Supplier<Directive> directive) {
     this.directive = directive;
     this.views = views;
     this.context = context;
@@ -125,7 +129,9 @@ final class EpochFile {
     }
   }
 
-  /** Takes the next epoch, with a bond if one is given, and calls back once its messages carry it. */
+  /**
+   * Takes the next epoch, with a bond if one is given, and calls back once its messages carry it.
+   */
   void claimAbove(long latest, Optional<Arbitration.Bond> toInherit, Runnable then) {
     long claim = Epochs.above(latest, context.host().random());
     own = claim;
@@ -149,7 +155,8 @@ final class EpochFile {
       saved.removeIf(it -> it.replica().equals(context.self()));
       saved.add(new Epochs.Latest(context.self(), own));
       writing++;
-      folder.saveEpochs(new Recovery.SavedEpochs(saved, bond.stream().toList(), inherited), () -> writing--);
+      folder.saveEpochs(
+          new Recovery.SavedEpochs(saved, bond.stream().toList(), inherited), () -> writing--);
     }
   }
 

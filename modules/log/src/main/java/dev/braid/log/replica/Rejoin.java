@@ -29,7 +29,11 @@ final class Rejoin {
   /** The term that was found on a disk that has no log. */
   private int termWhileEmpty;
 
-  Rejoin(ReplicaContext given, ReplicaFolder folder, Supplier<List<Members>> views, Supplier<Directive> directive) {
+  Rejoin(
+      ReplicaContext given,
+      ReplicaFolder folder,
+      Supplier<List<Members>> views,
+      Supplier<Directive> directive) {
     this.trust = new DiskTrust(folder, given.settings().trustDisk());
     this.epochs = new EpochFile(given, folder, views, directive);
     this.pledges = new Pledges(given, epochs);
