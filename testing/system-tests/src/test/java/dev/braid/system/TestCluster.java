@@ -38,9 +38,25 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
 
   void start(int nodes, Map<String, String> settings) {
     processes = LocalCluster.found(folder, nodes, Launch.DEFAULT.withSettings(settings));
+    connectPlainly();
+  }
+
+  private void connectPlainly() {
     braid = Braid.builder().seeds(processes.seeds()).threads(2).timeout(Wait.LIMIT).build();
     admin = braid.admin();
     awaitHealthy();
+  }
+
+  /** On the three data folders in an archive. Returns where it was unpacked. */
+  Path startOn(Path archive, Map<String, String> settings) throws Exception {
+    processes = LocalCluster.found(folder, 3, Launch.DEFAULT.withSettings(settings));
+    processes.kill();
+    processes.nodes().forEach(LocalNode::wipe);
+    Files.copy(archive, folder.resolve("old.tar.gz"));
+    SampleFolders.run(folder, "tar -xzf old.tar.gz && rm old.tar.gz");
+    processes.start();
+    connectPlainly();
+    return folder;
   }
 
   /** With TLS and rules. The test's own client is the admin. */
@@ -97,6 +113,7 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
     }
     if (test.getExecutionException().isEmpty()) {
       processes.delete();
+      Files.deleteIfExists(folder.resolve(SampleFolders.DELIVERED));
       Files.delete(folder);
     }
   }

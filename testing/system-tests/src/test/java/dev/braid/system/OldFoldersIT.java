@@ -1,0 +1,112 @@
+package dev.braid.system;
+
+import static dev.braid.system.SampleFolders.PARKED;
+import static dev.braid.system.SampleFolders.TOPIC;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.Producer;
+import dev.braid.client.Worker;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Seal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Folders that earlier releases wrote open whole. {@link SampleFolders} made them. */
+class OldFoldersIT {
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"c79de7e-tail", "c79de7e-checkpoints", "5e4459dc-tail", "5e4459dc-checkpoints"})
+  void everyGroupGetsWhatTheOldReleaseGaveIt(String name) throws Exception {
+    Path archive = Path.of("src", "test", "folders", name + ".tar.gz");
+    Path folder =
+        cluster.startOn(archive, Map.of("segment-bytes", "1KiB", "merge-quiet-millis", "3600000"));
+    List<String> expected = Files.readAllLines(folder.resolve(SampleFolders.DELIVERED));
+    assertThat(cluster.admin.cluster().seals())
+        .extracting(Seal::kind)
+        .contains(Seal.Kind.SPLIT, Seal.Kind.MERGE);
+
+    Map<String, List<Delivery>> read = new LinkedHashMap<>();
+    for (String group : SampleFolders.GROUPS) {
+      List<String> owed = expected.stream().filter(it -> it.startsWith(group + " ")).toList();
+      read.put(group, read(group, owed.size()));
+      assertThat(read.get(group))
+          .isNotEmpty()
+          .map(it -> SampleFolders.describe(group, it))
+          .containsExactlyInAnyOrderElementsOf(owed);
+    }
+
+    List<Delivery> all = read.get("payments/new");
+    List<MessageId> parked =
+        all.stream().filter(it -> it.message().subKey().equals(PARKED)).map(Delivery::id).toList();
+    try (Worker _ = cluster.braid.worker(TOPIC, "picky", _ -> {})) {
+      assertThat(read("rejects/last", parked.size())).hasSameSizeAs(parked);
+    }
+    releaseParked();
+    assertThat(read("payments/picky", parked.size())).map(Delivery::id).isEqualTo(parked);
+
+    assertThatNewDataJoins(all);
+  }
+
+  /** The logs then hold both formats. */
+  private void assertThatNewDataJoins(List<Delivery> old) {
+    List<MessageId> ids = new ArrayList<>(old.stream().map(Delivery::id).toList());
+    try (Producer producer = cluster.braid.producer(TOPIC)) {
+      for (int i = 0; i < 60; i++) {
+        byte[] value = Integer.toString(9000 + i).getBytes(UTF_8);
+        ids.add(producer.send(Message.of("shop-" + i % 15, "order-" + i % 15, value)).join());
+      }
+    }
+    cluster.processes.kill();
+    cluster.processes.start();
+    assertThat(read("payments/last", ids.size()))
+        .map(Delivery::id)
+        .containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  /** First deliveries. Values count up, so they show each sub-key's order. */
+  private List<Delivery> read(String group, int count) {
+    String[] names = group.split("/", -1);
+    Map<MessageId, Delivery> first = Collections.synchronizedMap(new LinkedHashMap<>());
+    try (Worker _ =
+        cluster.braid.worker(names[0], names[1], it -> first.putIfAbsent(it.id(), it))) {
+      Wait.until(() -> assertThat(first.size()).as(group).isGreaterThanOrEqualTo(count));
+    }
+    first.values().stream()
+        .collect(Collectors.groupingBy(it -> it.message().subKey()))
+        .values()
+        .forEach(
+            order ->
+                assertThat(order).map(it -> new String(it.message().value(), UTF_8)).isSorted());
+    return List.copyOf(first.values());
+  }
+
+  private void releaseParked() {
+    for (NodeReport report : cluster.admin.inspect(cluster.admin.cluster())) {
+      for (NodeReport.OfLane lane : report.lanes()) {
+        if (lane.sealed()) {
+          continue;
+        }
+        for (NodeReport.OfCursor cursor : lane.cursors()) {
+          cursor
+              .parked()
+              .forEach(it -> cluster.admin.releaseSubKey(lane.lane(), cursor.group(), it.id(), 0));
+        }
+      }
+    }
+  }
+}
