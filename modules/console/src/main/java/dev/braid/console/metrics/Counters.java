@@ -55,7 +55,19 @@ final class Counters {
       name(mark, "disk.damage", "Failed checksums.");
     }
     for (String mark : List.copyOf(unnamed.keySet())) {
-      name(mark, "events", "The broker's rarer branches, which may change.", "event", mark);
+      if (mark.startsWith(NodeReport.Count.FRAMES)) {
+        String[] parts = mark.split("\\.", -1);
+        name(
+            mark,
+            "frames",
+            "Frames, by path and kind. Kinds may change.",
+            "path",
+            parts[1],
+            "kind",
+            parts[2]);
+      } else {
+        name(mark, "events", "The broker's rarer branches, which may change.", "event", mark);
+      }
     }
   }
 

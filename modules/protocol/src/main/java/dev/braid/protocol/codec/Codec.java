@@ -35,6 +35,7 @@ public final class Codec<T> {
 
   private final Class<T> type;
   private final Form form;
+  private final Class<?>[] kinds = new Class<?>[256];
 
   private final int format;
 
@@ -51,6 +52,10 @@ public final class Codec<T> {
     this.mostItems = mostItems;
     this.type = type;
     this.form = formOf(type);
+    Arrays.fill(kinds, type);
+    if (type.isInterface()) {
+      membersOf(type).forEach(member -> kinds[member.getAnnotation(Tag.class).value()] = member);
+    }
   }
 
   public static <T> Codec<T> of(Class<T> type) {
@@ -76,6 +81,11 @@ public final class Codec<T> {
       earlier = before;
     }
     return before.in(other);
+  }
+
+  /** The member of a union that these bytes begin as; or the union, if none. It decodes nothing. */
+  public Class<?> kindOf(byte[] bytes) {
+    return bytes.length == 0 ? type : kinds[bytes[0] & 0xFF];
   }
 
   public byte[] encode(T value) {

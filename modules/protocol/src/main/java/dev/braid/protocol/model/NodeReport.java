@@ -147,6 +147,9 @@ public record NodeReport(
 
   /** How often something has happened since the node started. */
   public record Count(String name, long value) {
+    /** Counts of frames are named {@code frames.PATH.KIND}. */
+    public static final String FRAMES = "frames.";
+
     /**
      * Durations are counted in buckets that end here, as {@code name.0}, {@code name.1} and so on.
      * Their sum is {@code name.micros}.

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +44,8 @@ public final class Survey {
   private final World world = new World(1);
   private final Map<String, Double> figures = new LinkedHashMap<>();
   private final List<SimProducer> producers = new ArrayList<>();
+  private final Map<String, Long> bytes = new LinkedHashMap<>();
+  private final Traffic traffic;
   private final int size;
   private final SimCluster cluster;
   private final Gauge controller;
@@ -54,6 +57,9 @@ public final class Survey {
   private Survey(int size) {
     this.size = size;
     this.cluster = SimCluster.launch(world, size, ZONES, Tuning.DEFAULT);
+    this.traffic =
+        new Traffic(cluster.nodes().stream().map(SimNode::machine).collect(Collectors.toSet()));
+    world.network().tap(traffic);
     cluster.await("a controller leads", () -> founders().anyMatch(Survey::leadsController));
     SimNode leader = founders().filter(Survey::leadsController).findAny().orElseThrow();
     this.controller = new Gauge(world, leader.machine());
@@ -62,19 +68,31 @@ public final class Survey {
     this.broker = new Gauge(world, cluster.nodes().get(last - 1).machine());
   }
 
-  /** Each figure by its name, in order. */
-  public static Map<String, Double> of(int size) {
+  /**
+   * Both are by name, in order.
+   *
+   * @param bytes what all machines together sent in each step, by kind of frame
+   */
+  public record Findings(Map<String, Double> figures, Map<String, Long> bytes) {}
+
+  public static Findings of(int size) {
     Survey survey = new Survey(size);
     survey.figures.put("brokers", (double) size);
-    survey.form();
-    survey.createLanes();
-    survey.fetchMap();
-    survey.sendAtRandom();
-    survey.split();
-    survey.joinWorkers();
-    survey.idle();
-    survey.loseZone();
-    return survey.figures;
+    survey.step("forming", survey::form);
+    survey.step("creating", survey::createLanes);
+    survey.step("a first map", survey::fetchMap);
+    survey.step("producers start and send", survey::sendAtRandom);
+    survey.step("a split", survey::split);
+    survey.step("workers join", survey::joinWorkers);
+    survey.step("idle", survey::idle);
+    survey.step("a zone is lost", survey::loseZone);
+    survey.step("its replicas are replaced", survey::replaceZone);
+    return new Findings(survey.figures, survey.bytes);
+  }
+
+  private void step(String name, Runnable action) {
+    action.run();
+    traffic.take().forEach((kind, sum) -> bytes.put(name + ": " + kind, sum));
   }
 
   private Stream<SimNode> founders() {
@@ -187,7 +205,7 @@ public final class Survey {
 
   /** By a loss of power, of which nobody is told. */
   private void loseZone() {
-    int lost = (cluster.nodeOn(controller.machine).id() + 1) % ZONES;
+    int lost = lostZone();
     cluster.nodes().stream()
         .filter(node -> node.id() % ZONES == lost)
         .forEach(node -> node.machine().losePower());
@@ -196,7 +214,15 @@ public final class Survey {
     await("a zone is lost: every write is saved", () -> sends.stream().allMatch(Sent::isSaved));
     await("every write is delivered", group::hasCaughtUp);
     note("meanwhile a worker receives, KB", worker.receivedBytes / 1e3);
-    // Their statuses are most of what there is to simulate.
+  }
+
+  private int lostZone() {
+    return (cluster.nodeOn(controller.machine).id() + 1) % ZONES;
+  }
+
+  private void replaceZone() {
+    int lost = lostZone();
+    // The clients' statuses are most of what there is to simulate.
     cluster.clients().stream().skip(1).forEach(Machine::losePower);
     await(
         "every log has three replicas again",
