@@ -176,12 +176,12 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   /** Backpressure, until the call that it has rejected times out. */
   private boolean isWaitingForExecutor() {
-    return !unsubmitted.isEmpty() && unsubmitted.peek().isLeased(loop.nanos());
+    return !unsubmitted.isEmpty() && core.inbox().isLeased(unsubmitted.peek());
   }
 
   private void invokeIfLeased(HandlerCall call) {
     try {
-      if (aborted || hasEnded() || !call.isLeased(loop.nanos())) {
+      if (aborted || hasEnded() || !core.inbox().isLeased(call)) {
         core.inbox().cancel(call);
         wake();
       } else {
@@ -195,8 +195,17 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     }
   }
 
-  /** An {@link Error} is a failure like any other: a message can cause one, on every worker. */
+  /** An interrupt that one call leaves behind must not fail the next. */
   private void invoke(HandlerCall call) {
+    boolean wasInterrupted = Thread.interrupted();
+    callHandler(call);
+    if (wasInterrupted && Thread.currentThread() != thread) {
+      Thread.currentThread().interrupt(); // It may be the application's, to stop its executor.
+    }
+  }
+
+  /** An {@link Error} is a failure like any other: a message can cause one, on every worker. */
+  private void callHandler(HandlerCall call) {
     CompletionStage<?> stage;
     try {
       stage = invoker.invoke(call);

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A worker is aborted while its loop is busy elsewhere. Only the test runs that loop. */
+/** A worker is aborted or interrupted while its loop is busy. Only the test runs that loop. */
 @Timeout(30)
 class AbortedWorkerTest {
   private static final long GRANT = 7;
@@ -84,6 +84,23 @@ class AbortedWorkerTest {
     call.run();
 
     assertThat(handled).isEmpty();
+  }
+
+  @Test
+  void anInterruptThatACallLeavesBehindDoesNotReachTheNext() throws Exception {
+    CompletableFuture<Void> delivered = new CompletableFuture<>();
+    BlockingQueue<Boolean> interrupted = new LinkedBlockingQueue<>();
+    start(
+        Optional.empty(),
+        () -> {
+          interrupted.add(Thread.currentThread().isInterrupted());
+          delivered.join();
+          Thread.currentThread().interrupt();
+        });
+    delivered.complete(null);
+
+    assertThat(List.of(interrupted.take(), interrupted.take(), interrupted.take()))
+        .containsOnly(false);
   }
 
   /** It is given three messages of one sub-key. */

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The slices that a worker holds. Its loop leaves pages and leases here, and whoever runs the
@@ -40,6 +41,7 @@ public final class Inbox {
   }
 
   private final Clock clock;
+  private final Suspensions suspensions;
   private final HandlerLimits limits;
   private final Reports reports;
   private final HandlerTimer timer;
@@ -62,8 +64,12 @@ public final class Inbox {
 
   private long slowReplyAt;
 
+  /** When a suspension was last noticed. A lease with an older stamp may have run out in it. */
+  private long resumedAt = Long.MIN_VALUE;
+
   Inbox(Clock clock, HandlerLimits limits, Reports reports) {
     this.clock = clock;
+    this.suspensions = new Suspensions(clock);
     this.limits = limits;
     this.reports = reports;
     this.timer = new HandlerTimer(limits);
@@ -78,7 +84,25 @@ public final class Inbox {
    */
   public synchronized HandlerCall begin() {
     askedAt = clock.nanos();
+    discountSuspension(askedAt);
     return scheduler.begin(askedAt, outcomes.isAllFailing());
+  }
+
+  /** Whether a call that has waited for a thread may still be made. */
+  public synchronized boolean isLeased(HandlerCall call) {
+    long now = clock.nanos();
+    discountSuspension(now);
+    return call.isLeased(now);
+  }
+
+  /** Its leaders' clocks ran on while this machine was suspended. */
+  private void discountSuspension(long now) {
+    long millis = suspensions.takeMillis(now);
+    if (millis > 0) {
+      resumedAt = clock.nanos();
+      long lostNanos = Math.min(TimeUnit.MILLISECONDS.toNanos(millis), Limits.LEASE_NANOS);
+      slices.values().forEach(slice -> slice.leaseUntil -= lostNanos);
+    }
   }
 
   /** The handler has returned. Says whether another call may be able to begin. */
@@ -195,13 +219,15 @@ public final class Inbox {
   }
 
   synchronized void lease(int node, Reply.Lease lease) {
+    discountSuspension(clock.nanos());
+    long until = lease.stampNanos() > resumedAt ? lease.stampNanos() + Limits.LEASE_NANOS : 0;
     for (int i = 0; i < lease.grants().size(); i++) {
       long grant = lease.grants().get(i);
       HeldSlice slice = slices.get(grant);
       if (slice == null) {
         giveUp(node, new Request.Return(grant, 0));
       } else {
-        slice.leaseUntil = Math.max(slice.leaseUntil, lease.stampNanos() + Limits.LEASE_NANOS);
+        slice.leaseUntil = Math.max(slice.leaseUntil, until);
         slice.leasedAt = clock.nanos();
         slice.messagesPerSecond = lease.rates().get(i);
         scheduler.offer(slice, slice.leasedAt);

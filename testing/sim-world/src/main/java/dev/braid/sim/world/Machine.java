@@ -96,6 +96,14 @@ public final class Machine {
     }
   }
 
+  /** As {@link #pause}, but its monotonic clock leaves out the time until it resumes. */
+  public void suspend() {
+    if (isUp()) {
+      world.say("suspend " + this);
+      process.suspend();
+    }
+  }
+
   public void resume() {
     if (isPaused()) {
       world.say("resume " + this);

@@ -19,7 +19,7 @@ final class SimProcess implements Loop, Network {
   private final World world;
   private final Machine machine;
   private final Dice dice;
-  private final long origin;
+  private long origin;
   private final long driftPpm;
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -30,6 +30,9 @@ final class SimProcess implements Loop, Network {
   private boolean alive = true;
   private boolean paused;
   private long busyUntil;
+
+  /** What its monotonic clock showed when its machine was suspended; or 0. */
+  private long suspendedAt;
 
   SimProcess(World world, Machine machine, Dice dice) {
     this.world = world;
@@ -120,12 +123,19 @@ final class SimProcess implements Loop, Network {
     }
   }
 
+  void suspend() {
+    pause();
+    suspendedAt = nanos();
+  }
+
   void pause() {
     paused = true;
   }
 
   /** A process that wakes may see its overdue timers before what arrived meanwhile, or after. */
   void resume() {
+    origin -= suspendedAt == 0 ? 0 : nanos() - suspendedAt;
+    suspendedAt = 0;
     paused = false;
     boolean timersFirst = dice.nextBoolean();
     world.after(0, () -> catchUp(timersFirst ? missedTimers : missedEvents));
