@@ -5,6 +5,7 @@ import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Records;
@@ -27,8 +28,11 @@ final class DeadLetterRecord {
   /** Follows them if the original has a salt, since its ID depends on that. */
   private static final String SALT = PREFIX + "salt";
 
+  /** Precedes them if the original's {@link Era} is not 0. */
+  private static final String ERA = PREFIX + "era";
+
   /** A record in a page. */
-  record Item(long offset, long timeMillis, byte[] record) {
+  record Item(long offset, long logTimeMillis, byte[] record) {
     MessageId id() {
       return Records.id(record, 0, record.length);
     }
@@ -56,7 +60,7 @@ final class DeadLetterRecord {
     long from = items.getFirst().offset;
     ByteWriter out = new ByteWriter();
     items.forEach(
-        item -> out.varint(item.offset - from).varint(item.timeMillis).bytes(item.record));
+        item -> out.varint(item.offset - from).varint(item.logTimeMillis).bytes(item.record));
     return new Page(Delivery.REPLAYED, from, from + items.size(), out.finish());
   }
 
@@ -64,11 +68,16 @@ final class DeadLetterRecord {
     ByteReader in = atKey(original.record);
     long salt = Records.salt(original.record);
     ByteWriter out = start(id, Records.NO_SALT).bytes(in.bytes()).bytes(in.bytes());
-    out.varint(in.varint() + HEADERS.size() + (salt == Records.NO_SALT ? 0 : 1));
+    int era = Era.of(original.logTimeMillis);
+    out.varint(
+        in.varint() + HEADERS.size() + (salt == Records.NO_SALT ? 0 : 1) + (era == 0 ? 0 : 1));
+    if (era != 0) {
+      out.string(ERA).string(Integer.toString(era));
+    }
     List<Object> values =
         List.of(
             original.id(),
-            original.timeMillis,
+            Era.timeOfDay(original.logTimeMillis),
             origin.topic,
             origin.group,
             origin.lane,
@@ -89,6 +98,11 @@ final class DeadLetterRecord {
     byte[] key = in.bytes();
     byte[] subKey = in.bytes();
     long headers = in.varint() - HEADERS.size();
+    int era = 0;
+    if (new ByteReader(letter.record, in.at(), in.remaining()).string().equals(ERA)) {
+      era = Integer.parseInt(header(letter, in, ERA));
+      headers--;
+    }
     List<String> values = HEADERS.stream().map(name -> header(letter, in, PREFIX + name)).toList();
     MessageId id = MessageId.parse(values.get(0));
     long salt = Records.NO_SALT;
@@ -97,8 +111,8 @@ final class DeadLetterRecord {
       headers--;
     }
     ByteWriter out = start(id, salt).bytes(key).bytes(subKey).varint(headers);
-    return new Item(
-        letter.id().counter(), Long.parseLong(values.get(1)), finish(out, letter.record, in));
+    long logTimeMillis = Era.logMillis(era, Long.parseLong(values.get(1)));
+    return new Item(letter.id().counter(), logTimeMillis, finish(out, letter.record, in));
   }
 
   private static String header(Item letter, ByteReader in, String name) {

@@ -4,7 +4,6 @@ import dev.braid.log.disk.Files;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.Checksum;
-import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
@@ -151,16 +150,15 @@ final class Scan {
       long millis = run.millisOf(block.getInt(at + Run.MILLIS));
       if (range >= 0 && millis >= request.sinceMillis()) {
         long offset = run.firstOffset() + item;
-        long timeOfDay = Era.timeOfDay(millis);
         int length = block.getInt(at + Run.LENGTH);
-        PageBuilder.Draft draft = builders.get(range).reserve(offset, timeOfDay, length);
+        PageBuilder.Draft draft = builders.get(range).reserve(offset, millis, length);
         items.add(
             new Item(
                 draft,
                 offset,
                 block.getInt(at + Run.AT),
                 length,
-                timeOfDay,
+                millis,
                 block.getInt(at + Run.CHECKSUM)));
         bytes += length + PageBuilder.MOST_HEAD_BYTES;
       }

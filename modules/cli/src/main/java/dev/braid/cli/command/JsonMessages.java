@@ -27,7 +27,7 @@ final class JsonMessages {
   private static final JsonPointer VALUE = JsonPointer.compile("/value");
   private static final JsonPointer HEADERS = JsonPointer.compile("/headers");
   private static final Set<String> FIELDS =
-      Set.of("key", "sub_key", "headers", "value", "id", "lane", "offset", "time");
+      Set.of("key", "sub_key", "headers", "value", "id", "lane", "offset", "time", "log_time");
 
   private JsonMessages() {}
 
@@ -37,6 +37,7 @@ final class JsonMessages {
     line.put("id", delivery.id().toString());
     line.put("lane", delivery.lane()).put("offset", delivery.offset());
     line.put("time", Instant.ofEpochMilli(delivery.timeMillis()).toString());
+    line.put("log_time", delivery.logTimeMillis());
     line.put("key", message.key()).put("sub_key", message.subKey());
     ObjectNode headers = line.putObject("headers");
     message.headers().forEach((name, value) -> putBytes(headers, name, value));

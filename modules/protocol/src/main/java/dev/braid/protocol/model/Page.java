@@ -10,7 +10,7 @@ import java.util.List;
  * The messages of a lane, between two offsets, that fall in the reader's range.
  *
  * @param to the offset after the last one looked at
- * @param items for each message: its offset less {@code from}, its time, and its record
+ * @param items for each message: its offset less {@code from}, its log's time, and its record
  */
 public record Page(long lane, long from, long to, byte[] items) {
   /** Throws {@link MalformedException} if a record is damaged. */
@@ -41,7 +41,7 @@ public record Page(long lane, long from, long to, byte[] items) {
     /** Throws {@link MalformedException} if the record is damaged. */
     public Delivery next() {
       long offset = page.from + in.varint();
-      long timeMillis = in.varint();
+      long logTimeMillis = in.varint();
       length = in.length();
       at = in.skip(length);
       if (!Checksum.isStamped(page.items, at, length)) {
@@ -52,7 +52,9 @@ public record Page(long lane, long from, long to, byte[] items) {
           Records.message(page.items, at, length),
           page.lane,
           offset,
-          timeMillis);
+          Era.timeOfDay(logTimeMillis),
+          1,
+          logTimeMillis);
     }
 
     /** The size of the record that was last returned. */

@@ -105,16 +105,50 @@ class ClocksGoBackTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 60})
-  @KnownBug(value = "timestamps-go-back", cases = "60")
-  void timestampsNeverGoBack(int daysAhead) {
+  void aLogsTimeNeverGoesBack(int daysAhead) {
     setClocks(Duration.ofDays(daysAhead).toMillis());
     send();
     setClocks(0);
     send();
 
     for (LaneInfo lane : shop.openLanes()) {
-      assertThat(shop.admin.read(lane.id()).stream().map(Delivery::timeMillis).toList()).isSorted();
+      assertThat(shop.admin.read(lane.id()).stream().map(Delivery::logTimeMillis).toList())
+          .isSorted();
     }
+  }
+
+  @Test
+  void norDoesASubKeysAcrossLogsOrInAReplayOfItsDeadLetters() {
+    List<Delivery> got = new ArrayList<>();
+    Crew ledger = shop.ledger(2, 20_000);
+    ledger.workers.forEach(worker -> worker.observedBy(got::add));
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 2), Result.Done.class);
+    Traffic order = shop.merchant("shop").ofOneOrder("order");
+    setClocks(YEARS);
+    order.burst(1);
+    shop.run(1);
+    setClocks(0);
+    LaneInfo first = shop.lanesOf("shop").getFirst();
+    LaneInfo lane = shop.admin.move(first.id(), first.log() % 3 + 1);
+    ledger.rejectOn(it -> it.message().subKey().equals("order"));
+    order.burst(1);
+    shop.everyone().at(10);
+    shop.cluster.await("it is parked", () -> !shop.cursorOf(lane).parked().isEmpty());
+    ledger.throwOn(_ -> false);
+    var cursor = shop.cursorOf(lane);
+    shop.run(1);
+    shop.admin.call(
+        new Operation.ReleaseSubKey(lane.id(), cursor.group(), cursor.parked().getFirst().id(), 0),
+        Result.Done.class);
+    shop.run(2);
+    order.burst(1);
+    shop.close();
+
+    got.removeIf(it -> !it.message().subKey().equals("order"));
+    assertThat(got).map(Delivery::lane).containsExactly(first.id(), Delivery.REPLAYED, lane.id());
+    assertThat(got).map(Delivery::logTimeMillis).isSorted();
+    assertThat(got.get(1).timeMillis()).isCloseTo(shop.world.wallMillis(), within(600_000L));
   }
 
   @Test
