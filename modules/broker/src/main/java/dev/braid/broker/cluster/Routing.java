@@ -1,6 +1,5 @@
 package dev.braid.broker.cluster;
 
-import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
@@ -60,11 +59,11 @@ public final class Routing {
 
   /** A group is left out until it is confirmed, so that a worker asks the controller, and waits. */
   public Result.TopicMap mapOf(TopicInfo topic) {
-    List<String> groups =
+    List<Result.Joinable> groups =
         directory.groups().stream()
             .filter(group -> group.topic() == topic.id() && !group.isOvertaken())
             .filter(group -> directory.unconfirmed(topic.id(), group.id()).isEmpty())
-            .map(GroupInfo::name)
+            .map(group -> new Result.Joinable(group.name(), group.firstId()))
             .toList();
     return new Result.TopicMap(directory.clusterId(), topic.id(), groups, toTopic(topic.id()));
   }

@@ -188,7 +188,8 @@ final class Decisions {
                 group.name(),
                 settings,
                 group.deadLetters(),
-                group.hold())
+                group.hold(),
+                group.firstId())
             .withHold(group.hold().maxLagMillis(), false);
     return Decision.of(new Change.GroupDeleted(group.id()), new Change.GroupCreated(next));
   }

@@ -1,26 +1,42 @@
 package dev.braid.protocol.model;
 
+import dev.braid.protocol.codec.Since;
 import java.util.Optional;
 
-/** A consumer group. A seek replaces it with one of the same name and a higher ID. */
+/**
+ * A consumer group. A seek replaces it with one of the same name and a higher ID.
+ *
+ * @param firstId the ID that it was created with. A seek keeps it, and a delete ends it
+ */
 public record GroupInfo(
     int id,
     int topic,
     String name,
     GroupSettings settings,
     Optional<DeadLetterPolicy> deadLetters,
-    RetentionHold hold) {
+    RetentionHold hold,
+    @Since(3) int firstId) {
+  public GroupInfo {
+    firstId = firstId == 0 ? id : firstId;
+  }
+
   public GroupInfo(int id, int topic, String name, GroupSettings settings) {
-    this(id, topic, name, settings, Optional.empty(), RetentionHold.UNLIMITED);
+    this(id, topic, name, settings, Optional.empty(), RetentionHold.UNLIMITED, id);
   }
 
   public GroupInfo withDeadLetters(DeadLetterPolicy policy) {
-    return new GroupInfo(id, topic, name, settings, Optional.of(policy), hold);
+    return new GroupInfo(id, topic, name, settings, Optional.of(policy), hold, firstId);
   }
 
   public GroupInfo withHold(long maxLagMillis, boolean overtaken) {
     return new GroupInfo(
-        id, topic, name, settings, deadLetters, new RetentionHold(maxLagMillis, overtaken));
+        id,
+        topic,
+        name,
+        settings,
+        deadLetters,
+        new RetentionHold(maxLagMillis, overtaken),
+        firstId);
   }
 
   /** The part of each parent that the group must finish before it reads this child. */
