@@ -59,6 +59,9 @@ public interface Admin extends AutoCloseable {
   /** Makes a group read again, or skip, from a start as in {@link GroupSettings}. */
   void seekGroup(String topic, String group, long startMillis);
 
+  /** The same, from an age as in {@link GroupSettings#withAge}. */
+  void seekGroup(String topic, String group, Duration age);
+
   void deleteGroup(String topic, String group);
 
   /**

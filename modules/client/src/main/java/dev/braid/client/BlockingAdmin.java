@@ -104,6 +104,14 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void seekGroup(String topic, String group, Duration age) {
+    long ageMillis = GroupSettings.DEFAULT.withAge(age).ageMillis();
+    call(
+        new Operation.SeekGroup(topic, group, GroupSettings.BEGINNING, ageMillis, 0),
+        Result.Done.class);
+  }
+
+  @Override
   public void deleteGroup(String topic, String group) {
     call(new Operation.DeleteGroup(topic, group), Result.Done.class);
   }

@@ -29,16 +29,17 @@ public final class Units {
   }
 
   /** Where a group starts, as {@link GroupSettings} has it. */
-  public static long parseStart(String text, Instant now) {
+  public static GroupSettings parseStart(String text) {
     if (text.equals("beginning") || text.equals("end")) {
-      return text.equals("end") ? GroupSettings.END : GroupSettings.BEGINNING;
+      return new GroupSettings(
+          text.equals("end") ? GroupSettings.END : GroupSettings.BEGINNING, true);
     }
     try {
-      Instant time =
-          DURATION.matcher(text).matches()
-              ? now.minus(parseDuration(text))
-              : OffsetDateTime.parse(text).toInstant();
-      return Math.max(GroupSettings.BEGINNING, time.toEpochMilli());
+      if (DURATION.matcher(text).matches()) {
+        return GroupSettings.DEFAULT.withAge(parseDuration(text));
+      }
+      long millis = OffsetDateTime.parse(text).toInstant().toEpochMilli();
+      return new GroupSettings(Math.max(GroupSettings.BEGINNING, millis), true);
     } catch (DateTimeParseException | ArithmeticException e) {
       throw new IllegalArgumentException(
           "'" + text + "' is not beginning, end, a time with its zone, or an age such as 15m", e);
@@ -72,7 +73,7 @@ public final class Units {
     return Math.round(100 * share) + "%";
   }
 
-  static String duration(long millis) {
+  public static String duration(long millis) {
     int unit = 0;
     while (millis % MILLIS.get(unit) != 0) {
       unit++;

@@ -2,7 +2,6 @@ package dev.braid.view;
 
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -10,6 +9,6 @@ class UnitsTest {
   @ParameterizedTest
   @ValueSource(strings = {"+999999999-01-01T00:00:00Z", "-999999999-01-01T00:00:00Z", "soon"})
   void aStartThatIsNoTimeIsAMistake(String text) {
-    assertThatIllegalArgumentException().isThrownBy(() -> Units.parseStart(text, Instant.EPOCH));
+    assertThatIllegalArgumentException().isThrownBy(() -> Units.parseStart(text));
   }
 }

@@ -88,6 +88,15 @@ public final class ClusterClock {
     return Era.logMillis(era, millis());
   }
 
+  /** The latest time of day that any clock shows, of those that this node hears. */
+  public long latestMillis() {
+    long own = clock.wallMillis() - monotonicMillis();
+    return monotonicMillis()
+        + readings.values().stream()
+            .mapToLong(it -> it.offsetOf(it.said.millis(), own))
+            .reduce(own, Math::max);
+  }
+
   public int era() {
     return era;
   }

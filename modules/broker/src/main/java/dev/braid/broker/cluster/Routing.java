@@ -57,13 +57,16 @@ public final class Routing {
     return new Routes(lanes, directory.logs().stream().map(Routing::toLog).toList(), toAllNodes());
   }
 
-  /** A group is left out until it is confirmed, so that a worker asks the controller, and waits. */
   public Result.TopicMap mapOf(TopicInfo topic) {
     List<Result.Joinable> groups =
         directory.groups().stream()
             .filter(group -> group.topic() == topic.id() && !group.isOvertaken())
-            .filter(group -> directory.unconfirmed(topic.id(), group.id()).isEmpty())
-            .map(group -> new Result.Joinable(group.name(), group.firstId()))
+            .map(
+                group ->
+                    new Result.Joinable(
+                        group.name(),
+                        group.firstId(),
+                        directory.unconfirmed(topic.id(), group.id()).isEmpty()))
             .toList();
     return new Result.TopicMap(directory.clusterId(), topic.id(), groups, toTopic(topic.id()));
   }

@@ -111,6 +111,11 @@ public final class Controller implements StateMachine {
     leader.perform(operation, ticket, tenant, done);
   }
 
+  /** Only while it leads. */
+  public void onTimes(PeerMessage.Times times) {
+    leader.starts.hear(times);
+  }
+
   public void onQuorumRead(int from, PeerMessage.QuorumRead question) {
     readReplies.onQuestion(from, question);
   }

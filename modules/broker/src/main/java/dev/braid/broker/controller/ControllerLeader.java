@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,7 +46,11 @@ final class ControllerLeader {
   private static final int MAX_REQUESTS = 4_096;
 
   private record Asked(
-      Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> done) {}
+      Operation operation,
+      Optional<Ticket> ticket,
+      Tenant tenant,
+      OptionalLong start,
+      Consumer<Result> done) {}
 
   /**
    * An answer that waits until logs have adopted a change.
@@ -61,7 +66,7 @@ final class ControllerLeader {
   private final Receipts receipts;
   private final Restarts restarts;
   private final Adoptions adoptions;
-  private final StartTimes starts;
+  final StartTimes starts;
   private final Liveness liveness;
   private final Hints hints;
   private final StalledRepairs stalled = new StalledRepairs();
@@ -110,7 +115,7 @@ final class ControllerLeader {
     this.receipts = receipts;
     this.hints = new Hints(directory);
     this.adoptions = new Adoptions(directory);
-    this.starts = new StartTimes(directory, node.clock());
+    this.starts = new StartTimes(node, directory, replica.term());
     this.liveness = new Liveness(directory, node.nanos());
   }
 
@@ -145,7 +150,6 @@ final class ControllerLeader {
       reviewAt = node.nanos(); // A node that joins would otherwise wait for its next heartbeat.
     }
     heartbeat.adopted().forEach(adopted -> confirmationsDue |= adoptions.hear(adopted));
-    heartbeat.adopted().forEach(starts::hear);
     releaseHeld();
     heartbeat.loads().forEach(hints::hear);
     heartbeat.news().stream()
@@ -179,13 +183,17 @@ final class ControllerLeader {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the cluster is being founded"));
     } else if (operation instanceof Operation.Command && ticket.isEmpty()) {
       done.accept(issueTicket());
-    } else if (requests.size() + held.size() >= MAX_REQUESTS) {
+    } else if (requests.size() + held.size() + starts.size() >= MAX_REQUESTS) {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the controller is overloaded"));
     } else {
-      requests.add(
-          new Asked(
-              operation, ticket.filter(_ -> operation instanceof Operation.Command), tenant, done));
-      propose();
+      Optional<Ticket> used = ticket.filter(_ -> operation instanceof Operation.Command);
+      starts.place(
+          operation,
+          done,
+          start -> {
+            requests.add(new Asked(operation, used, tenant, start, done));
+            propose();
+          });
     }
   }
 
@@ -286,7 +294,7 @@ final class ControllerLeader {
       return new Decisions.Decision(List.of(), instead.get());
     }
     var decision =
-        new Decisions(directory, starts, asked.tenant, node.clock().millis())
+        new Decisions(directory, asked.start, asked.tenant, node.clock().millis())
             .decide(asked.operation);
     asked
         .ticket
@@ -472,6 +480,7 @@ final class ControllerLeader {
     answers.forEach(Runnable::run);
     releaseHeld();
     requests.forEach(asked -> asked.done.accept(interrupted()));
+    starts.failAll(interrupted());
   }
 
   private static Result interrupted() {

@@ -53,13 +53,16 @@ final class Decisions {
   }
 
   private final Directory directory;
-  private final StartTimes starts;
+
+  /** As {@link StartTimes} placed it. */
+  private final OptionalLong placedStart;
+
   private final Tenant tenant;
   private final long nowMillis;
 
-  Decisions(Directory directory, StartTimes starts, Tenant tenant, long nowMillis) {
+  Decisions(Directory directory, OptionalLong placedStart, Tenant tenant, long nowMillis) {
     this.tenant = tenant;
-    this.starts = starts;
+    this.placedStart = placedStart;
     this.directory = directory;
     this.nowMillis = nowMillis;
   }
@@ -75,10 +78,7 @@ final class Decisions {
       case Operation.SeekGroup seek when seek.startMillis() < GroupSettings.END ->
           Decision.refuse(Problem.Code.INVALID, "a group cannot start before 1970");
       case Operation.SeekGroup seek ->
-          withGroup(
-              seek.topic(),
-              seek.group(),
-              group -> withStart(seek.startMillis(), start -> seek(group, start)));
+          withGroup(seek.topic(), seek.group(), group -> withStart(start -> seek(group, start)));
       case Operation.DeleteGroup delete ->
           withGroup(
               delete.topic(),
@@ -223,7 +223,6 @@ final class Decisions {
     }
     boolean strict = ensure.settings().strict();
     return withStart(
-        ensure.settings().startMillis(),
         start ->
             Decision.of(created(topic.id(), ensure.group(), new GroupSettings(start, strict))));
   }
@@ -308,19 +307,10 @@ final class Decisions {
             + "' is not a name: use up to 200 letters, digits, dots, dashes and underscores");
   }
 
-  private Decision withStart(long timeOfDay, LongFunction<Decision> then) {
-    if (starts.isAmbiguous(timeOfDay)) {
-      return Decision.refuse(
-          Problem.Code.INVALID,
-          "that start is over a day ahead of the nodes' clocks, which once went far back:"
-              + " put them right if they are wrong, or start at the beginning or the end");
-    }
-    OptionalLong start = starts.inLogs(timeOfDay);
-    return start.isPresent()
-        ? then.apply(start.getAsLong())
-        : Decision.refuse(
-            Problem.Code.UNAVAILABLE,
-            "a start at a time waits to hear from the logs, in case the clocks once went far back");
+  private Decision withStart(LongFunction<Decision> then) {
+    return placedStart.isPresent()
+        ? then.apply(placedStart.getAsLong())
+        : Decision.refuse(Problem.Code.UNAVAILABLE, "the group was created or deleted meanwhile");
   }
 
   private Decision withTopic(String name, Function<TopicInfo, Decision> then) {

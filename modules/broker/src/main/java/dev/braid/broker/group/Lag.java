@@ -131,7 +131,7 @@ final class Lag {
     }
     // The times of two eras cannot be subtracted, so that age is a lower bound.
     return Era.of(oldest) < Era.of(term.lanes().clock().timeMillis())
-        ? term.clock().eraAgeMillis()
+        ? term.clock().uptimeMillis() - term.lanes().times().eraUptimeMillis()
         : Math.max(0, Era.timeOfDay(now) - Era.timeOfDay(oldest));
   }
 

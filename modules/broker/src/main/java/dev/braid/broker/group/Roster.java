@@ -13,37 +13,69 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * The workers that report to this node, by group. It is the node's, so a new leader already knows
  * them.
  */
 public final class Roster {
-  /** A team goes by its group's name, which a seek does not change. */
+  private static final int NO_GROUP = 0;
+
   private record Name(int topic, String group) {}
 
   private final NodeContext node;
-  private final Map<Name, Team> teams = new LinkedHashMap<>();
+  private final Function<Integer, Team> newTeam;
+
+  /** By name, and then by first ID: a deleted group's workers may outlast it. */
+  private final Map<Name, Map<Integer, Team>> teams = new LinkedHashMap<>();
 
   public Roster(NodeContext node) {
     this.node = node;
+    this.newTeam = _ -> new Team(node.loop());
   }
 
   public Team team(GroupInfo group) {
-    return teams.computeIfAbsent(
-        new Name(group.topic(), group.name()), name -> new Team(node.loop()));
+    return team(new Name(group.topic(), group.name()), group.firstId());
+  }
+
+  private Team team(Name name, int firstId) {
+    return teams.computeIfAbsent(name, _ -> new TreeMap<>()).computeIfAbsent(firstId, newTeam);
   }
 
   /** False if the node knows of no such group, or retention has overtaken it. */
   public boolean hear(Client client, Request.Status status) {
+    Optional<GroupInfo> named = node.directory().group(status.topic(), status.group());
+    int claimed = status.groupFirstId();
     Optional<GroupInfo> group =
-        node.directory().group(status.topic(), status.group()).filter(it -> !it.isOvertaken());
-    Team team = group.map(this::team).orElse(teams.get(new Name(status.topic(), status.group())));
-    // A group that takes the name later must wait for calls that are still under way.
-    if (group.isPresent() || (team != null && status.oldestGroup() != 0)) {
-      team.hear(client, status).hungOn.forEach(this::tellFollowers);
-    }
+        named.filter(
+            it ->
+                !it.isOvertaken()
+                    && (claimed == it.firstId() || claimed == Request.Status.ANY_GROUP));
+    group
+        .map(this::team)
+        .or(() -> teamToLeave(status, named.isPresent()))
+        .ifPresent(team -> team.hear(client, status).hungOn.forEach(this::tellFollowers));
     return group.isPresent();
+  }
+
+  /** For a worker whose group is gone. One that takes the name must wait for its calls to end. */
+  private Optional<Team> teamToLeave(Request.Status status, boolean isNameTaken) {
+    Name name = new Name(status.topic(), status.group());
+    Optional<Team> known =
+        teams.getOrDefault(name, Map.of()).values().stream()
+            .filter(it -> it.member(status.worker()) != null)
+            .findAny();
+    return known.isEmpty() && status.oldestGroup() != 0 && (isNameTaken || teams.containsKey(name))
+        ? Optional.of(team(name, NO_GROUP))
+        : known;
+  }
+
+  /** Whether a worker that has not failed is still at work for an earlier group of this name. */
+  boolean isAtWorkBefore(GroupInfo group) {
+    return teams.getOrDefault(new Name(group.topic(), group.name()), Map.of()).values().stream()
+        .anyMatch(team -> team.isAtWorkBefore(group.id()));
   }
 
   /** At each of the worker's statuses, since a follower may have restarted. */
@@ -67,6 +99,7 @@ public final class Roster {
 
   List<PeerMessage.Hung> hungIn(int log) {
     return teams.values().stream()
+        .flatMap(it -> it.values().stream())
         .flatMap(team -> team.members().stream())
         .map(member -> member.hungOn.get(log))
         .filter(Objects::nonNull)
@@ -75,12 +108,19 @@ public final class Roster {
 
   /** Forgets groups that have been deleted. */
   public void prune() {
-    teams
-        .entrySet()
-        .removeIf(
-            team ->
-                team.getValue().members().isEmpty()
-                    && node.directory().group(team.getKey().topic, team.getKey().group).isEmpty());
+    teams.forEach(
+        (name, byFirstId) ->
+            byFirstId
+                .entrySet()
+                .removeIf(it -> it.getValue().members().isEmpty() && isDeleted(name, it.getKey())));
+    teams.values().removeIf(Map::isEmpty);
+  }
+
+  private boolean isDeleted(Name name, int firstId) {
+    return node.directory()
+        .group(name.topic, name.group)
+        .filter(it -> it.firstId() == firstId)
+        .isEmpty();
   }
 
   public List<NodeReport.OfWorker> report() {

@@ -3,6 +3,8 @@ package dev.braid.broker.lead;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Lineage;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Batch;
 import dev.braid.broker.lane.Command;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
@@ -85,6 +87,23 @@ public final class Housekeeper {
     return term.lanes().all().stream()
         .allMatch(
             lane -> !(lane.isSealed() || lane.isFrozen()) || lineage.sealOf(lane.id()).isPresent());
+  }
+
+  /**
+   * A log with a seal that the directory lacks waits, or the children's logs would not be asked.
+   */
+  public void onAskTimes(int from, PeerMessage.AskTimes question) {
+    term.proposals()
+        .hurry(
+            Batch.NOTHING,
+            _ -> {
+              if (areSealsKnown()) {
+                var times =
+                    new PeerMessage.Times(
+                        question, term.clock().uptimeMillis(), term.lanes().times().spans());
+                term.node().peers().send(from, times);
+              }
+            });
   }
 
   /** What this log knows that the directory does not. */

@@ -1,11 +1,11 @@
 package dev.braid.broker.lead;
 
 import dev.braid.broker.cluster.NodeContext;
-import dev.braid.broker.lane.EraStart;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lane.LogClock;
 import dev.braid.protocol.model.Era;
 import dev.braid.protocol.port.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +14,9 @@ import org.slf4j.LoggerFactory;
 public final class LeaderClock {
   /** A machine may boot with any time, until it has asked for the right one. */
   private static final long PATIENCE_NANOS = 120 * Clock.SECOND;
+
+  /** A log that is further ahead of the clocks than this does not wait for them. */
+  private static final long MOST_AHEAD_MILLIS = Duration.ofDays(30).toMillis();
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderClock.class);
 
@@ -44,7 +47,7 @@ public final class LeaderClock {
   void tick() {
     long millis = lanes.clock().timeMillis();
     node.clock().onEra(Era.of(millis));
-    if (millis - node.clock().logMillis() <= EraStart.LEAP_MILLIS) {
+    if (millis - node.clock().logMillis() <= MOST_AHEAD_MILLIS) {
       lastNotFarAheadAt = node.nanos();
     } else if (node.nanos() - lastNotFarAheadAt >= PATIENCE_NANOS) {
       lastNotFarAheadAt = node.nanos();
@@ -55,12 +58,7 @@ public final class LeaderClock {
     }
   }
 
-  /** For how long the log's committed time has been in its era, without a leap. */
-  public long eraAgeMillis() {
-    return lanes.eraStart().ageMillis(uptimeMillis());
-  }
-
-  private long uptimeMillis() {
+  public long uptimeMillis() {
     return (node.nanos() - originNanos) / Clock.MILLISECOND;
   }
 }

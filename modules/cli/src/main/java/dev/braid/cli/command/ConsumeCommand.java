@@ -4,14 +4,12 @@ import dev.braid.client.Braid;
 import dev.braid.client.Worker;
 import dev.braid.client.WorkerOptions;
 import dev.braid.protocol.model.Delivery;
-import dev.braid.protocol.model.GroupSettings;
 import dev.braid.view.Units;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +79,7 @@ final class ConsumeCommand implements Callable<Integer> {
     WorkerOptions options =
         WorkerOptions.DEFAULT
             .withName("braid consume, process " + ProcessHandle.current().pid())
-            .withGroup(new GroupSettings(Units.parseStart(from, Instant.now()), !relaxed));
+            .withGroup(Units.parseStart(from).withStrict(!relaxed));
     try (Braid braid = cluster.connect();
         Worker worker = braid.worker(topic, group, options, this::write)) {
       self.complete(worker);

@@ -1,7 +1,13 @@
 package dev.braid.cli.command;
 
+import dev.braid.client.Admin;
+import dev.braid.client.BraidException;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.view.GroupLag;
 import dev.braid.view.ParkedRow;
@@ -9,7 +15,6 @@ import dev.braid.view.Snapshot;
 import dev.braid.view.StuckMessage;
 import dev.braid.view.Units;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -59,13 +64,53 @@ final class GroupCommand {
       @Option(names = "--to", required = true, paramLabel = "START", description = STARTS)
           String to,
       @Mixin ClusterOptions cluster) {
-    Instant now = Instant.now();
-    long startMillis = Units.parseStart(to, now);
-    // A start in the future means the end.
-    String start = startMillis > now.toEpochMilli() ? "the end" : Units.start(startMillis);
-    cluster.change(
-        admin -> admin.seekGroup(topic, group, startMillis),
-        group + " now reads from " + start + ".");
+    GroupSettings start = Units.parseStart(to);
+    Optional<GroupInfo> sought =
+        cluster.ask(
+            admin -> {
+              if (start.ageMillis() > 0) {
+                admin.seekGroup(topic, group, Duration.ofMillis(start.ageMillis()));
+              } else {
+                admin.seekGroup(topic, group, start.startMillis());
+              }
+              return lookUp(admin, topic, group);
+            });
+    cluster.done(group + " now reads from " + landing(start, sought) + ".");
+  }
+
+  /** Empty if the cluster does not answer, which must not fail a seek that is done. */
+  private static Optional<GroupInfo> lookUp(Admin admin, String topic, String group) {
+    try {
+      ClusterView view = admin.cluster();
+      return view.topics().stream()
+          .filter(it -> it.name().equals(topic))
+          .flatMap(
+              its ->
+                  view.groups().stream()
+                      .filter(it -> it.topic() == its.id() && it.name().equals(group)))
+          .findAny();
+    } catch (BraidException unanswered) {
+      return Optional.empty();
+    }
+  }
+
+  /** Where a seek was to go, and where it went if that is noticeably earlier. */
+  private static String landing(GroupSettings asked, Optional<GroupInfo> sought) {
+    Optional<Long> landed = sought.map(it -> Era.timeOfDay(it.settings().startMillis()));
+    if (asked.ageMillis() > 0) {
+      return landed.map(Units::start).orElse(Units.duration(asked.ageMillis()) + " ago");
+    }
+    return landed
+        .filter(it -> asked.startMillis() - it > NodeReport.MAX_CLOCK_SKEW_MILLIS)
+        .filter(it -> it <= System.currentTimeMillis())
+        .map(
+            it ->
+                Units.start(it)
+                    + ", so as to skip nothing: a clock has been wrong, or nodes have been down")
+        .orElse(
+            asked.startMillis() > System.currentTimeMillis()
+                ? "the end, unless that time has passed by a node's clock"
+                : Units.start(asked.startMillis()));
   }
 
   @Command(

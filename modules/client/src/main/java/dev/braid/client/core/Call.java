@@ -30,6 +30,7 @@ public final class Call implements Link.Listener {
   private final Host host;
   private final Contact contact;
   private final Operation operation;
+  private final long beganAt;
   private final long deadline;
   private final Consumer<Result> done;
   private final Set<Address> unreachable = new HashSet<>();
@@ -50,7 +51,8 @@ public final class Call implements Link.Listener {
     this.host = host;
     this.contact = contact;
     this.operation = operation;
-    this.deadline = host.loop().nanos() + timeoutNanos;
+    this.beganAt = host.loop().nanos();
+    this.deadline = beganAt + timeoutNanos;
     this.done = done;
     this.nextSeed = host.random().nextInt(contact.seeds().size());
   }
@@ -83,10 +85,18 @@ public final class Call implements Link.Listener {
 
   private void begin(Link attempt) {
     link = attempt;
-    attempt.send(new Request.Call(1, operation, ticket));
+    attempt.send(request());
     host.loop()
         .schedule(
             Math.min(ATTEMPT_NANOS, Math.max(0, deadline - host.loop().nanos())), attempt::abandon);
+  }
+
+  private Request request() {
+    if (operation instanceof Operation.Starting start) {
+      long waitedMillis = (host.loop().nanos() - beganAt) / Clock.MILLISECOND;
+      return new Request.Call(1, start.sentAt(host.loop().wallMillis(), waitedMillis), ticket);
+    }
+    return new Request.Call(1, operation, ticket);
   }
 
   @Override
@@ -103,7 +113,7 @@ public final class Call implements Link.Listener {
   private void onResult(Result result) {
     if (result instanceof Result.Issued issued) {
       ticket = Optional.of(issued.ticket());
-      link.send(new Request.Call(1, operation, ticket));
+      link.send(request());
       return;
     }
     link.close();

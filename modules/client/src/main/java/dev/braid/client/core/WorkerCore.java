@@ -67,6 +67,7 @@ public final class WorkerCore implements Link.Listener {
   private List<Integer> nodes = List.of();
   private long nodesVersion;
   private int topicId;
+  private int groupFirstId;
   private boolean carrying;
   private boolean paused;
   private boolean leaving;
@@ -97,36 +98,58 @@ public final class WorkerCore implements Link.Listener {
 
   /** Finds the topic, creates the group if need be, and joins it. */
   public void start(long timeoutNanos, Runnable joined) {
+    findGroup(timeoutNanos, joined, false);
+  }
+
+  private void findGroup(long timeoutNanos, Runnable joined, boolean ensured) {
     Call.start(
         host,
         contact,
         new Operation.FetchMap(spec.topic()),
         timeoutNanos,
         result -> {
-          if (!(result instanceof Result.TopicMap map)) {
-            stop(Optional.of(Result.problemOf(result)));
-          } else if (map.groups().contains(spec.group())) {
-            join(map, joined);
+          if (result instanceof Result.TopicMap map) {
+            Optional<Result.Joinable> group =
+                map.groups().stream()
+                    .filter(it -> it.name().equals(spec.group()) && (ensured || it.confirmed()))
+                    .findAny();
+            if (group.isPresent()) {
+              join(map, group.get(), joined);
+            } else if (ensured) {
+              stop(Optional.of(deleted()));
+            } else {
+              createGroup(timeoutNanos, joined);
+            }
           } else {
-            Call.start(
-                host,
-                contact,
-                new Operation.EnsureGroup(spec.topic(), spec.group(), spec.settings()),
-                timeoutNanos,
-                ensured -> {
-                  if (ensured instanceof Result.Done) {
-                    join(map, joined);
-                  } else {
-                    stop(Optional.of(Result.problemOf(ensured)));
-                  }
-                });
+            stop(Optional.of(Result.problemOf(result)));
           }
         });
   }
 
-  private void join(Result.TopicMap map, Runnable joined) {
+  private void createGroup(long timeoutNanos, Runnable joined) {
+    Call.start(
+        host,
+        contact,
+        new Operation.EnsureGroup(spec.topic(), spec.group(), spec.settings()),
+        timeoutNanos,
+        result -> {
+          if (result instanceof Result.Done) {
+            findGroup(timeoutNanos, joined, true);
+          } else {
+            stop(Optional.of(Result.problemOf(result)));
+          }
+        });
+  }
+
+  private Problem deleted() {
+    return new Problem(
+        Problem.Code.UNKNOWN_GROUP, "group " + spec.group() + " or its topic was deleted");
+  }
+
+  private void join(Result.TopicMap map, Result.Joinable group, Runnable joined) {
     if (!stopped) {
       topicId = map.topic();
+      groupFirstId = group.firstId();
       links.bindTo(spec.topic(), map, routes -> nodes = links.nodes());
       links.learn(map.routes().nodes());
       nodes = links.nodes();
@@ -222,12 +245,10 @@ public final class WorkerCore implements Link.Listener {
   private void stopUnlessGroupIsIn(ClusterView view) {
     Optional<GroupInfo> group =
         view.groups().stream()
-            .filter(it -> it.topic() == topicId && it.name().equals(spec.group()))
+            .filter(it -> it.topic() == topicId && it.firstId() == groupFirstId)
             .findAny();
     if (group.isEmpty()) {
-      leaveFor(
-          new Problem(
-              Problem.Code.UNKNOWN_GROUP, "group " + spec.group() + " or its topic was deleted"));
+      leaveFor(deleted());
     } else if (group.get().isOvertaken()) {
       leaveFor(new Problem(Problem.Code.OVERTAKEN, group.get().overtakenMessage()));
     }
@@ -333,7 +354,8 @@ public final class WorkerCore implements Link.Listener {
         (double) inbox.messagesPerSecond() * costNanos / Clock.SECOND,
         inbox.size(),
         inbox.oldestGroup(),
-        inbox.creditBytes());
+        inbox.creditBytes(),
+        groupFirstId);
   }
 
   private void tellAll() {

@@ -54,6 +54,10 @@ public final class Sent {
     return topic;
   }
 
+  public long sentAt() {
+    return sentAt;
+  }
+
   public MessageId id() {
     return id;
   }

@@ -3,12 +3,10 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;
-import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimNode;
@@ -81,17 +79,11 @@ class ClocksGoBackTest {
     List<Sent> later = send();
     setClocks(putRight ? 0 : -YEARS);
     later.addAll(send());
-    if (!putRight) {
-      assertIsRefused(start);
-      setClocks(0);
-    }
-
     assertThat(readFrom(start)).containsAll(later);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {40, 7_000, 1})
-  @KnownBug(value = "seek-under-slow-clocks", cases = "1")
   void aTrueTimeAtWhichTheyWereDaysBehindSkipsNothingLater(int days) {
     setClocks(-Duration.ofDays(days).toMillis());
     long start = shop.world.wallMillis();
@@ -175,25 +167,14 @@ class ClocksGoBackTest {
     assertThat(sent.getFirst().stored().orElseThrow().timeMillis()).isGreaterThan(start);
   }
 
-  @Test
-  void aStartFarInTheFutureIsRefusedAndANearOneMeansTheEnd() {
+  @ParameterizedTest
+  @ValueSource(longs = {2 * 3_600_000, 2 * 86_400_000, Long.MAX_VALUE / 2})
+  void aStartInTheFutureMeansTheEnd(long aheadMillis) {
     setClocks(YEARS);
     setClocks(0);
     send();
 
-    assertIsRefused(shop.world.wallMillis() + Duration.ofDays(2).toMillis());
-    assertIsRefused(Long.MAX_VALUE);
-    assertThat(readFrom(shop.world.wallMillis() + Duration.ofHours(2).toMillis())).isEmpty();
-  }
-
-  @Test
-  @KnownBug("future-start-is-refused")
-  void aStartFarInTheFutureMeansTheEnd() {
-    setClocks(YEARS);
-    setClocks(0);
-    send();
-
-    assertThat(readFrom(shop.world.wallMillis() + Duration.ofDays(2).toMillis())).isEmpty();
+    assertThat(readFrom(shop.world.wallMillis() + aheadMillis)).isEmpty();
   }
 
   @Test
@@ -206,20 +187,6 @@ class ClocksGoBackTest {
     shop.run(10);
 
     assertThat(crew.group.handled()).containsAll(later);
-  }
-
-  /** Both for a new group and in a seek, and the group that was sought stays as it was. */
-  private void assertIsRefused(long startMillis) {
-    shop.crew("audit", new GroupSettings(GroupSettings.END, true));
-    var before = shop.admin.view().groups();
-    List.of(
-            new Operation.EnsureGroup(Shop.TOPIC, "new", new GroupSettings(startMillis, true)),
-            new Operation.SeekGroup(Shop.TOPIC, "audit", startMillis))
-        .forEach(
-            operation ->
-                assertThat(shop.admin.call(operation, Result.Failed.class).problem().code())
-                    .isEqualTo(Problem.Code.INVALID));
-    assertThat(shop.admin.view().groups()).isEqualTo(before);
   }
 
   private void setClocks(long skewMillis) {
