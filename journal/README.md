@@ -32,6 +32,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A review of the last fixes](review-late-fixes.md): two open stalls, when large poison messages fill a worker's buffer
 - [A node's threads](node-threads.md), and [clocks](clocks.md) that are wrong, or that move
 - [A log's time](log-time.md): why nothing expires by a wall clock, or by a stale directory
+- [Starts by age](starts-by-age.md): why a seek may land early and never late, and whose clocks count
 - [Security](security.md), and [the console](console.md)
 - [The house](house.md): which classes were parted or renamed, and which were left
 

@@ -843,3 +843,12 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | --- | --- | --- |
 | `EpochsTest.eachReplicaIsAWitnessToOnlyOneOfTwoDisksWithOneCount` | The replica that a pledge stands in for must keep the epoch that it witnessed. It had to take the controller's | Spin showed that [the old rule loses an entry](bugs/third-clears-two-disks.md) |
 | `pledge.pml` | Each claim of an epoch has bits of its own, where each machine had | One machine that was rolled back took the very same epoch twice, which random bits rule out |
+## Starts by age, and groups by ID
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `ClocksGoBackTest.timestampsNeverGoBack`, and the check's G1.11 | They judge `logTimeMillis`, and the test is no longer marked | [That is the time that never goes back](bugs/timestamps-go-back.md) |
+| `ClocksGoBackTest.aStartFromBeforeTheyFellBehind…`, while they are behind | **Stricter.** The start must succeed and skip nothing, where it had to be refused | [Nothing is refused now](bugs/future-start-is-refused.md) |
+| `ClocksGoBackTest.aStartFarInTheFutureIsRefused…` | Joined with its marked twin: two hours, two days and a start far ahead all mean the end | The same |
+| `StartTimesTest` | Deleted | It tested the controller's guess at the logs' era, which is gone |
+| `GroupStartTest.aGroupThatStartsAgainWaits…`, after a delete | The worker that must get everything is started once the new group exists | It relied on [a bug](bugs/worker-joins-a-namesake.md) |

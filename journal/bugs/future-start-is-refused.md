@@ -1,6 +1,6 @@
 # future-start-is-refused
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a reviewer, as the cost of the fix of [future-start](future-start.md)
 
@@ -14,13 +14,12 @@ The controller refuses it on purpose (`StartTimes.isAmbiguous`).
 
 ## Fix
 
-None is possible without a wrong answer. Take two clusters whose clocks showed 2060, and now show 2030. In one it is 2030, and a start in 2059 is in the future, and must give no old message. In the other it is 2060, and that start is in the past, and must skip nothing sent since.
-Their nodes have seen exactly the same, so any placing is wrong in one of them. Placing it early was tried, and was [that bug](future-start.md). Placing it at the end skips messages, which is worse than a refusal.
+A start now [goes by measured age](../starts-by-age.md), and is in the future only if it is so by every node's clock and by the caller's. The caller's clock tells a true date that the nodes no longer show from one that has yet to come, so nothing is refused.
 
 ## Cost
 
-None yet.
+If the caller's clock is as far behind as every node's, a true date means the end. An age needs no clock.
 
 ## Test
 
-`ClocksGoBackTest.aStartFarInTheFutureMeansTheEnd`.
+`ClocksGoBackTest.aStartInTheFutureMeansTheEnd`.

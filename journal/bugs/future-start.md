@@ -14,13 +14,12 @@ Nodes cannot tell such a start from a true date that is given while their clocks
 
 ## Fix
 
-No one placing suits both cases, so the controller refuses such a start, as invalid, and says why. A group that exists is not refused. `--to beginning` and `--to end` always work.
+At first the controller [refused such a start](future-start-is-refused.md). It now [goes by measured age](../starts-by-age.md).
 
 ## Cost
 
-Availability, in a cluster whose clocks once went back by over 30 days: a start that is over a day ahead of them is refused for ever. That includes the true date while they are behind, and a timestamp from while they were ahead.
-That breaks the promise that a start in the future means the end, so it is [an open bug](future-start-is-refused.md).
+None.
 
 ## Test
 
-`ClocksGoBackTest.aStartFarInTheFutureIsRefused…`.
+`ClocksGoBackTest.aStartInTheFutureMeansTheEnd`.

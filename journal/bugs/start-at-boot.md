@@ -14,12 +14,12 @@ No node stores its era. Until a log had reported, `StartTimes` took the controll
 
 ## Fix
 
-It takes era 0 only once some log has reported that. With no report, it waits as it does in later eras.
+The controller [asks the topic's logs](../starts-by-age.md) where a start falls, and assumes no era.
 
 ## Cost
 
-A new controller refuses a start at a time as unavailable until it has heard from one log.
+A start at a time waits for those logs.
 
 ## Test
 
-`StartTimesTest`.
+`ClocksGoBackTest.aStartIsExactOnceClocksThatWereAheadAreRight`, with a restart.

@@ -1,6 +1,6 @@
 # timestamps-go-back
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: the check, in the third session
 
@@ -14,16 +14,12 @@ It is the cost of mending [timestamps-stay-ahead](timestamps-stay-ahead.md). A l
 
 ## Fix
 
-None keeps both promises. Once a message has been delivered with a time that is 60 days ahead, the next is either no earlier, and so far from the clocks (G1.12), or follows the clocks, and so goes back (G1.11). The first was the old behaviour: it lasts twice as long as the error, and every seek by time misses meanwhile.
-
-Nor can the wrong time be refused. After a restart, clocks that are all 60 days ahead look exactly like a cluster that was switched off for 60 days.
-
-Order messages by their lineage and offsets, and not by their times.
+No one time can both follow the clocks and never go back, so a delivery has two. `timeMillis` is the time of day. `logTimeMillis` has the era too, and never goes back along a lineage. Pages now carry the era, and a dead letter keeps it in a header.
 
 ## Cost
 
-None.
+`Delivery` has one more component. Outside era 0, a page takes two more bytes for each message.
 
 ## Test
 
-`ClocksGoBackTest.timestampsNeverGoBack`, and `testing/check/run eras`.
+`ClocksGoBackTest.aLogsTimeNeverGoesBack` and `norDoesASubKeys…`, and `testing/check/run eras`.

@@ -24,7 +24,7 @@ The controller gives a start at a time one era for all logs, so there is no gap 
 - A start from before the correction lands no later than the first message that was stamped ahead, as before. So does one in the first tenth of the time since the correction, or as much again as the cluster has been switched off.
 - While most clocks are over 30 days behind, a start at a time that they have shown since is taken to mean that moment. It skips what came before, even if the operator meant the true date.
 
-A start that is over a day in the future [is refused](future-start.md). A log that is less than 30 days ahead runs at half speed, as before. The bound is high so that nobody names such a time by chance.
+A log that is less than 30 days ahead runs at half speed, as before. The bound is high so that nobody names such a time by chance.
 
 ## Cost
 

@@ -105,8 +105,8 @@ class GroupStartTest {
     } else {
       admin.call(new Operation.DeleteGroup(TOPIC, GROUP), Result.Done.class);
       admin.call(new Operation.EnsureGroup(TOPIC, GROUP, GroupSettings.DEFAULT), Result.Done.class);
+      other = cluster.worker(group);
     }
-
     cluster.finish();
     assertThat(other.handled()).containsExactlyElementsOf(cluster.history().sends());
   }

@@ -17,7 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A start may land early, and never late, whichever clocks are wrong. */
+/**
+ * A start may land early, and never late, whichever clocks are wrong. Each case says how early.
+ * Logs that wait for slow clocks began to at different moments, which adds seconds.
+ */
 class StartByAgeTest {
   private final Shop shop = Shop.byHand(3, 6);
   private final Traffic traffic = shop.everyone().at(50);
@@ -26,26 +29,26 @@ class StartByAgeTest {
 
   @ParameterizedTest(name = "the nodes are off by {0}, {1} and {2} s, and the caller by {3}")
   @CsvSource({
-    "0,0,0,0",
-    "0,0,0,600",
-    "0,0,0,-600",
-    "600,0,0,0",
-    "-600,-600,-600,-600",
-    "600,600,600,0"
+    "0,0,0,0,2100",
+    "0,0,0,600,2100",
+    "0,0,0,-600,2100",
+    "600,0,0,0,2100",
+    "-600,-600,-600,-600,8000",
+    "600,600,600,0,2100"
   })
-  void anAgeNeedsNoClock(int first, int second, int third, int caller) {
+  void anAgeNeedsNoClock(int first, int second, int third, int caller, long millis) {
     sendWithClocksOffBy(first, second, third);
     Duration age = Duration.ofNanos(shop.world.now() - startNanos);
 
-    assertLandsEarlyByAtMost(GroupSettings.DEFAULT.withAge(age), caller, age.toMillis() / 10 + 100);
+    assertLandsEarlyByAtMost(GroupSettings.DEFAULT.withAge(age), caller, millis);
   }
 
   @ParameterizedTest(name = "the nodes are off by {0}, {1} and {2} s, and the caller by {3}")
   @CsvSource({
     "0,0,0,0,20",
     "-600,0,0,-600,20",
-    "-600,-600,0,-600,2200",
-    "-600,-600,-600,0,2200",
+    "-600,-600,0,-600,8000",
+    "-600,-600,-600,0,8000",
     "-1,-1,-1,0,1100"
   })
   void aTimeOfDayNeedsOneRightClock(int first, int second, int third, int caller, long millis) {
