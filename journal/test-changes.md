@@ -852,3 +852,4 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | `ClocksGoBackTest.aStartFarInTheFutureIsRefused…` | Joined with its marked twin: two hours, two days and a start far ahead all mean the end | The same |
 | `StartTimesTest` | Deleted | It tested the controller's guess at the logs' era, which is gone |
 | `GroupStartTest.aGroupThatStartsAgainWaits…`, after a delete | The worker that must get everything is started once the new group exists | It relied on [a bug](bugs/worker-joins-a-namesake.md) |
+| `LateCommandTest` | Its trap knows the command whatever its `callerMillis` | Each attempt now carries the caller's clock |

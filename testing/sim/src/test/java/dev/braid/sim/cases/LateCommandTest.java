@@ -183,7 +183,11 @@ class LateCommandTest {
                     && shop.cluster.clients().contains(frame.from())
                     && Request.CODEC.decode(frame.bytes()) instanceof Request.Call call
                     && call.ticket().isPresent()
-                    && call.operation().equals(operation))
+                    && withoutItsClock(call.operation()).equals(operation))
         .hold(lateMillis * MILLISECOND);
+  }
+
+  private static Operation withoutItsClock(Operation sent) {
+    return sent instanceof Operation.Starting start ? start.sentAt(0, 0) : sent;
   }
 }
