@@ -1,5 +1,6 @@
 package dev.braid.broker.lane;
 
+import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.model.Era;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,6 +56,13 @@ public final class TimeHistory {
           Era.of(clock.timeMillis()) == 0 ? clock : new LogClock(0, clock.uptimeMillis()));
     }
     return history;
+  }
+
+  /** A checkpoint of format 2 may say at which uptime its era began. */
+  static void skipEraStart(ByteReader in, int format) {
+    if (format == 2 && in.remaining() > 0) {
+      in.varint();
+    }
   }
 
   public List<Span> spans() {
