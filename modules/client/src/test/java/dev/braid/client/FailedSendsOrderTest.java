@@ -157,11 +157,10 @@ class FailedSendsOrderTest {
         .hasMessageContaining("resume()");
   }
 
-  /** UTF-8 stores half of a surrogate pair as '?'. The whole pair is the control. */
-  @ParameterizedTest
-  @ValueSource(ints = {6, 5})
-  void aSubKeyThatIsCutMidCharacterIsPausedToo(int length) {
-    String subKey = "gift\uD83C\uDF81".substring(0, length);
+  /** Half of a surrogate pair cannot be sent: see {@code MessageTest}. */
+  @Test
+  void aSubKeyWithASurrogatePairIsPausedToo() {
+    String subKey = "gift\uD83C\uDF81";
     Message captured = Message.of("merchant", subKey, "captured".getBytes(UTF_8));
     Message refunded = Message.of("merchant", subKey, "refunded".getBytes(UTF_8));
     Producer producer = connect(ProducerOptions.DEFAULT);

@@ -2,6 +2,11 @@ package dev.braid.protocol.model;
 
 /** A key with one of its sub-keys: the unit of order. */
 public record SubKey(String key, String subKey) {
+  public SubKey {
+    Unicode.require(key, "key");
+    Unicode.require(subKey, "sub-key");
+  }
+
   public static SubKey of(Message message) {
     return new SubKey(message.key(), message.subKey());
   }
