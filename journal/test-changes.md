@@ -853,3 +853,10 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | `StartTimesTest` | Deleted | It tested the controller's guess at the logs' era, which is gone |
 | `GroupStartTest.aGroupThatStartsAgainWaits…`, after a delete | The worker that must get everything is started once the new group exists | It relied on [a bug](bugs/worker-joins-a-namesake.md) |
 | `LateCommandTest` | Its trap knows the command whatever its `callerMillis` | Each attempt now carries the caller's clock |
+## Safe defaults
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `testing/check/sandbox.py`, and the topic `sale` in `CommandLineIT` | A delete has `--force` | They delete unread messages on purpose |
+| `testing/check/Driver.java` | A key with half of a surrogate pair must be refused, and never stored | It had to be accepted, and was stored as `?` |
+| `FailedSendsOrderTest` | The case of a cut sub-key is gone, and its control stays | Such a message cannot be made; `MessageTest` shows that |

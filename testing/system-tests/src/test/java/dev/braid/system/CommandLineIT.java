@@ -122,7 +122,7 @@ class CommandLineIT {
       feeder.interrupt();
     }
     assertThat(producer.waitFor()).isZero();
-    braid.text("topic delete sale");
+    braid.text("topic delete sale --force");
   }
 
   private static void feed(Process producer) {

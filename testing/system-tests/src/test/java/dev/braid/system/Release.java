@@ -47,12 +47,21 @@ final class Release {
   }
 
   Ended run(String command, String input) {
+    return run(command(command), input);
+  }
+
+  /** A line of bash, in which a pipeline fails if any of its commands does. */
+  Ended shell(String line) {
+    return run(command("").command("bash", "-o", "pipefail", "-c", line), "");
+  }
+
+  private Ended run(ProcessBuilder command, String input) {
     try {
       Path in = Files.writeString(folder.resolve("in"), input);
       Path out = folder.resolve("out");
       Path err = folder.resolve("err");
       Process process =
-          command(command)
+          command
               .redirectInput(in.toFile())
               .redirectOutput(out.toFile())
               .redirectError(err.toFile())

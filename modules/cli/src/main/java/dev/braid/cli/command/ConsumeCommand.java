@@ -1,32 +1,37 @@
 package dev.braid.cli.command;
 
+import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.client.Worker;
 import dev.braid.client.WorkerOptions;
-import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.view.Snapshot;
 import dev.braid.view.Units;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "consume",
     description = {
       "Joins a group as a worker, and writes each message's value to standard output.",
-      "With --json it writes the whole message. A message is done with once it is written."
+      "With --json it writes the whole message. A message is committed once it is written, and has"
+          + " left any pipe.",
+      "",
+      "With --exec, one program reads the messages as lines of JSON. For each it writes and flushes"
+          + " a line, in any order:",
+      "  ID              it is handled, and may be committed",
+      "  ID retry WHY    it failed, and is to come again",
+      "  ID poison WHY   the same, and it counts towards the group's limit on attempts"
     })
 final class ConsumeCommand implements Callable<Integer> {
-  private static final Duration POLL = Duration.ofMillis(20);
-
   @Parameters(paramLabel = "TOPIC")
   String topic;
 
@@ -48,8 +53,8 @@ final class ConsumeCommand implements Callable<Integer> {
   @Option(
       names = "--count",
       paramLabel = "N",
-      description = "Stops after writing this many messages, counting any that is delivered again.")
-  long count = Long.MAX_VALUE;
+      description = "Stops after this many messages, counting any that is delivered again.")
+  long count = SinkFeeder.UNCOUNTED;
 
   @Option(
       names = "--idle",
@@ -59,66 +64,83 @@ final class ConsumeCommand implements Callable<Integer> {
               + " read.")
   Duration idle;
 
+  @Option(
+      names = "--exec",
+      paramLabel = "COMMAND",
+      description = "Runs this once, in a shell, and commits each message that it answers for.")
+  String exec;
+
+  @Option(
+      names = "--handler-timeout",
+      paramLabel = "TIME",
+      defaultValue = "30s",
+      description = "How long the program or the reader may take over a message. Default: 30s")
+  Duration handlerTimeout;
+
+  // This feeds a reader that cannot answer. It is off because that reader loses what it has
+  // buffered if it dies. Turn it on to watch a topic. See journal/command-line-defaults.md.
+  @Option(
+      names = "--accept-loss",
+      description = "Feeds a pipe without end, though its reader may die with lines unhandled.")
+  boolean acceptLoss;
+
   @Mixin ClusterOptions cluster;
 
-  /** Not buffered, and not a PrintStream: progress must never pass a line that was not written. */
-  private final OutputStream out = new FileOutputStream(FileDescriptor.out);
-
-  private final CompletableFuture<Worker> self = new CompletableFuture<>();
-  private volatile long lastNanos;
-  private volatile boolean writing;
-  private volatile IOException broken;
+  @Spec CommandSpec spec;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     if (count < 1) {
       throw new IllegalArgumentException("--count must be 1 or more");
     }
-    // The handler fails only when its reader has gone, as after '| head', which needs no trace.
+    // A reader that has gone, or a program that refuses a message, needs no stack trace.
     System.setProperty("org.slf4j.simpleLogger.log." + Worker.class.getName(), "error");
     WorkerOptions options =
         WorkerOptions.DEFAULT
+            .withHandlerTimeout(handlerTimeout)
             .withName("braid consume, process " + ProcessHandle.current().pid())
             .withGroup(Units.parseStart(from).withStrict(!relaxed));
     try (Braid braid = cluster.connect();
-        Worker worker = braid.worker(topic, group, options, this::write)) {
-      self.complete(worker);
-      worker.ready().join();
-      Runtime.getRuntime().addShutdownHook(new Thread(worker::close));
-      lastNanos = System.nanoTime();
-      CompletableFuture<Void> stopped = worker.stopped();
-      while (!stopped.isDone() && broken == null && !isIdle()) {
-        Thread.sleep(POLL);
-      }
-      if (stopped.isDone()) {
-        stopped.join();
-      }
-    }
-    if (broken != null) {
-      throw new IllegalStateException("cannot write to standard output: " + broken.getMessage());
+        Sink sink = exec == null ? output() : new ProgramSink(exec, handlerTimeout)) {
+      noteIgnoredOptions(braid);
+      new SinkFeeder(sink, count, Optional.ofNullable(idle))
+          .run((given, handler) -> braid.asyncBatchWorker(topic, group, given, handler), options);
     }
     return 0;
   }
 
-  private boolean isIdle() {
-    return idle != null && !writing && System.nanoTime() - lastNanos > idle.toNanos();
+  private Sink output() throws IOException {
+    Optional<OutputPipe> pipe = OutputPipe.find();
+    if (pipe.isPresent() && count == SinkFeeder.UNCOUNTED && idle == null && !acceptLoss) {
+      throw new IllegalArgumentException(
+          "standard output is a pipe, whose reader would lose the lines that it has buffered if it"
+              + " died. Run the reader with --exec, which commits only what it answers for, or give"
+              + " --accept-loss. A read that --count or --idle ends needs neither");
+    }
+    return new OutputSink(pipe, cluster.json);
   }
 
-  private void write(Delivery delivery) throws IOException {
-    byte[] text = cluster.json ? JsonMessages.write(delivery) : delivery.message().value();
-    byte[] line = Arrays.copyOf(text, text.length + 1);
-    line[text.length] = '\n';
-    writing = true; // Waiting for a slow reader is not being idle.
-    try {
-      out.write(line);
-    } catch (IOException e) {
-      broken = e;
-      throw e;
+  /** The options that describe a new group do nothing to one that exists. */
+  private void noteIgnoredOptions(Braid braid) {
+    boolean fromGiven = spec.commandLine().getParseResult().hasMatchedOption("--from");
+    if (!fromGiven && !relaxed) {
+      return;
     }
-    lastNanos = System.nanoTime();
-    writing = false;
-    if (--count == 0) {
-      self.join().close();
+    try (Admin admin = braid.admin()) {
+      Snapshot now = Snapshot.take(admin);
+      Optional<GroupInfo> existing =
+          now.topics(null).stream()
+              .filter(it -> it.name().equals(topic))
+              .flatMap(now::groupsOf)
+              .filter(it -> it.name().equals(group))
+              .findAny();
+      String nothing = " did nothing, because group " + group + " exists already";
+      if (fromGiven && existing.isPresent()) {
+        cluster.warn("--from" + nothing + ". It goes on from its place; 'group seek' moves that");
+      }
+      if (relaxed && existing.filter(it -> it.settings().strict()).isPresent()) {
+        cluster.warn("--relaxed" + nothing + ", and is strict");
+      }
     }
   }
 }

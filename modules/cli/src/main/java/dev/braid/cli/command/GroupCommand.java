@@ -241,8 +241,9 @@ final class GroupCommand {
   void delete(
       @Parameters(paramLabel = "TOPIC") String topic,
       @Parameters(paramLabel = "GROUP") String group,
+      @Mixin DeleteGuard guard,
       @Mixin ClusterOptions cluster) {
-    cluster.change(admin -> admin.deleteGroup(topic, group), "Deleted " + group + ".");
+    cluster.change(admin -> guard.deleteGroup(admin, topic, group), "Deleted " + group + ".");
   }
 
   private static Found<StuckMessage> stuck(

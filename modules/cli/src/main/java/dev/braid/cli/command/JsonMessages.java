@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.Unicode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
@@ -67,14 +68,18 @@ final class JsonMessages {
     Map<String, byte[]> headers = new LinkedHashMap<>();
     for (var header : fields.path("headers").properties()) {
       headers.put(
-          unicode(header.getKey()),
-          bytes(text, header.getValue(), HEADERS.appendProperty(header.getKey())));
+          header.getKey(), bytes(text, header.getValue(), HEADERS.appendProperty(header.getKey())));
     }
     return new Message(
         text(fields, "key", key),
         text(fields, "sub_key", subKey),
         headers,
         bytes(text, fields.get("value"), VALUE));
+  }
+
+  /** Whether it has only spaces, after any byte order mark. */
+  static boolean isBlank(byte[] line) {
+    return line.length == 0 || (line[0] != '{' && decode(line).isBlank());
   }
 
   /** Without the byte order mark that a file may begin with. */
@@ -98,12 +103,7 @@ final class JsonMessages {
       return Base64.getDecoder().decode(value.get(BASE64).textValue());
     }
     String text = value.isTextual() ? value.textValue() : asWritten(line, at);
-    return unicode(text).getBytes(UTF_8);
-  }
-
-  private static String unicode(String text) {
-    require(UTF_8.newEncoder().canEncode(text), "it has half of a surrogate pair");
-    return text;
+    return Unicode.require(text, "value").getBytes(UTF_8);
   }
 
   /** Writing the parsed value again would turn 0.00000010 into 1.0E-7. */
@@ -129,7 +129,7 @@ final class JsonMessages {
       return fallback;
     }
     require(value.isTextual() || value.isIntegralNumber(), "\"" + name + "\" is not a string");
-    return unicode(value.asText());
+    return value.asText();
   }
 
   private static void require(boolean holds, String complaint) {

@@ -4,6 +4,7 @@ import dev.braid.protocol.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 
 /** Lines as bytes, so that a value that is not text is sent as it is. */
 final class Lines {
@@ -17,6 +18,13 @@ final class Lines {
 
   Lines(InputStream in) {
     this.in = in;
+  }
+
+  /** The text and a newline, for a single write. */
+  static byte[] ended(byte[] text) {
+    byte[] line = Arrays.copyOf(text, text.length + 1);
+    line[text.length] = '\n';
+    return line;
   }
 
   /** The next line without its newline, or null at the end. */

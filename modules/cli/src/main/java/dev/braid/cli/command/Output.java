@@ -18,6 +18,10 @@ class Output {
     }
   }
 
+  void warn(String what) {
+    System.err.println(json ? Json.line(Map.of("warning", what)) : "braid: " + what);
+  }
+
   void done(String what) {
     print(Map.of("done", what), what);
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,7 +27,9 @@ import picocli.CommandLine.Parameters;
       "With --json, a line is like this, and only its value is required:",
       "  {\"key\": \"merchant-1\", \"sub_key\": \"order-7\", \"headers\": {\"a\": \"b\"},"
           + " \"value\": \"paid\"}",
-      "It stops reading at the first failure, and names every line that it read and did not save.",
+      "With --json, blank lines are skipped.",
+      "It stops reading at the first failure, and says which lines were saved, which failed, and"
+          + " how many it read.",
       "A line that ends as \"unknown\" may be stored: read the topic before you produce it again."
     })
 final class ProduceCommand implements Callable<Integer> {
@@ -52,12 +55,33 @@ final class ProduceCommand implements Callable<Integer> {
 
   record Failure(long line, String error) {}
 
-  record Summary(long saved, List<Failure> failures) {}
+  /** Lines in a row, of which each was saved or is blank. */
+  record Span(long first, long last) {
+    String text() {
+      return first == last ? Long.toString(first) : first + " to " + last;
+    }
+  }
+
+  record Summary(long saved, List<Failure> failures, List<Span> savedLines, long linesRead) {
+    String text() {
+      String count = "Saved " + Units.count(saved, "message");
+      String lines = savedLines.stream().map(Span::text).collect(Collectors.joining(", "));
+      return failures.isEmpty()
+          ? count + "."
+          : count
+              + (saved == 0 ? "" : saved == 1 ? ": line " : ": lines ")
+              + lines
+              + ". Nothing after line "
+              + linesRead
+              + " was sent.";
+    }
+  }
 
   private final Semaphore room = new Semaphore(UNANSWERED);
   private final AtomicLong saved = new AtomicLong();
   private final List<Failure> failures = new ArrayList<>();
   private volatile boolean failed;
+  private long linesRead;
 
   @Override
   public Integer call() throws IOException {
@@ -71,21 +95,37 @@ final class ProduceCommand implements Callable<Integer> {
     if (!cluster.json) {
       failures.forEach(f -> System.err.println("braid: line " + f.line() + ": " + f.error()));
     }
-    cluster.print(
-        new Summary(saved.get(), failures), "Saved " + Units.count(saved.get(), "message") + ".");
+    Summary summary = new Summary(saved.get(), failures, savedLines(), linesRead);
+    cluster.print(summary, summary.text());
     return failed ? 1 : 0;
+  }
+
+  /** Those between the failures. */
+  private List<Span> savedLines() {
+    List<Span> spans = new ArrayList<>();
+    long first = 1;
+    for (Failure failure : failures) {
+      spans.add(new Span(first, failure.line() - 1));
+      first = failure.line() + 1;
+    }
+    spans.add(new Span(first, linesRead));
+    spans.removeIf(span -> span.first > span.last || saved.get() == 0);
+    return spans;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback takes both outcomes.
   private void sendAll(Lines lines, Producer producer) throws IOException {
-    for (long count = 1; !failed; count++) {
-      long number = count;
+    for (; !failed; linesRead++) {
+      long number = linesRead + 1;
       room.acquireUninterruptibly();
       try {
         byte[] line = lines.next();
         if (line == null) {
           room.release();
           return;
+        } else if (cluster.json && JsonMessages.isBlank(line)) {
+          room.release();
+          continue;
         }
         Message message =
             cluster.json ? JsonMessages.read(line, key, subKey) : Message.of(key, subKey, line);

@@ -129,7 +129,10 @@ final class TopicCommand {
   }
 
   @Command(description = "Deletes a topic, with its messages and groups.")
-  void delete(@Parameters(paramLabel = "TOPIC") String topic, @Mixin ClusterOptions cluster) {
-    cluster.change(admin -> admin.deleteTopic(topic), "Deleted " + topic + ".");
+  void delete(
+      @Parameters(paramLabel = "TOPIC") String topic,
+      @Mixin DeleteGuard guard,
+      @Mixin ClusterOptions cluster) {
+    cluster.change(admin -> guard.deleteTopic(admin, topic), "Deleted " + topic + ".");
   }
 }

@@ -1,0 +1,32 @@
+# Defaults of the command line that lost data
+
+A new user's first afternoon found three: [a comment that became a zone](bugs/comment-in-a-zone.md), [a pipe that counted as a handler](bugs/pipe-commits-unread-lines.md), and deletes that asked nothing.
+
+## The file of settings
+
+| Option | Verdict |
+| --- | --- |
+| Keep `Properties`, and strip comments afterwards | It gives no line numbers, and has already eaten backslashes and repeats |
+| TOML or HOCON | By their grammars, each refuses the released `listen = 10.0.1.1:7400`. Not tried |
+| A few patterns of our own, which refuse what is ambiguous | Chosen |
+
+The fix had a trap of its own. `data = /var/lib/braid  # the NVMe` had made a folder of that whole name, so the right reading would start the node on an empty one. A node refuses to start while such a folder exists.
+
+## Answers
+
+Only an answer proves handling.
+
+- **A process for each message**, judged by its status, needs no protocol, but pays an interpreter's start each time. Not built.
+- **One `ok` a line, in order.** A stray `print` would answer for a message that was never handled. And if a message fails while its successor is already in the pipe, the sub-key is reordered. Not built.
+- **The message's ID, in any order.** Chosen. Each message is an asynchronous call, so the worker's own scheduler keeps a sub-key to one message at a time, and retries and dead letters work as in Java.
+
+A slice cannot move while one of its messages is unanswered, so a slow program must not be sent 128 ahead. The window starts at one, and grows only while answers come within a second. A program that stalls is killed: it would otherwise wake, and handle its input beside the slices' next worker.
+
+## Pipes
+
+`FIONREAD`, or `SIOCOUTQ` for a socket, says what the reader has yet to take, and `poll` whether it has gone. No event says that a pipe is empty, so the writer polls, once for each batch of up to 128 lines. A read with `--count` or `--idle` needs no flag, because scripts of the last release pipe those into `wc` and `sort`, and a dead reader makes it fail.
+
+## Deletes, and two founders
+
+The command asks the leaders for each group's lag, and then deletes. A message may come between the two. Closing that gap needs every log to stop the topic's writes first, and to start them again on a refusal, which is a lot for a guard against a mistyped name.
+Two founders keep one copy, and look like a replicated cluster, so they need `--unreplicated`. One node does not look like one, and needs no flag.

@@ -1,0 +1,77 @@
+package dev.braid.cli.command;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The messages that a program has been sent and has yet to answer for. A quick program is sent many
+ * ahead, and a slow one few, since a slice cannot go to another worker while any of it is here.
+ */
+final class AnswerWindow {
+  /** The window grows by one with each answer that takes less than this, and otherwise shrinks. */
+  private static final long QUICK_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record Sent(long at, CompletableFuture<Void> answer) {}
+
+  private final SequencedMap<String, Sent> unanswered = new LinkedHashMap<>();
+  private int size = 1;
+  private long oldestSince;
+  private boolean closed;
+
+  /**
+   * Returns the answer to wait for. That is another if the message is here already, as it may be
+   * after a lost lease.
+   */
+  synchronized CompletableFuture<Void> add(String id, CompletableFuture<Void> answer) {
+    if (closed) {
+      throw new IllegalStateException("the program has failed");
+    }
+    long now = System.nanoTime();
+    oldestSince = unanswered.isEmpty() ? now : oldestSince;
+    Sent earlier = unanswered.putIfAbsent(id, new Sent(now, answer));
+    return earlier == null ? answer : earlier.answer;
+  }
+
+  synchronized void awaitRoom() throws InterruptedException {
+    while (unanswered.size() >= size) {
+      wait();
+    }
+  }
+
+  /** Null if no such message is here. */
+  synchronized CompletableFuture<Void> remove(String id) {
+    if (!unanswered.containsKey(id)) {
+      return null;
+    }
+    long now = System.nanoTime();
+    oldestSince = id.equals(oldest()) ? now : oldestSince;
+    Sent sent = unanswered.remove(id);
+    size = Math.clamp(now - sent.at < QUICK_NANOS ? size + 1 : size - 1, 1, Sink.MOST_UNCOMMITTED);
+    notifyAll();
+    return sent.answer;
+  }
+
+  /** The time that a message spent behind others does not count against it. */
+  synchronized Optional<String> overdue(Duration limit) {
+    return !unanswered.isEmpty() && System.nanoTime() - oldestSince > limit.toNanos()
+        ? Optional.of(oldest())
+        : Optional.empty();
+  }
+
+  private String oldest() {
+    return unanswered.firstEntry().getKey();
+  }
+
+  /** Takes no more, and returns the answers that will never come. */
+  synchronized List<CompletableFuture<Void>> close() {
+    List<CompletableFuture<Void>> answers = unanswered.values().stream().map(Sent::answer).toList();
+    closed = true;
+    unanswered.clear();
+    notifyAll();
+    return answers;
+  }
+}

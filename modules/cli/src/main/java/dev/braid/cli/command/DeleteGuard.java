@@ -1,0 +1,112 @@
+package dev.braid.cli.command;
+
+import dev.braid.client.Admin;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.view.GroupLag;
+import dev.braid.view.Snapshot;
+import dev.braid.view.TopicRow;
+import dev.braid.view.Units;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** Refuses to delete a topic or a group that has unread messages, or may have. */
+final class DeleteGuard {
+  /** A lane or a group that was made a moment ago is not yet in its leader's report. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private record Objection(boolean certain, String text) {
+    static Stream<Objection> unknown(String why) {
+      return Stream.of(new Objection(false, "it may have unread messages: " + why));
+    }
+
+    static Stream<Objection> unread(String text) {
+      return Stream.of(new Objection(true, text));
+    }
+  }
+
+  // This deletes what nobody has handled, so it is off. Turn it on once those messages are known
+  // not to matter. See journal/command-line-defaults.md.
+  @Option(names = "--force", description = "Even if it has unread messages, or may have.")
+  boolean force;
+
+  void deleteTopic(Admin admin, String topic) {
+    check(admin, topic, "topic " + topic, DeleteGuard::ofTopic);
+    admin.deleteTopic(topic);
+  }
+
+  void deleteGroup(Admin admin, String topic, String group) {
+    check(
+        admin,
+        topic,
+        "group " + group,
+        (now, found) ->
+            now.groupsOf(found)
+                .filter(it -> it.name().equals(group))
+                .flatMap(it -> ofGroup(now, found, it)));
+    admin.deleteGroup(topic, group);
+  }
+
+  private interface Judge extends BiFunction<Snapshot, TopicInfo, Stream<Objection>> {}
+
+  private void check(Admin admin, String topic, String what, Judge judge) {
+    if (force) {
+      return;
+    }
+    Optional<Objection> objection = ask(admin, topic, judge);
+    long began = System.nanoTime();
+    while (objection.isPresent()) {
+      if (objection.get().certain || System.nanoTime() - began > PATIENCE.toNanos()) {
+        throw new IllegalStateException(
+            "%s was not deleted, because %s. --force deletes it all the same"
+                .formatted(what, objection.get().text));
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+      objection = ask(admin, topic, judge);
+    }
+  }
+
+  /** It has none to what does not exist: the controller answers for that. */
+  private static Optional<Objection> ask(Admin admin, String topic, Judge judge) {
+    Snapshot now = Snapshot.take(admin);
+    Stream<Objection> objections =
+        now.isStale()
+            ? Objection.unknown("the controller does not answer")
+            : now.topics(null).stream()
+                .filter(it -> it.name().equals(topic))
+                .flatMap(it -> judge.apply(now, it));
+    return objections.max(Comparator.comparing(Objection::certain));
+  }
+
+  private static Stream<Objection> ofTopic(Snapshot now, TopicInfo topic) {
+    TopicRow row = TopicRow.of(now, topic);
+    if (!row.groups().isEmpty()) {
+      return now.groupsOf(topic).flatMap(group -> ofGroup(now, topic, group));
+    } else if (row.messages() > 0) {
+      return Objection.unread("no group has read its " + Units.count(row.messages(), "message"));
+    }
+    return row.partial() ? Objection.unknown(Snapshot.UNREPORTED) : Stream.empty();
+  }
+
+  private static Stream<Objection> ofGroup(Snapshot now, TopicInfo topic, GroupInfo group) {
+    GroupLag lag = GroupLag.of(now, topic, group);
+    String has = "group " + group.name() + " has ";
+    if (lag.group().lagMessages() > 0) {
+      return Objection.unread(has + Units.count(lag.group().lagMessages(), "unread message"));
+    } else if (!lag.parked().isEmpty()) {
+      return Objection.unread(has + Units.count(lag.parked().size(), "parked sub-key"));
+    } else if (group.isOvertaken()) {
+      return Objection.unread(has + "been overtaken by retention, with messages unread");
+    }
+    return lag.group().unansweredLanes() > 0
+        ? Objection.unknown(Snapshot.UNREPORTED)
+        : Stream.empty();
+  }
+}

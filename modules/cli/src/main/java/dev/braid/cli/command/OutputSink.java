@@ -1,0 +1,67 @@
+package dev.braid.cli.command;
+
+import dev.braid.protocol.model.Delivery;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Standard output. A line may be committed once it is written, and has left any pipe. */
+final class OutputSink implements Sink {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final CompletableFuture<Void> WRITTEN = CompletableFuture.completedFuture(null);
+  private static final String READER_HAS_GONE =
+      "its reader has gone. What was left in the pipe will be delivered again. Lines that it had"
+          + " read and not handled need 'group seek'; --exec avoids that";
+
+  /** Not a PrintStream, which would hide a failure. */
+  private final OutputStream out =
+      new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+
+  private final Optional<OutputPipe> pipe;
+  private final boolean json;
+  private volatile IOException broken;
+
+  OutputSink(Optional<OutputPipe> pipe, boolean json) {
+    this.pipe = pipe;
+    this.json = json;
+  }
+
+  /** Each call waits for a pipe's reader, so many lines share the wait. */
+  @Override
+  public int maxBatch() {
+    return pipe.isPresent() ? MOST_UNCOMMITTED : 1;
+  }
+
+  @Override
+  public CompletableFuture<Void> take(List<Delivery> messages) throws IOException {
+    if (broken != null) {
+      throw broken;
+    }
+    try {
+      for (Delivery delivery : messages) {
+        out.write(Lines.ended(json ? JsonMessages.write(delivery) : delivery.message().value()));
+      }
+      out.flush();
+      if (pipe.isPresent()) {
+        pipe.get().awaitEmpty();
+      }
+      return WRITTEN;
+    } catch (IOException e) {
+      broken = e;
+      throw e;
+    }
+  }
+
+  @Override
+  public Optional<String> failure() {
+    return pipe.filter(OutputPipe::hasLostReader)
+        .map(_ -> READER_HAS_GONE)
+        .or(() -> Optional.ofNullable(broken).map(IOException::getMessage))
+        .map(why -> "cannot write to standard output: " + why);
+  }
+}

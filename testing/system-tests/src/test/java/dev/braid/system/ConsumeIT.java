@@ -1,0 +1,151 @@
+package dev.braid.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.Producer;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.view.GroupLag;
+import dev.braid.view.Snapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code consume} commits nothing that is unanswered, or still in a pipe. */
+class ConsumeIT {
+  private static final int MESSAGES = 2_000;
+  private static final int ORDERS = 40;
+
+  /** It notes each message that it handles. Its argument says what it does at message 100. */
+  private static final String PROGRAM =
+      """
+      while read -r line; do
+        [[ $line =~ \\"id\\":\\"([^\\"]+)\\".*\\"value\\":\\"([0-9]+) ]]
+        id=${BASH_REMATCH[1]} value=${BASH_REMATCH[2]}
+        case $value:$1 in
+          100:dies) kill -9 $$ ;;
+          100:ignores) continue ;;
+          100:chats) echo scoring && continue ;;
+          100:retries) ((++tries < 3)) && echo "$id retry busy" && continue ;;
+          100:rejects) echo "$id poison no amount" && continue ;;
+        esac
+        echo "$value" >>handled
+        echo "$id"
+      done
+      """;
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  private Release release;
+
+  @BeforeEach
+  void fill(@TempDir Path folder) throws IOException {
+    release = new Release(folder);
+    Files.writeString(folder.resolve("program"), PROGRAM);
+    cluster.start(1, Map.of());
+    cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT.withSplitting(false));
+    cluster.admin.ensureGroup("pay", "fraud", GroupSettings.DEFAULT);
+    try (Producer producer = cluster.braid.producer("pay")) {
+      for (int i = 0; i < MESSAGES; i++) {
+        var _ = producer.send(Message.of("shop", "order-" + i % ORDERS, ("" + i).getBytes(UTF_8)));
+      }
+    }
+  }
+
+  @Test
+  void aProgramThatFailsMissesNothing() throws IOException {
+    assertThat(consume(1, "--exec 'bash program dies'").err()).contains("ended with status 137");
+    assertThat(lag().group().lagMessages()).isGreaterThanOrEqualTo(MESSAGES - 100);
+    awaitLag(MESSAGES - 100);
+    assertThat(consume(1, "--exec 'bash program chats'").err()).contains("wrote 'scoring'");
+    assertThat(consume(1, "--exec 'bash program ignores' --handler-timeout 1s").err())
+        .contains("did not answer", "flush");
+    assertThat(handled()).doesNotContain(100 + ORDERS);
+
+    consume(0, "--exec 'bash program retries' --count " + (MESSAGES - 100));
+    awaitLag(0);
+    assertThat(handled()).hasSize(MESSAGES);
+  }
+
+  @Test
+  void aRejectedMessageIsDeadLetteredAndASignalLosesNothing() throws IOException {
+    cluster.admin.setDeadLetters("pay", "fraud", "dead", 3);
+    ProcessBuilder command =
+        release.command("consume pay --group fraud --seeds " + cluster.seeds());
+    command.command().addAll(List.of("--exec", "bash program rejects"));
+    Process consume = command.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    try {
+      awaitLag(0);
+      assertThat(lag().parked()).hasSize(1);
+    } finally {
+      consume.destroy();
+      consume.onExit().join();
+    }
+    assertThat(handled())
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, MESSAGES)
+                .filter(i -> i < 100 || i % ORDERS != 100 % ORDERS)
+                .boxed()
+                .toList());
+  }
+
+  @Test
+  void whatIsLeftInAPipeIsDeliveredAgain() throws IOException {
+    assertThat(consume(1, "| cat").err()).contains("--exec", "--accept-loss");
+    // This reader takes one line, and dies with the rest in the pipe.
+    for (String end : List.of("--idle 60s", "--count 2000", "--accept-loss")) {
+      assertThat(consume(1, end + " | { read -r; sleep 0.5; }").err()).contains("reader has gone");
+      assertThat(lag().group().lagMessages()).isGreaterThanOrEqualTo(MESSAGES - 1);
+    }
+    int first = MESSAGES - (int) lag().group().lagMessages();
+    assertThat(consume(0, "--count 300 | head -300").out().lines().map(Integer::valueOf))
+        .isEqualTo(IntStream.range(first, first + 300).boxed().toList());
+    awaitLag(MESSAGES - first - 300);
+    // This one reads all, and dies with it in its own buffer.
+    assertThat(consume(1, "--idle 60s | grep -qx 1999").err()).contains("group seek");
+  }
+
+  private Release.Ended consume(int status, String rest) {
+    Release.Ended ended =
+        release.shell(
+            "./braid consume pay --group fraud --timeout 90s --seeds "
+                + cluster.seeds()
+                + " "
+                + rest);
+    assertThat(ended.status()).as("%s: %s", rest, ended.err()).isEqualTo(status);
+    return ended;
+  }
+
+  /** Each once. Every sub-key's must be in order. */
+  private List<Integer> handled() throws IOException {
+    List<Integer> values =
+        Files.readAllLines(release.folder.resolve("handled")).stream()
+            .map(Integer::valueOf)
+            .distinct()
+            .toList();
+    values.stream()
+        .collect(Collectors.groupingBy(it -> it % ORDERS))
+        .values()
+        .forEach(it -> assertThat(it).isSorted());
+    return values;
+  }
+
+  private void awaitLag(long messages) {
+    Wait.until(() -> assertThat(lag().group().lagMessages()).isEqualTo(messages));
+  }
+
+  private GroupLag lag() {
+    Snapshot now = cluster.snapshot();
+    return GroupLag.of(now, now.topic("pay"), now.group("pay", "fraud"));
+  }
+}
