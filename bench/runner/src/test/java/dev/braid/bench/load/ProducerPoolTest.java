@@ -50,7 +50,7 @@ class ProducerPoolTest {
   @Test
   void aKilledProducerIsReplacedThoughItsSuccessorAtFirstCannotConnect() {
     Workload workload =
-        WorkloadFile.read(Path.of("..", "workloads", "steady.yaml"))
+        WorkloadFile.read(Path.of("../..", "workloads", "steady.yaml"))
             .with(new Workload.Producers(1, 0, 0, 0), List.of());
     ProducerPool pool =
         new ProducerPool(

@@ -35,7 +35,7 @@ class WorkloadFileTest {
 
   @Test
   void everyWorkloadOfTheProjectReads() throws IOException {
-    try (Stream<Path> files = Files.walk(Path.of("..", "workloads"))) {
+    try (Stream<Path> files = Files.walk(Path.of("../..", "workloads"))) {
       assertThat(files.filter(file -> file.toString().endsWith(".yaml")).map(WorkloadFile::read))
           .hasSizeGreaterThan(8);
     }
