@@ -1,6 +1,7 @@
 package dev.braid.cli;
 
 import dev.braid.cli.command.Commands;
+import dev.braid.net.NameCache;
 import dev.braid.server.Decorators;
 import dev.braid.server.ServerMain;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class BraidMain {
       // A node reads its own flags, and has no use for the other commands in its memory.
       ServerMain.run(words.subList(1, words.size()), Decorators.NONE);
     } else {
+      NameCache.shorten();
       int status = Commands.all().execute(arguments);
       if (status == 0 && System.out.checkError()) {
         System.err.println("braid: the command ran, but its output could not be written");

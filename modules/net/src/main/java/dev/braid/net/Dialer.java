@@ -5,18 +5,27 @@ import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import java.net.InetSocketAddress;
+import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Dials connections that live on the loop's own thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 final class Dialer implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
+
+  /** One for the process, however many clients it has. */
+  private static final Unreachable UNREACHABLE = new Unreachable();
+
   private static final int CONNECT_MILLIS = 3_000;
 
   private final NettyLoop loop;
@@ -42,21 +51,17 @@ final class Dialer implements Network {
   public Connection connect(Address address, Connection.Listener listener) {
     NettyConnection connection = NettyConnection.dialling(loop, listener);
     var unused =
-        Lookups.of(address.host())
+        Lookups.of(address.bareHost())
             .whenComplete(
                 (found, failure) ->
                     later(
                         failure != null
-                            ? connection::onClosed
-                            : () ->
-                                dial(
-                                    address,
-                                    new InetSocketAddress(found, address.port()),
-                                    connection)));
+                            ? () -> fail(address, connection, failure)
+                            : () -> dial(address, found, connection)));
     return connection;
   }
 
-  private void dial(Address address, InetSocketAddress found, NettyConnection connection) {
+  private void dial(Address address, List<InetAddress> found, NettyConnection connection) {
     if (tls.isPresent()) {
       CompletableFuture<Boolean> shaken = connection.awaitHandshake();
       limiters
@@ -64,49 +69,69 @@ final class Dialer implements Network {
           .enter(() -> dialTls(address, found, connection, shaken), shaken);
       return;
     }
-    ChannelFuture dialled = sockets.clone().handler(new FrameReader(connection)).connect(found);
-    dialled.addListener(
-        done -> {
-          if (done.isSuccess()) {
-            connection.attach(dialled.channel());
-          } else {
-            later(connection::onClosed);
-          }
+    open(
+        address,
+        found,
+        connection,
+        socket -> {
+          UNREACHABLE.onReached(address);
+          socket.pipeline().addLast(new FrameReader(connection));
+          connection.attach(socket);
         });
   }
 
   private void dialTls(
       Address address,
-      InetSocketAddress found,
+      List<InetAddress> found,
       NettyConnection connection,
       CompletableFuture<Boolean> shaken) {
-    ChannelInitializer<Channel> pipeline =
-        new ChannelInitializer<>() {
-          @Override
-          protected void initChannel(Channel socket) {
-            socket
-                .pipeline()
-                .addLast(
-                    tls.get().dial(address),
-                    new Handshake(address, connection),
-                    new FrameReader(connection));
-          }
-        };
-    ChannelFuture dialled = sockets.clone().handler(pipeline).connect(found);
-    dialled.addListener(
-        done -> {
-          if (done.isSuccess()) {
-            dialled.channel().closeFuture().addListener(closed -> later(connection::onClosed));
-          } else {
-            later(connection::onClosed);
-          }
-        });
+    Handshake handshake = new Handshake(address, connection, why -> report(address, why));
+    Future<Channel> opened =
+        open(
+            address,
+            found,
+            connection,
+            socket -> {
+              socket.closeFuture().addListener(closed -> later(connection::onClosed));
+              socket.pipeline().addLast(handshake, new FrameReader(connection));
+              socket.pipeline().addFirst(tls.get().dial(address));
+            });
     shaken.thenAccept(
         inTime -> {
-          if (!inTime && dialled.channel().isOpen()) {
-            dialled.channel().close();
+          if (inTime) {
+            UNREACHABLE.onReached(address);
+          } else if (opened.cancel(false)) {
+            report(address, "connection timed out");
+          } else if (opened.isSuccess()) {
+            opened.getNow().close();
           }
         });
+  }
+
+  private Future<Channel> open(
+      Address address, List<InetAddress> found, NettyConnection connection, Consumer<Channel> use) {
+    Future<Channel> opened = AddressRace.start(sockets, loop.thread, found, address.port());
+    return opened.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            use.accept(opened.getNow());
+          } else if (!done.isCancelled()) {
+            later(() -> fail(address, connection, done.cause()));
+          }
+        });
+  }
+
+  private static void fail(Address address, NettyConnection connection, Throwable cause) {
+    String why =
+        cause instanceof UnknownHostException ? "unknown host" : String.valueOf(cause.getMessage());
+    report(address, why);
+    connection.onDialFailed(why);
+  }
+
+  private static void report(Address address, String why) {
+    if (UNREACHABLE.onFailed(address, System.nanoTime())) {
+      LOG.warn("cannot reach {}: {}", address, why);
+    }
   }
 
   private void later(Runnable task) {

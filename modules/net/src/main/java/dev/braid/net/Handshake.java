@@ -10,6 +10,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 
 /**
@@ -21,10 +22,12 @@ import javax.net.ssl.SSLException;
 final class Handshake extends ChannelInboundHandlerAdapter {
   private final Address address;
   private final NettyConnection connection;
+  private final Consumer<String> onFailure;
   private boolean trusted;
   private boolean failed;
 
-  Handshake(Address address, NettyConnection connection) {
+  Handshake(Address address, NettyConnection connection, Consumer<String> onFailure) {
+    this.onFailure = onFailure;
     this.address = address;
     this.connection = connection;
   }
@@ -71,6 +74,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
   private void fail(ChannelHandlerContext context, String why) {
     if (!failed) {
       failed = true;
+      onFailure.accept("TLS failed: " + why);
       String message = "TLS with " + address + " failed: " + why;
       connection.onFrame(
           Reply.CODEC.encode(new Reply.Goodbye(new Problem(Problem.Code.UNAVAILABLE, message))));

@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -23,18 +24,18 @@ final class Lookups {
 
   private static final int WAITING_NAMES = 32_768;
   private static final Executor POOL = pool();
-  private static final Map<String, CompletableFuture<InetAddress>> UNDER_WAY =
+  private static final Map<String, CompletableFuture<List<InetAddress>>> UNDER_WAY =
       new ConcurrentHashMap<>();
 
   private Lookups() {}
 
-  static CompletableFuture<InetAddress> of(String host) {
-    CompletableFuture<InetAddress> found = new CompletableFuture<>();
+  static CompletableFuture<List<InetAddress>> of(String host) {
+    CompletableFuture<List<InetAddress>> found = new CompletableFuture<>();
     if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
       lookUp(host, found);
       return found;
     }
-    CompletableFuture<InetAddress> earlier = UNDER_WAY.putIfAbsent(host, found);
+    CompletableFuture<List<InetAddress>> earlier = UNDER_WAY.putIfAbsent(host, found);
     if (earlier != null) {
       return earlier;
     }
@@ -47,10 +48,9 @@ final class Lookups {
     return found;
   }
 
-  @SuppressWarnings("AddressSelection") // One address is dialled, and the next dial looks again.
-  private static void lookUp(String host, CompletableFuture<InetAddress> found) {
+  private static void lookUp(String host, CompletableFuture<List<InetAddress>> found) {
     try {
-      found.complete(InetAddress.getByName(host));
+      found.complete(List.of(InetAddress.getAllByName(host)));
     } catch (UnknownHostException | RuntimeException e) {
       found.completeExceptionally(e);
     }

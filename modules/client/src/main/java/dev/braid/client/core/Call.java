@@ -171,7 +171,10 @@ public final class Call implements Link.Listener {
     }
     // Even with no welcome, the request may have been sent, and may yet arrive.
     inDoubt |= mayHaveEffect();
-    retry("no answer from " + asked + (refusal.isEmpty() ? "" : "; before that, " + refusal));
+    retry(
+        "no answer from "
+            + lost.describe()
+            + (refusal.isEmpty() ? "" : "; before that, " + refusal));
   }
 
   private void retry(String why) {

@@ -1,5 +1,7 @@
 package dev.braid.protocol.model;
 
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -8,6 +10,8 @@ import java.util.regex.Pattern;
 public record Address(String host, int port) {
   /** A host has no space, quote or separator, so a list that lacks its commas is no address. */
   private static final Pattern FORM = Pattern.compile("\\s*[^\\s\\h,;/\"']*\\s*:\\s*\\d{1,5}\\s*");
+
+  private static final Pattern NAME = Pattern.compile("([\\w-]{1,63}\\.){0,126}[\\w-]{1,63}\\.?");
 
   public Address {
     if (host.isBlank() || port < 1 || port > 65_535) {
@@ -21,7 +25,33 @@ public record Address(String host, int port) {
       throw new IllegalArgumentException("'" + text + "' is not of the form host:port");
     }
     return new Address(
-        text.substring(0, colon).strip(), Integer.parseInt(text.substring(colon + 1).strip()));
+        requireHost(text.substring(0, colon).strip()),
+        Integer.parseInt(text.substring(colon + 1).strip()));
+  }
+
+  /** Throws unless it is a host name or an IP address. IPv6 may be in brackets. */
+  public static String requireHost(String host) {
+    if (!NAME.matcher(host).matches() && !isIpv6(bare(host))) {
+      throw new IllegalArgumentException("'" + host + "' is not a host name or an IP address");
+    }
+    return host;
+  }
+
+  private static boolean isIpv6(String host) {
+    try {
+      return new URI("//[" + host + "]").getHost().length() == host.length() + 2;
+    } catch (URISyntaxException notOne) {
+      return false;
+    }
+  }
+
+  /** Its host, without the brackets that an IPv6 address may have. */
+  public String bareHost() {
+    return bare(host);
+  }
+
+  public static String bare(String host) {
+    return host.startsWith("[") && host.endsWith("]") ? host.substring(1, host.length() - 1) : host;
   }
 
   /** Parses addresses separated by commas. */

@@ -40,6 +40,11 @@ public interface Connection {
     return Optional.empty();
   }
 
+  /** Why a connection that was dialled could not be made, once that is known. */
+  default Optional<String> dialFailure() {
+    return Optional.empty();
+  }
+
   /**
    * Sends what is queued if it can, then closes. The listener hears of it later, as of any close.
    */

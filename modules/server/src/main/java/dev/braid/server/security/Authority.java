@@ -87,7 +87,8 @@ public final class Authority {
 
   /** The folder of a node that is dialled at these host names or addresses. */
   public Path node(int id, List<String> hosts) {
-    return certify(homeOf(id), Identities.ofNode(id), hosts);
+    return certify(
+        homeOf(id), Identities.ofNode(id), hosts.stream().map(Tls::certifiable).toList());
   }
 
   /** The folder of a client that is known by its certificate. */
