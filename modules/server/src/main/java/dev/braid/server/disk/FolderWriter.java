@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** The system calls behind one queue. Writes that follow on from each other become one. */
@@ -23,6 +25,9 @@ final class FolderWriter implements AutoCloseable {
   private final Arena arena = Arena.ofConfined();
   private final ByteBuffer gathered = arena.allocate(GATHERED_BYTES).asByteBuffer();
   private final Set<Handle> unsynced = new LinkedHashSet<>();
+
+  /** For each extension, the file that was begun last. */
+  private final Map<String, Path> newest = new HashMap<>();
 
   /** Where the gathered bytes go, or null if no write is under way. */
   private String gatheredFile;
@@ -59,6 +64,9 @@ final class FolderWriter implements AutoCloseable {
     if (!unsynced.add(file)) {
       file.close();
     }
+    if (gatheredAt == 0) {
+      closePredecessorOf(path);
+    }
     gathered.flip();
     while (gathered.hasRemaining()) {
       Shortage.waitOut(path, () -> file.channel.write(gathered, gatheredAt + gathered.position()));
@@ -67,6 +75,16 @@ final class FolderWriter implements AutoCloseable {
     gatheredFile = null;
     if (unsynced.size() >= UNSYNCED_FILES) {
       sync();
+    }
+  }
+
+  /** XFS gives a growing file up to as much space again, and takes it back only at a close. */
+  private void closePredecessorOf(Path file) throws IOException {
+    String name = file.getFileName().toString();
+    int dot = name.lastIndexOf('.');
+    Path finished = dot < 0 ? null : newest.put(name.substring(dot), file);
+    if (finished != null && !finished.equals(file)) {
+      openFiles.evict(finished);
     }
   }
 

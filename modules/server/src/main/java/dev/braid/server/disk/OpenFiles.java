@@ -86,6 +86,17 @@ final class OpenFiles {
     return opened;
   }
 
+  /** Closes a file once nobody is using it. */
+  void evict(Path file) throws IOException {
+    Handle evicted;
+    synchronized (this) {
+      evicted = kept.remove(file);
+    }
+    if (evicted != null) {
+      evicted.close();
+    }
+  }
+
   /** To be called after this file or folder has been renamed, replaced or deleted. */
   void forget(Path path) throws IOException {
     List<Handle> stale = new ArrayList<>();

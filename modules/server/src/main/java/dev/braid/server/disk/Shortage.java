@@ -2,9 +2,10 @@ package dev.braid.server.disk;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,9 +18,14 @@ final class Shortage {
   private static final Logger LOG = LoggerFactory.getLogger(Shortage.class);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Java gives only the text of an errno. Nodes are started with messages in English. */
-  private static final List<String> SIGNS =
-      List.of("No space left on device", "Disk quota exceeded", "Too many open files");
+  /** Java gives only an errno's text: these are glibc's, musl's and macOS's, in English. */
+  private static final Pattern NO_SPACE =
+      Pattern.compile("(?i)no space left on device|quota exceeded");
+
+  private static final Pattern NO_DESCRIPTORS =
+      Pattern.compile("Too many open files|No file descriptors available");
+
+  private static final AtomicLong REFUSALS_OF_SPACE = new AtomicLong();
 
   interface Attempt<T> {
     T run() throws IOException;
@@ -27,12 +33,20 @@ final class Shortage {
 
   private Shortage() {}
 
+  /** How many of this process's calls have been refused for want of space. */
+  static long refusalsOfSpace() {
+    return REFUSALS_OF_SPACE.get();
+  }
+
   static <T> T waitOut(Path path, Attempt<T> attempt) throws IOException {
     for (boolean first = true; ; first = false) {
       try {
         return attempt.run();
       } catch (IOException e) {
-        if (SIGNS.stream().noneMatch(String.valueOf(e.getMessage())::contains)) {
+        String text = String.valueOf(e.getMessage());
+        if (NO_SPACE.matcher(text).find()) {
+          REFUSALS_OF_SPACE.incrementAndGet();
+        } else if (!NO_DESCRIPTORS.matcher(text).find()) {
           throw e;
         }
         if (first) {
