@@ -19,6 +19,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Lost and full disks](lost-and-full-disks.md): two empty replicas, and a reserve that followers keep
 - [Replacing a replica](membership.md): four voters and not two, and MicroRaft's ring
 - [Nodes that cannot reach each other](reachability.md)
+- [Stopping for small reasons](small-reasons.md): a blocked log, a quota, open files and names
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it

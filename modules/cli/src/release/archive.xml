@@ -6,6 +6,7 @@
     <file><source>../../braid</source><fileMode>0755</fileMode></file>
     <file><source>../../LICENSE</source></file>
     <file><source>../server/src/main/resources/dev/braid/server/node.options</source></file>
+    <file><source>../server/src/main/resources/dev/braid/server/node-linux.options</source></file>
     <file><source>src/release/braid.service</source></file>
     <file><source>src/release/node.conf</source></file>
   </files>

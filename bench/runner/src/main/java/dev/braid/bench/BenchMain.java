@@ -37,7 +37,7 @@ public final class BenchMain {
   private BenchMain() {}
 
   public static void main(String[] args) {
-    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "error");
+    System.getProperties().putIfAbsent("braid.log", "error");
     System.exit(execute(args));
   }
 

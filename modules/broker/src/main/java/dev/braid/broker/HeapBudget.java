@@ -4,9 +4,12 @@ package dev.braid.broker;
  * How a node's heap is divided among the things that its clients can make it hold. Committed state
  * comes first, since a replica cannot refuse it: lanes, indexes, deduplication and checkpoints.
  * Buffers share what that leaves, and a full one only holds clients back.
+ *
+ * @param commonHeapBytes the heap that every node can be taken to have. It bounds what a leader
+ *     makes its followers hold
  */
-public record HeapBudget(long heapBytes) {
-  /** The heap that a node is given unless its operator says otherwise. */
+public record HeapBudget(long heapBytes, long commonHeapBytes) {
+  /** The heap of a node on the smallest machine, which has a gigabyte. */
   public static final HeapBudget DEFAULT = new HeapBudget(600L << 20);
 
   /** A checkpoint copies one log's state, so no log may have more than this part of the whole. */
@@ -33,6 +36,15 @@ public record HeapBudget(long heapBytes) {
   /** With its copies in checkpoints, deduplication state takes twice its own size. */
   private static final int DEDUPLICATION_COPIES = 2;
 
+  public HeapBudget(long heapBytes) {
+    this(heapBytes, heapBytes);
+  }
+
+  /** Of a heap that was sized from its machine, and so may be larger than its peers'. */
+  public static HeapBudget automatic(long heapBytes) {
+    return new HeapBudget(heapBytes, Math.min(heapBytes, DEFAULT.heapBytes));
+  }
+
   /** The full limit on the requests that it is passing on, in relays and tunnels. */
   public long forwardingBytes() {
     return heapBytes / 8;
@@ -40,7 +52,7 @@ public record HeapBudget(long heapBytes) {
 
   /** For the deduplication state of one log with few lanes, on a node with so many replicas. */
   public long deduplicationBytes(int replicas) {
-    return heapBytes / 3 / Math.max(LEAST_REPLICAS, replicas);
+    return commonHeapBytes / 3 / Math.max(LEAST_REPLICAS, replicas);
   }
 
   /** The same, for a log whose lanes take so much. It gives way to them, by up to a half. */

@@ -20,13 +20,15 @@ final class TlsAcceptor implements AutoCloseable {
   /** Only accepts, so that the kernel's queue drains however slow the handshakes are. */
   final SingleThreadIoEventLoop acceptThread = Transport.newThread("braid-accept");
 
-  private final ConnectionSlots slots =
-      new ConnectionSlots(NodeThreads.STRANGERS, CHANCE, DEADLINE, acceptThread);
+  private final ConnectionSlots slots;
   private final SslContext tls;
   private final List<HandshakeThread> handshakers = new ArrayList<>();
   private int turn;
 
-  TlsAcceptor(Tls tls, int threadCount) {
+  TlsAcceptor(Tls tls, int threadCount, int strangers) {
+    this.slots =
+        new ConnectionSlots(
+            Math.min(strangers, NodeThreads.STRANGERS), CHANCE, DEADLINE, acceptThread);
     this.tls = tls.accepting();
     for (int i = 0; i < threadCount; i++) {
       handshakers.add(new HandshakeThread("braid-handshake-" + i, slots));

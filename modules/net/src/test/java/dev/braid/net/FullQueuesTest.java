@@ -89,7 +89,7 @@ class FullQueuesTest implements Connection.Listener {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = new Address(free.getInetAddress().getHostAddress(), free.getLocalPort());
     }
-    node.listen(address, () -> this);
+    node.listen(address, NodeThreads.STRANGERS, () -> this);
     return address;
   }
 

@@ -251,7 +251,7 @@ class NetworkTest {
   }
 
   private void serve(BiConsumer<Connection, byte[]> handler) throws IOException {
-    node.listen(address, () -> listener(handler, atNode));
+    node.listen(address, NodeThreads.STRANGERS, () -> listener(handler, atNode));
   }
 
   private BlockingQueue<Object> dial(Address to, List<byte[]> frames) {

@@ -29,10 +29,9 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
+import dev.braid.server.logging.Logging;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -87,7 +86,8 @@ final class SaleRehearsal {
   static void playUnheard(Runnable betweenSteps) {
     betweenSteps.run();
     refuseCrowd();
-    unheard(() -> new SaleRehearsal(betweenSteps).play());
+    Logging.silently( // The log must not tell of nodes and splits that are not real.
+        () -> new SaleRehearsal(betweenSteps).play());
   }
 
   /** The small sale has one producer to tell of its split, and a real one has thousands. */
@@ -100,32 +100,6 @@ final class SaleRehearsal {
     for (int i = 0; i < CROWD; i++) {
       Reply.CODEC.decode(
           Reply.CODEC.encode(new Reply.Refused(1, i, 0, new Refusal.Sealed(0, 0, 0, routes))));
-    }
-  }
-
-  /** The log is on standard error, and must not tell of nodes and splits that are not real. */
-  private static void unheard(Runnable play) {
-    Thread thread = Thread.currentThread();
-    PrintStream real = System.err;
-    OutputStream filter =
-        new OutputStream() {
-          @Override
-          public void write(int value) {
-            write(new byte[] {(byte) value}, 0, 1);
-          }
-
-          @Override
-          public void write(byte[] bytes, int from, int length) {
-            if (!Thread.currentThread().equals(thread)) {
-              real.write(bytes, from, length);
-            }
-          }
-        };
-    System.setErr(new PrintStream(filter, true, real.charset()));
-    try {
-      play.run();
-    } finally {
-      System.setErr(real);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.braid.server;
 
+import dev.braid.net.NameCache;
+import dev.braid.server.logging.Logging;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -16,14 +18,15 @@ public final class ServerMain {
 
   /** Runs a node until the process ends. */
   public static void run(List<String> flags, Decorators decorators) {
+    Logging.neverBlock();
+    NameCache.shorten();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Server.halt(failure));
     try {
       Server server = Server.start(ServerSettings.read(flags, System.getenv()), decorators);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "braid-stop"));
     } catch (IllegalArgumentException | IOException | UncheckedIOException e) {
       boolean isOnlyAPath = e instanceof FileSystemException;
-      System.err.println("braid: " + (isOnlyAPath ? e.toString() : e.getMessage()));
-      System.exit(Server.CANNOT_START_STATUS);
+      Server.refuseToStart(isOnlyAPath ? e.toString() : e.getMessage());
     }
     while (true) {
       LockSupport.park();
@@ -36,6 +39,6 @@ public final class ServerMain {
     } catch (IOException e) {
       Server.halt(e);
     }
-    Runtime.getRuntime().halt(0); // The JVM would report the signal, but this stop was asked for.
+    Server.exit(0, () -> {}); // The JVM would report the signal, but this stop was asked for.
   }
 }

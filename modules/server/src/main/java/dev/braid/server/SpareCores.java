@@ -1,6 +1,7 @@
 package dev.braid.server;
 
 import dev.braid.protocol.port.Clock;
+import dev.braid.server.memory.Kernel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,10 @@ import java.util.function.BooleanSupplier;
  */
 final class SpareCores {
   private static final Path LOAD = Path.of("/proc/loadavg");
+
+  /** The load is the whole host's, also in a container that may use only a few of its cores. */
+  private static final int HOST_CORES = Kernel.onlineCores();
+
   private static final long TURN_NANOS = 50 * Clock.MILLISECOND;
   private static final long PAUSE_NANOS = 100 * Clock.MILLISECOND;
 
@@ -50,7 +55,7 @@ final class SpareCores {
 
   private static boolean isMachineCrowded() {
     try {
-      return runnableThreads(Files.readString(LOAD)) > Runtime.getRuntime().availableProcessors();
+      return runnableThreads(Files.readString(LOAD)) > HOST_CORES;
     } catch (IOException notLinux) {
       return false;
     }

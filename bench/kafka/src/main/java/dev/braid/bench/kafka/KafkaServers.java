@@ -25,7 +25,7 @@ final class KafkaServers implements Servers {
       """
       -Xms1g -Xmx1g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders
       -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:ParallelGCThreads=4
-      -XX:InitiatingHeapOccupancyPercent=35 -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
+      -XX:InitiatingHeapOccupancyPercent=35 -Dbraid.log=warn
       """;
 
   private final String clusterId = Uuid.randomUuid().toString();

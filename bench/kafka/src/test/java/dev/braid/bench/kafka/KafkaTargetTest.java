@@ -29,7 +29,7 @@ class KafkaTargetTest {
             traffic: { rate: 200, keys: 20, zipf: 0.5, payload_bytes: { median: 64, p99: 256 }, events_per_order: [3, 8], order_span_ms: 500 }
             groups: [{ name: ledger, workers: 1, cost_us: 20 }]
             """);
-    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
+    System.setProperty("braid.log", "error");
     Path json = folder.resolve("run.json");
     new CommandLine(new RunCommand())
         .execute(

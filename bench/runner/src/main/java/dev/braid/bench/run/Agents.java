@@ -83,7 +83,7 @@ final class Agents {
         -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation
         -XX:FreqInlineSize=80 -XX:InlineSmallCode=800 -XX:MaxInlineLevel=6 -XX:CICompilerCount=3
         -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=5
-        -Dio.netty.leakDetection.level=disabled -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
+        -Dio.netty.leakDetection.level=disabled -Dbraid.log=warn
         """
             .formatted(heapMegabytes, heapMegabytes * 3 / 4);
     return JvmFlags.of(flags, "AGENT_JAVA_OPTS");

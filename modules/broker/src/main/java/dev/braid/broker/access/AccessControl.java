@@ -50,7 +50,7 @@ public final class AccessControl {
 
   private final RateLimit auditLines = new RateLimit(AUDIT_LINES_PER_SECOND);
   private Rules rules;
-  private int seats;
+  private int seats = Integer.MAX_VALUE;
   private int seatsTaken;
   private long unlogged;
 
@@ -58,14 +58,14 @@ public final class AccessControl {
     this.node = node;
   }
 
-  /** Until this is first called, anyone may do anything. Later calls bind open connections too. */
+  /** While the rules are null, anyone may do anything. Later calls bind open connections too. */
   public void enforce(Rules rules, int seats) {
     this.rules = rules;
     this.seats = seats;
   }
 
   public Pass passFor(Connection connection) {
-    return rules == null ? Pass.FREE : new CheckedPass(this, connection);
+    return rules == null ? new OpenPass(this, connection) : new CheckedPass(this, connection);
   }
 
   Rules rules() {
@@ -94,6 +94,18 @@ public final class AccessControl {
   void unseat(Share share) {
     share.seats--;
     seatsTaken--;
+  }
+
+  boolean seatAnyone() {
+    if (seatsTaken >= seats) {
+      return false;
+    }
+    seatsTaken++;
+    return true;
+  }
+
+  void unseatAnyone(int count) {
+    seatsTaken -= count;
   }
 
   /** Every refusal is counted, and a few each second are logged. */

@@ -94,7 +94,7 @@ final class ConsumeCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--count must be 1 or more");
     }
     // A reader that has gone, or a program that refuses a message, needs no stack trace.
-    System.setProperty("org.slf4j.simpleLogger.log." + Worker.class.getName(), "error");
+    System.setProperty("braid.log." + Worker.class.getName(), "error");
     WorkerOptions options =
         WorkerOptions.DEFAULT
             .withHandlerTimeout(handlerTimeout)

@@ -43,7 +43,7 @@ final class RestoredFolder implements AutoCloseable {
               + " An empty one needs no ID: its node learns that from its seeds");
     }
     this.path = path;
-    this.disk = FileDisk.open(path, Runnable::run, failure::completeExceptionally);
+    this.disk = FileDisk.open(path, 0, Runnable::run, failure::completeExceptionally);
     this.folder = disk.open(SavedDirectory.FOLDER);
   }
 

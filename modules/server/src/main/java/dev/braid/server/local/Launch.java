@@ -9,9 +9,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * How the nodes of a local cluster are started.
@@ -41,6 +44,7 @@ public record Launch(
           false);
 
   private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final Pattern UNLESS = Pattern.compile("(?m)^# unless: (.+)");
 
   public Launch withJvmFlags(IntFunction<List<String>> jvmFlags) {
     return new Launch(mainClass, classpath, jvmFlags, settings, firstPort, detached);
@@ -64,21 +68,41 @@ public record Launch(
       command.add(SETSID.toString()); // So that closing the terminal does not stop the node.
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(standardJvmFlags());
-    command.addAll(jvmFlags.apply(node));
+    List<String> own = jvmFlags.apply(node);
+    command.addAll(standardJvmFlags(String.join(" ", own)));
+    command.addAll(own);
     command.add(mainClass);
     return command;
   }
 
-  /** Those in {@code node.options}, which {@code braid server} uses too. */
+  /** Those that {@code braid server} uses, and those for nodes that share a machine. */
   public static List<String> standardJvmFlags() {
-    try (InputStream file = Server.class.getResourceAsStream("node.options")) {
-      return new String(file.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
+    return standardJvmFlags("");
+  }
+
+  private static List<String> standardJvmFlags(String overrides) {
+    List<String> flags = new ArrayList<>(flagsIn("node.options", overrides));
+    if (System.getProperty("os.name").equals("Linux")) {
+      flags.addAll(flagsIn("node-linux.options", overrides));
+    }
+    flags.addAll(flagsIn("node-local.options", overrides));
+    return flags;
+  }
+
+  private static List<String> flagsIn(String name, String overrides) {
+    try (InputStream file = Server.class.getResourceAsStream(name)) {
+      return Arrays.stream(new String(file.readAllBytes(), StandardCharsets.UTF_8).split("\n\n"))
+          .filter(paragraph -> !isOverridden(paragraph, overrides))
+          .flatMap(String::lines)
           .filter(line -> line.startsWith("-"))
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static boolean isOverridden(String paragraph, String overrides) {
+    Matcher unless = UNLESS.matcher(paragraph);
+    return unless.find() && Pattern.compile(unless.group(1)).matcher(overrides).find();
   }
 }

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.FileDescriptor;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -13,21 +14,35 @@ import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Calls to Linux that Java lacks. Elsewhere, or if it is refused, nothing happens. */
 public final class Kernel {
   private static final int READ_ONLY = 0;
+  private static final int WRITE_ONLY = 1;
   private static final int CLOSE_ON_EXEC = 0x80000;
   private static final int FADVISE_RANDOM = 1;
   private static final int FADVISE_DONT_NEED = 4;
   private static final int MADVISE_POPULATE_WRITE = 23;
+  private static final int INTERRUPTED = 4;
+  private static final int NO_SPACE = 28;
+  private static final int OVER_QUOTA = 122;
 
   private static final MethodHandle OPEN = bind("open", ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = bind("close", JAVA_INT);
   private static final MethodHandle FADVISE =
       bind("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle MADVISE = bind("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle ALLOCATE =
+      bind("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle TRUNCATE = bind("ftruncate", JAVA_INT, JAVA_LONG);
+
+  public enum Allocation {
+    DONE,
+    NO_ROOM,
+    UNSUPPORTED
+  }
 
   private Kernel() {}
 
@@ -65,8 +80,47 @@ public final class Kernel {
     }
   }
 
+  /** Makes a file that lasts until it is released, and returns its descriptor; or -1. */
+  public static int createNameless(Path briefName) {
+    try (Arena arena = Arena.ofConfined()) {
+      Files.write(briefName, new byte[0]);
+      int descriptor =
+          call(OPEN, arena.allocateFrom(briefName.toString()), WRITE_ONLY | CLOSE_ON_EXEC);
+      Files.delete(briefName);
+      return descriptor;
+    } catch (IOException refused) {
+      return -1;
+    }
+  }
+
+  /** Gives a part of a file its blocks, without writing them. */
+  public static Allocation allocate(int descriptor, long from, long bytes) {
+    return switch (call(ALLOCATE, descriptor, from, bytes)) {
+      case 0 -> Allocation.DONE;
+      case INTERRUPTED -> allocate(descriptor, from, bytes);
+      case NO_SPACE, OVER_QUOTA -> Allocation.NO_ROOM;
+      default -> Allocation.UNSUPPORTED;
+    };
+  }
+
+  public static void truncate(int descriptor, long bytes) {
+    call(TRUNCATE, descriptor, bytes);
+  }
+
   public static void release(int descriptor) {
     call(CLOSE, descriptor);
+  }
+
+  /** How many cores the whole host has, whatever this process may use. */
+  public static int onlineCores() {
+    try {
+      return (int)
+          Files.readAllLines(Path.of("/proc/stat")).stream()
+              .filter(line -> line.matches("cpu\\d+ .*"))
+              .count();
+    } catch (IOException notLinux) {
+      return Runtime.getRuntime().availableProcessors();
+    }
   }
 
   /** Each call is linked when it is first made, which would otherwise be in a sale. */

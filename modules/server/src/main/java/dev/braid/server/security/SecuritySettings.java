@@ -12,7 +12,7 @@ import java.util.Optional;
  * @param credentials the folder of its certificate, its key and the authority's certificate
  * @param access the file of rules
  * @param insecure whether it may face the network with neither
- * @param maxConnections of clients that have said who they are; by default, as files allow
+ * @param maxConnections of clients that have been welcomed; never more than files allow
  */
 public record SecuritySettings(
     Optional<Path> credentials,

@@ -40,7 +40,7 @@ class FileDiskTest {
 
   @BeforeEach
   void open() throws IOException {
-    disk = FileDisk.open(root, Runnable::run, failures::add);
+    disk = FileDisk.open(root, 0, Runnable::run, failures::add);
     folder = disk.open("log");
   }
 
@@ -54,7 +54,7 @@ class FileDiskTest {
   @Test
   void aFolderThatTakesItsNameIsLeftAloneAndStopsTheNode(@TempDir Path parent) throws Exception {
     Path data = parent.resolve("data");
-    try (FileDisk first = FileDisk.open(data, Runnable::run, failures::add)) {
+    try (FileDisk first = FileDisk.open(data, 0, Runnable::run, failures::add)) {
       Folder log = first.open("log");
       sync(log);
       Files.move(data, parent.resolve("hidden"));
@@ -76,18 +76,18 @@ class FileDiskTest {
   void aBackupThatWasCopiedOverALaterFolderIsRefused(@TempDir Path parent) throws Exception {
     Path data = parent.resolve("data");
     Path backup = parent.resolve("backup");
-    FileDisk.open(data, Runnable::run, failures::add).close();
+    FileDisk.open(data, 0, Runnable::run, failures::add).close();
     copyFiles(data, backup);
-    FileDisk.open(data, Runnable::run, failures::add).close();
+    FileDisk.open(data, 0, Runnable::run, failures::add).close();
     copyFiles(backup, data);
 
     for (int starts = 0; starts < 2; starts++) {
-      assertThatThrownBy(() -> FileDisk.open(data, Runnable::run, failures::add).close())
+      assertThatThrownBy(() -> FileDisk.open(data, 0, Runnable::run, failures::add).close())
           .hasMessageContaining(data + " is a mix of two copies");
     }
     Folders.delete(data);
     copyFiles(backup, data);
-    FileDisk.open(data, Runnable::run, failures::add).close();
+    FileDisk.open(data, 0, Runnable::run, failures::add).close();
   }
 
   @Test
@@ -100,7 +100,7 @@ class FileDiskTest {
           answers.acquireUninterruptibly();
           return 3 << 20;
         };
-    try (FileDisk small = FileDisk.open(data, usableSpace, Runnable::run, failures::add)) {
+    try (FileDisk small = FileDisk.open(data, 0, usableSpace, Runnable::run, failures::add)) {
       asked.acquire(2);
       Folder log = small.open("log");
       log.write("a", 0, new byte[1 << 20]);
@@ -281,7 +281,7 @@ class FileDiskTest {
 
   @Test
   void twoNodesCannotShareAFolder() {
-    assertThatThrownBy(() -> FileDisk.open(root, Runnable::run, failures::add))
+    assertThatThrownBy(() -> FileDisk.open(root, 0, Runnable::run, failures::add))
         .hasMessageContaining("another node is using");
   }
 

@@ -100,7 +100,8 @@ class TlsNetworkTest {
     BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
     try (NodeThreads node =
         NodeThreads.start(1, Optional.of(tls), allSent::completeExceptionally)) {
-      node.listen(address, () -> listener(0, (from, _) -> accepted.complete(from)));
+      node.listen(
+          address, NodeThreads.STRANGERS, () -> listener(0, (from, _) -> accepted.complete(from)));
       BiConsumer<Connection, byte[]> deafAtFirst =
           (_, frame) -> {
             allSent.join();
@@ -139,7 +140,7 @@ class TlsNetworkTest {
           heard.release(Arrays.equals(frame, number == 0 ? new byte[1] : frame(number)) ? 1 : 0);
         };
     try (NodeThreads node = NodeThreads.start(1, Optional.of(tls), Throwable::printStackTrace)) {
-      node.listen(address, () -> listener(0, counter));
+      node.listen(address, NodeThreads.STRANGERS, () -> listener(0, counter));
       BlockingQueue<Connection> greeted = new LinkedBlockingQueue<>();
       for (int i = 0; i < sockets; i++) {
         client.loop().execute(() -> dial(address, 1, (it, _) -> greeted.add(it)).send(new byte[1]));

@@ -1,0 +1,34 @@
+package dev.braid.server;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.braid.net.NodeThreads;
+import java.lang.management.ManagementFactory;
+import java.util.Optional;
+
+/**
+ * How a node divides the files that it may have open, so that clients never take the logs' share.
+ *
+ * @param connections of clients that have been welcomed
+ * @param strangers connections that have yet to be answered
+ */
+record FileBudget(int connections, int strangers) {
+  /** For the disk, peers and the HTTP port. */
+  private static final int RESERVED_FILES = 2_560;
+
+  private static final int MOST_CONNECTIONS = 32_768;
+
+  static FileBudget ofThisProcess(Optional<Integer> maxConnections) {
+    long files =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    return of(files, maxConnections);
+  }
+
+  static FileBudget of(long files, Optional<Integer> maxConnections) {
+    long forClients = files - Math.min(RESERVED_FILES, files / 8 * 5);
+    long fitting = forClients - Math.min(NodeThreads.STRANGERS, files / 8);
+    int connections = Math.clamp(fitting, 1, maxConnections.orElse(MOST_CONNECTIONS));
+    return new FileBudget(connections, Math.clamp(forClients - connections, 1, MOST_CONNECTIONS));
+  }
+}

@@ -1,0 +1,2 @@
+/** The log on standard error. */
+package dev.braid.server.logging;
