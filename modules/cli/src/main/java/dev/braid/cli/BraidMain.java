@@ -1,8 +1,8 @@
 package dev.braid.cli;
 
 import dev.braid.cli.command.Commands;
-import dev.braid.net.NameCache;
 import dev.braid.server.Decorators;
+import dev.braid.server.NameCache;
 import dev.braid.server.ServerMain;
 import java.util.List;
 

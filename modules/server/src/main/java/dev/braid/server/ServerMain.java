@@ -1,6 +1,5 @@
 package dev.braid.server;
 
-import dev.braid.net.NameCache;
 import dev.braid.server.logging.Logging;
 import java.io.IOException;
 import java.io.UncheckedIOException;

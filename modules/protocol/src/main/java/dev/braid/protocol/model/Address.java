@@ -1,7 +1,5 @@
 package dev.braid.protocol.model;
 
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -12,6 +10,8 @@ public record Address(String host, int port) {
   private static final Pattern FORM = Pattern.compile("\\s*[^\\s\\h,;/\"']*\\s*:\\s*\\d{1,5}\\s*");
 
   private static final Pattern NAME = Pattern.compile("([\\w-]{1,63}\\.){0,126}[\\w-]{1,63}\\.?");
+  private static final Pattern IPV6 =
+      Pattern.compile("\\p{XDigit}{0,4}(:\\p{XDigit}{0,4}){2,8}(\\.\\d{1,3}){0,3}(%[\\w.-]+)?");
 
   public Address {
     if (host.isBlank() || port < 1 || port > 65_535) {
@@ -31,18 +31,10 @@ public record Address(String host, int port) {
 
   /** Throws unless it is a host name or an IP address. IPv6 may be in brackets. */
   public static String requireHost(String host) {
-    if (!NAME.matcher(host).matches() && !isIpv6(bare(host))) {
+    if (!NAME.matcher(host).matches() && !IPV6.matcher(bare(host)).matches()) {
       throw new IllegalArgumentException("'" + host + "' is not a host name or an IP address");
     }
     return host;
-  }
-
-  private static boolean isIpv6(String host) {
-    try {
-      return new URI("//[" + host + "]").getHost().length() == host.length() + 2;
-    } catch (URISyntaxException notOne) {
-      return false;
-    }
   }
 
   /** Its host, without the brackets that an IPv6 address may have. */

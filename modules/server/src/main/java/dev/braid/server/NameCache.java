@@ -1,4 +1,4 @@
-package dev.braid.net;
+package dev.braid.server;
 
 import java.security.Security;
 
