@@ -50,6 +50,7 @@ PROMISES = {
     "O11": "a folder serves only its own node",
     "O13": "alters and drains hold",
     "O16": "a declared restore shuts out the old cluster",
+    "O17": "an export gives each message, or names it",
     "A1": "an offset holds one message",
     "J1": "what is delivered was sent, unchanged",
     "J2": "the limits on a message",

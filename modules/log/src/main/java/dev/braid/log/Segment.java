@@ -1,5 +1,7 @@
 package dev.braid.log;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import dev.braid.log.disk.Files;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,6 +26,9 @@ public record Segment(
     int logChecksum,
     long indexBytes,
     int indexChecksum) {
+  private static final Pattern INDEX_FILE =
+      Pattern.compile("0(\\d{9})(?:-(\\d{1,9})-([0-9a-f]{8}))?\\.index");
+
   /** A file, and what it must hold. */
   public record Part(int segment, String name, long bytes, int checksum) {
     private static final int STEP_BYTES = 1 << 20;
@@ -62,6 +67,25 @@ public record Segment(
   /** Whether a file of this name belongs to a segment. */
   public static boolean isPart(String file) {
     return file.endsWith(".log") || file.endsWith(".index");
+  }
+
+  /**
+   * Those that have an index in a folder, as far as their names and sizes tell. They can be read,
+   * and not checked against their checksums.
+   */
+  public static List<Segment> indexedIn(Files files) {
+    return files.list().stream()
+        .map(INDEX_FILE::matcher)
+        .filter(Matcher::matches)
+        .map(name -> named(name, files.size(name.group())))
+        .toList();
+  }
+
+  private static Segment named(Matcher name, long indexBytes) {
+    boolean compacted = name.group(2) != null;
+    int span = compacted ? Integer.parseInt(name.group(2)) : 1;
+    int checksum = compacted ? HexFormat.fromHexDigits(name.group(3)) : 0;
+    return new Segment(Integer.parseInt(name.group(1)), span, compacted, 0, 0, indexBytes, checksum);
   }
 
   private static String stem(int number) {

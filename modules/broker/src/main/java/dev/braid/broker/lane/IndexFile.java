@@ -1,5 +1,7 @@
 package dev.braid.broker.lane;
 
+import java.util.function.Predicate;
+import java.util.Optional;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
 import dev.braid.protocol.codec.ByteReader;
@@ -128,6 +130,15 @@ final class IndexFile {
       high = order > 0 ? middle : high;
     }
     throw unreadable();
+  }
+
+  /** The first of a lane's runs that passes a test. It reads the whole table. */
+  Optional<StoredRun> first(long lane, Predicate<Run.Summary> test) {
+    return rows().stream()
+        .filter(row -> row.lane == lane && !row.isUnused())
+        .map(this::open)
+        .filter(it -> test.test(it.summary()))
+        .findFirst();
   }
 
   StoredRun open(Row row) {

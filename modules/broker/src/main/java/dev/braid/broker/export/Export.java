@@ -1,0 +1,212 @@
+package dev.braid.broker.export;
+
+import static dev.braid.broker.export.Findings.OPEN;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.braid.broker.export.StoredReplica.Extent;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Gives one topic's messages from stopped folders, lane by lane, parents first. Every lane that the
+ * folders have heard of is given whole, shown to have expired, or named in the {@link Findings}.
+ */
+public final class Export {
+  private final Findings findings = new Findings();
+  private final Holdings holdings;
+  private final TopicInfo topic;
+  private final Consumer<Delivery> out;
+  private final Map<Integer, LogCopies> logs = new TreeMap<>();
+
+  /** Each lane that a replica, a seal or the directory describes. */
+  private final Map<Long, LaneInfo> lanes = new TreeMap<>();
+
+  private final Set<Long> parents = new TreeSet<>();
+
+  /** The ranges of the lanes that end the known lineage, and are accounted for. */
+  private final List<Range> ends = new ArrayList<>();
+
+  private Export(List<StoppedFolder> folders, String name, Consumer<Delivery> out) {
+    this.holdings = new Holdings(folders, findings);
+    this.topic = holdings.topic(name);
+    this.out = out;
+    holdings
+        .replicasFor(topic)
+        .collect(groupingBy(it -> it.log))
+        .forEach((log, replicas) -> logs.put(log, new LogCopies(replicas)));
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException}, before it gives any message, if the folders know of no
+   * such topic or are not of one history.
+   */
+  public static Findings run(List<StoppedFolder> folders, String topic, Consumer<Delivery> out) {
+    Export export = new Export(folders, topic, out);
+    export.gatherLanes();
+    export.checkParents();
+    export.lanes.values().stream()
+        .sorted(Comparator.comparingInt(LaneInfo::epoch).thenComparingInt(LaneInfo::log))
+        .forEach(export::give);
+    export.checkCoverage();
+    return export.findings;
+  }
+
+  private void gatherLanes() {
+    List<LaneInfo> all = new ArrayList<>(holdings.directory.lineage().lanes());
+    for (LogCopies log : logs.values()) {
+      for (Extent lane : log.latest.lanes.values()) {
+        all.add(lane.info());
+        lane.seal().ifPresent(it -> all.addAll(it.children()));
+      }
+    }
+    all.stream().filter(it -> it.topic() == topic.id()).forEach(it -> lanes.put(it.id(), it));
+    lanes.values().forEach(it -> parents.addAll(it.parents()));
+    if (holdings.isDeleted(topic)) {
+      findings.miss("the topic was deleted, and is gone from the logs that had heard of that");
+    }
+  }
+
+  /**
+   * A parent that nothing describes may have expired. The directory hears of parents first, so one
+   * that lists the child has retired the parent.
+   */
+  private void checkParents() {
+    lanes.values().stream()
+        .filter(child -> !holdings.directory.lineage().hasLane(child.id()))
+        .flatMap(child -> child.parents().stream())
+        .distinct()
+        .filter(parent -> !lanes.containsKey(parent) && !isRetired(parent))
+        .forEach(parent -> findings.miss(Findings.of(parent, 0, OPEN, lackOf(parent))));
+  }
+
+  private void give(LaneInfo lane) {
+    long id = lane.id();
+    Optional<Extent> held = logOf(id).flatMap(it -> it.latest.lane(id));
+    if (held.isPresent()) {
+      giveHeld(logs.get(lane.log()), held.get());
+    } else if (!isRetired(id)) {
+      ends.add(lane.range());
+      long end = logOf(id).map(it -> copy(it, id, 0, OPEN)).orElse(0L);
+      if (parents.contains(id) || logOf(id).filter(LogCopies::hasEveryCommit).isEmpty()) {
+        findings.miss(Findings.of(id, end, OPEN, lackOf(id)));
+      }
+    }
+  }
+
+  private void giveHeld(LogCopies log, Extent lane) {
+    long id = lane.info().id();
+    long read = copy(log, id, lane.start(), OPEN);
+    long end = Math.max(read, lane.end());
+    missUnreadable(id, read, lane.end());
+    noteUncommitted(log, lane);
+    if (lane.seal().isEmpty()) {
+      ends.add(lane.info().range());
+    }
+    boolean mayGoOn = !lane.committed().sealed() && !log.hasEveryCommit();
+    boolean isCutShort = mayGoOn && log.replicas.stream().anyMatch(it -> it.cutShort);
+    if (isCutShort || (lane.seal().isEmpty() && parents.contains(id))) {
+      findings.miss(Findings.of(id, end, OPEN, lackOf(id)));
+    } else if (mayGoOn) {
+      findings.doubt(Findings.of(id, end, OPEN, "other replicas may have more of " + describeLog(id)));
+    }
+  }
+
+  /** Returns the offset that follows the last message that it gave. */
+  private long copy(LogCopies log, long lane, long from, long to) {
+    long[] next = {from};
+    log.read(
+        lane,
+        from,
+        to,
+        delivery -> {
+          missUnreadable(lane, next[0], delivery.offset());
+          next[0] = delivery.offset() + 1;
+          out.accept(delivery);
+        });
+    return next[0];
+  }
+
+  private void missUnreadable(long lane, long from, long to) {
+    if (from < to) {
+      findings.miss(Findings.of(lane, from, to, "files are damaged or gone in " + describeLog(lane)));
+    }
+  }
+
+  private void noteUncommitted(LogCopies log, Extent lane) {
+    long id = lane.info().id();
+    long committed = log.committedEnd(lane);
+    if (committed < lane.end()) {
+      findings.note(Findings.of(id, committed, lane.end(), "exported, though they may never have been acknowledged"));
+    }
+    for (StoredReplica other : log.replicas) {
+      long shared = log.sharedEnd(other, id);
+      long end = other.lane(id).map(Extent::end).orElse(0L);
+      if (shared < end) {
+        findings.note(Findings.of(id, shared, end, "taken from a later leader's log, and not from " + other.folder));
+      }
+    }
+  }
+
+  /** Lanes that no folder has heard of show as positions that no lane owns. */
+  private void checkCoverage() {
+    ends.sort(Comparator.comparingLong(Range::start));
+    long covered = Range.ALL.start();
+    for (Range range : ends) {
+      missPositions(covered, range.start());
+      covered = Math.max(covered, range.end());
+    }
+    missPositions(covered, Range.ALL.end());
+  }
+
+  private void missPositions(long from, long to) {
+    if (from < to) {
+      findings.miss("the lanes of positions " + new Range(from, to) + ": no folder says which they are");
+    }
+  }
+
+  private Optional<LogCopies> logOf(long lane) {
+    return Optional.ofNullable(logs.get(Ids.logOf(lane)));
+  }
+
+  private boolean isRetired(long lane) {
+    return logOf(lane).filter(it -> it.latest.hasRetired(lane)).isPresent();
+  }
+
+  /** Why the folders do not have the end of a lane. */
+  private String lackOf(long lane) {
+    List<StoredReplica> replicas = logOf(lane).map(it -> it.replicas).orElse(List.of());
+    String cause =
+        replicas.isEmpty()
+            ? "no folder has a replica of "
+            : replicas.stream()
+                .filter(it -> it.cutShort)
+                .findFirst()
+                .map(it -> it.folder + " has a damaged replica of ")
+                .orElse(replicas.getFirst().folder + " is behind in ");
+    return cause + describeLog(lane);
+  }
+
+  private String describeLog(long lane) {
+    int log = Ids.logOf(lane);
+    return "log "
+        + log
+        + holdings
+            .directory
+            .log(log)
+            .map(it -> ", which was on nodes " + it.voters().stream().map(ReplicaId::node).sorted().toList())
+            .orElse("");
+  }
+}

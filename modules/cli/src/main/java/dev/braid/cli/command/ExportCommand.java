@@ -1,0 +1,72 @@
+package dev.braid.cli.command;
+
+import dev.braid.protocol.model.Delivery;
+import dev.braid.server.export.FolderExport;
+import dev.braid.view.Units;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "export",
+    description = {
+      "Writes a topic's messages from stopped nodes' folders, as lines that 'produce --json' reads.",
+      "It changes nothing, and keeps each sub-key in order. Give it every folder that you have."
+    },
+    exitCodeListHeading = "It ends with:%n",
+    exitCodeList = {
+      "0:every message that was saved and retained when the folders stopped is there",
+      "1:it failed, or it names the lanes and offsets that are missing",
+      "3:it gave all that the folders hold, but too few replicas to prove that there was no more"
+    })
+final class ExportCommand implements Callable<Integer> {
+  private static final int UNPROVEN = 3;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  @Parameters(index = "0", paramLabel = "TOPIC")
+  String topic;
+
+  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FOLDER", description = "A node's data folder, or a copy of one.")
+  List<Path> folders;
+
+  private final OutputStream out =
+      new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+  private long count;
+
+  @Override
+  public Integer call() throws IOException {
+    FolderExport.Report report = FolderExport.run(folders, topic, this::write);
+    out.flush();
+    report.notes().forEach(it -> System.err.println("note: " + it));
+    report.unproven().forEach(it -> System.err.println("unproven: " + it));
+    report.missing().forEach(it -> System.err.println("missing: " + it));
+    String exported = "Exported " + Units.count(count, "message");
+    if (!report.missing().isEmpty()) {
+      System.err.println(exported + ", which is not the whole topic.");
+      return 1;
+    } else if (!report.unproven().isEmpty()) {
+      System.err.println(exported + ": all that these folders hold, but later ones may have been saved without them.");
+      return UNPROVEN;
+    }
+    System.err.println(exported + ". None is missing.");
+    return 0;
+  }
+
+  private void write(Delivery delivery) {
+    try {
+      out.write(JsonMessages.write(delivery));
+      out.write('\n');
+      count++;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
