@@ -45,4 +45,4 @@ Nobody can tell which case it is, since only the lost disks knew. So a warning t
 the log has forgotten. And the replica that was given up may come back, with other entries at the same indexes.
 
 A safe command must not resume the log. It would end each of its lanes, open fresh ones over exactly the ranges that no other log owns, and bar the old replicas for good; the controller's log needs
-another scheme again. That is a new protocol, with a model of its own, and we have not built it.
+another scheme again. That is a new protocol, with a model of its own, and we have not built it. [An export](export.md) carries the messages to a new cluster instead.

@@ -20,6 +20,8 @@ Y may count as intact only if X has acknowledged nothing, and with L gone only T
 To copy the log before taking an epoch is one such rule. But then X can acknowledge nothing once either is gone, and the case that works today, with T in sync, stops; for good, if X is a restored backup and there is no Y.
 That is the likelier case, so the rule is left as it is. [A pledge](../pledges.md) does not help, since L was lost before there was one.
 
+The way out is [an export](../../docs/export.md#when-a-log-cannot-reopen) of the folders of X, Y and T, which gives every message that any of them has.
+
 ## Cost
 
 None.

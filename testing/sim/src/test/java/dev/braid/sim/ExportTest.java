@@ -106,6 +106,30 @@ class ExportTest {
   }
 
   @Test
+  void aSupersededDiskGivesWhatItsSuccessorAndTheThirdLack() {
+    start(World.scripted(), 3, 1, FIXED);
+    SimNode swapped = nodes(0).getFirst();
+    send(100);
+    world.runFor(SECOND);
+    SimDisk.Backup old = diskOf(swapped).backUp();
+    nodes(2).getFirst().machine().losePower();
+    send(500);
+    stop();
+    SimDisk.Backup newer = diskOf(swapped).backUp();
+    diskOf(swapped).restore(old);
+    cluster.nodes().forEach(SimNode::start);
+    world.runFor(20 * MILLISECOND);
+    cluster.nodes().forEach(it -> it.machine().losePower());
+    var _ = export(nodes(0, 2));
+    assertThat(exported).hasSizeLessThan(600);
+
+    diskOf(swapped).restore(newer);
+
+    assertThat(export(nodes(0, 2)).missing()).isEmpty();
+    assertThatAllAreGiven();
+  }
+
+  @Test
   void aBadRecordCostsOnlyItselfAndAnotherDiskSuppliesIt() {
     writeAndStop(1_000);
     diskOf(nodes(0).getFirst()).spoil(laneFolder(), "0000000001.log", 8_000, 8_150, true);

@@ -1,0 +1,18 @@
+# Getting messages out of a stopped node
+
+**Problem.** [No command revives a log from one copy](holes.md#no-command-revives-a-log-from-one-copy). So after two lost disks, [a superseded one](bugs/superseded-by-an-old-disk.md) or a forked history, messages lay whole on a disk and could not be read.
+
+**Decision.** `braid node export` replays each folder's log through `Lanes.apply`, and reads the lanes by their indexes. So duplicates, refused appends and offsets are decided by the code that decided them live.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| One node of five | An earlier export gave 505 of 1,000 messages, with a standing warning and status 0 | Each lane that a directory, a seal or a child names is accounted for, and the last lanes must cover every position |
+| One intact disk of three | Status 0 would be untrue of a follower that lagged. Status 1 would not tell this from a known gap | Status 3 |
+| Entries that are not known to be committed | To drop them loses the last acknowledged entry of every log, since only the next entry records its commit | They are written, and noted |
+| Replicas that differ | Their union can hold two messages at one offset | The one that Raft would elect decides. The others fill its holes, up to what they share with it |
+| Two histories | To merge them needs an order that does not exist | They are refused. Beside the cluster ID and the directory, the last shared message of each lane is compared: two restored clusters can have the same terms and indexes |
+| A damaged index | Following only the Fenwick links loses every run that it links to | The segments' own tables are searched too |
+| Entries past a bad one in the open segment | They can be found. But whether each append was saved, and at which offset, depends on the lost entry | They are named as missing |
+
+**A wrong guess:** that two replicas which show no damage prove a log whole. In `ExportTest`'s random damage, one of them had lost the file of its open segment, which leaves no trace, and the other had stopped earlier. In 2 seeds of 12, saved messages were neither given nor named.
+A replica that ends torn, or ends with a closed segment where no other does, now counts only if all the log's voters were given.
