@@ -15,4 +15,4 @@
 | Entries past a bad one in the open segment | They can be found. But whether each append was saved, and at which offset, depends on the lost entry | They are named as missing |
 
 **A wrong guess:** that two replicas which show no damage prove a log whole. In `ExportTest`'s random damage, one of them had lost the file of its open segment, which leaves no trace, and the other had stopped earlier. In 2 seeds of 12, saved messages were neither given nor named.
-A replica that ends torn, or ends with a closed segment where no other does, now counts only if all the log's voters were given.
+A replica that ends torn, or ends with a closed segment where no other does, now counts only if all the log's voters were given, and none shows damage. Without that last condition, 4 seeds of 80 still failed.

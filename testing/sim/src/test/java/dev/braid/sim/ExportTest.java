@@ -56,7 +56,7 @@ class ExportTest {
   private SimProducer producer;
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("braid.exports", 12));
+    return LongStream.concat(LongStream.rangeClosed(1, Long.getLong("braid.exports", 12)), LongStream.of(52));
   }
 
   /** Nodes stop at different moments of a load with seals and compaction, and files then go bad. */
@@ -75,6 +75,8 @@ class ExportTest {
     List<Sent> saved = sends.stream().filter(Sent::isSaved).toList();
     List<SimDisk.Backup> stopped = backUp();
     nodes.forEach(SimNode::start);
+    cluster.awaitWhole();
+    world.runFor(3 * SECOND);
     cluster.finish(); // So that the place of each message is known.
     restore(stopped);
 

@@ -68,11 +68,10 @@ final class LogCopies {
     return latest.hasState && latest.views.stream().allMatch(this::meetsEveryMajority);
   }
 
-  /** An end that may hide damage counts only if there is no other disk to look at. */
+  /** An end that may hide damage counts only if every voter is here, and none shows any. */
   private boolean meetsEveryMajority(Members view) {
     int voters = Math.max(1, view.voters().size());
-    boolean hasAll = votersOf(view, _ -> true) == voters;
-    return 2 * votersOf(view, it -> isIntact(it) && (hasAll || !mayHideDamage(it))) >= voters;
+    return votersOf(view, this::isIntact) == voters || 2 * votersOf(view, it -> isIntact(it) && !mayHideDamage(it)) >= voters;
   }
 
   private boolean mayHideDamage(StoredReplica replica) {
