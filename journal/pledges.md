@@ -35,9 +35,10 @@ That one was held in B's memory, where no other node could end it. Now B holds n
 | Search | States | Result |
 | --- | --- | --- |
 | As CI runs it: one pledge and any two faults; two pledges and two faults on A | 7.7 million | holds |
-| Two pledges and three faults on A, under hash compaction | 13 million | found [a loss in an older rule](bugs/third-clears-two-disks.md), and holds without that rule |
+| Two pledges and any two faults (`-DDEEP`), under hash compaction | 74 million | holds |
+| Two pledges, three faults on A and four epochs (`-DONLY_A -DMOST_FAULTS=3 -DMOST_CLAIMS=4`), likewise | 41 million | found [a loss in an older rule](bugs/third-clears-two-disks.md), and holds without that rule |
 
-It leaves out two lost disks that meet in an inquiry, which lose messages with no pledge at all.
+Three faults spread over several replicas were not searched. The model leaves out two lost disks that meet in an inquiry, which lose messages with no pledge at all.
 
 ## Cost
 

@@ -20,7 +20,7 @@ from timetables import timetable
 OFFSETS = re.compile(r"(\w+): lane (\d+), offsets (?:from )?(\d+) (?:to (\d+)|on):")
 
 
-@timetable(nodes=5, settings={"replace-after-millis": 600_000})  # type: ignore[no-untyped-call, untyped-decorator]
+@timetable(nodes=5, settings={"replace-after-millis": 600_000})
 def exports(s: Any) -> None:
     """Nodes lose power in turn during a split. Copies of their folders are exported: all, some, one, and damaged."""
     sleep(25)
@@ -38,7 +38,7 @@ def exports(s: Any) -> None:
     sleep(10)  # The groups then have each message, and so the record has its lane and offset.
     s.end_sales()
     with s.without_clients():
-        messages = Judge(record.read("/run/record")).messages  # type: ignore[no-untyped-call]
+        messages = Judge(record.read("/run/record")).messages
         for nodes in [1, 2, 3, 4, 5], [2, 3, 4, 5], [1, 2], [1], [5]:
             status = judge_export(s, nodes, messages, stopped)
             s.fact("O17", status == 0 or len(nodes) < 5, f"an export of every folder ends with {status}")
@@ -81,7 +81,7 @@ def judge_export(s: Any, nodes: list[int], messages: dict[int, Any], stopped: fl
                 s.fact("O17", False, f"the export of {nodes} repeats, renames or reorders {message}")
             last_sent[message.sub_key] = max(last_sent.get(message.sub_key, 0), message.send.at)
             committed.add(number)
-    parents = {it.lane: it.parents for it in record.read("/run/record", "watcher")["lane"]}  # type: ignore[no-untyped-call]
+    parents = {it.lane: it.parents for it in record.read("/run/record", "watcher")["lane"]}
 
     @functools.cache
     def is_named(lane: int, offset: float) -> bool:

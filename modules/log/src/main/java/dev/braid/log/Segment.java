@@ -1,11 +1,11 @@
 package dev.braid.log;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import dev.braid.log.disk.Files;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -85,7 +85,8 @@ public record Segment(
     boolean compacted = name.group(2) != null;
     int span = compacted ? Integer.parseInt(name.group(2)) : 1;
     int checksum = compacted ? HexFormat.fromHexDigits(name.group(3)) : 0;
-    return new Segment(Integer.parseInt(name.group(1)), span, compacted, 0, 0, indexBytes, checksum);
+    return new Segment(
+        Integer.parseInt(name.group(1)), span, compacted, 0, 0, indexBytes, checksum);
   }
 
   private static String stem(int number) {

@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.broker.Tuning;
 import dev.braid.broker.export.Export;
@@ -56,7 +55,8 @@ class ExportTest {
   private SimProducer producer;
 
   static LongStream seeds() {
-    return LongStream.concat(LongStream.rangeClosed(1, Long.getLong("braid.exports", 12)), LongStream.of(52));
+    return LongStream.concat(
+        LongStream.rangeClosed(1, Long.getLong("braid.exports", 12)), LongStream.of(52));
   }
 
   /** Nodes stop at different moments of a load with seals and compaction, and files then go bad. */
@@ -187,7 +187,9 @@ class ExportTest {
     diskOf(nodes(0).getFirst()).restore(early.getFirst());
 
     assertThat(lacks(export(cluster.nodes()))).isEmpty();
-    assertThat(exported).map(Delivery::id).containsExactlyInAnyOrderElementsOf(sends.stream().map(Sent::id).toList());
+    assertThat(exported)
+        .map(Delivery::id)
+        .containsExactlyInAnyOrderElementsOf(sends.stream().map(Sent::id).toList());
   }
 
   @Test
@@ -273,7 +275,10 @@ class ExportTest {
 
   private void delete(String name) {
     String path = laneFolder() + name;
-    assertThat(diskOf(nodes(0).getFirst()).damage(Damage.DELETED, (in, file) -> path.equals(in + file))).isTrue();
+    assertThat(
+            diskOf(nodes(0).getFirst())
+                .damage(Damage.DELETED, (in, file) -> path.equals(in + file)))
+        .isTrue();
   }
 
   private List<SimNode> nodes(Integer... indexes) {
@@ -300,7 +305,8 @@ class ExportTest {
   }
 
   private void assertThatAllAreGiven() {
-    assertThat(exported.stream().map(Delivery::id)).isEqualTo(sends.stream().map(Sent::id).toList());
+    assertThat(exported.stream().map(Delivery::id))
+        .isEqualTo(sends.stream().map(Sent::id).toList());
   }
 
   private void assertThatEachIsGivenOrNamed(List<Sent> saved, Findings findings) {
@@ -313,7 +319,8 @@ class ExportTest {
         .filter(it -> !names(findings.notes(), it.lane(), it.offset()))
         .collect(groupingBy(it -> it.message().key() + it.message().subKey()))
         .values()
-        .forEach(it -> assertThat(it).map(one -> one.id().counter()).isSorted().doesNotHaveDuplicates());
+        .forEach(
+            it -> assertThat(it).map(one -> one.id().counter()).isSorted().doesNotHaveDuplicates());
   }
 
   private boolean isNamed(Delivery place, List<String> lacks) {

@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import org.junit.jupiter.api.Tag;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,7 +125,10 @@ class ExportIT {
 
   private static List<String> filesOf(Path data) throws IOException {
     try (Stream<Path> all = Files.walk(data)) {
-      return all.map(Path::toFile).map(it -> it + " " + it.length() + " " + it.lastModified()).sorted().toList();
+      return all.map(Path::toFile)
+          .map(it -> it + " " + it.length() + " " + it.lastModified())
+          .sorted()
+          .toList();
     }
   }
 }

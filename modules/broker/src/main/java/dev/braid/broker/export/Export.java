@@ -120,7 +120,8 @@ public final class Export {
     if (isCutShort || (lane.seal().isEmpty() && parents.contains(id))) {
       findings.miss(Findings.of(id, end, OPEN, lackOf(id)));
     } else if (mayGoOn) {
-      findings.doubt(Findings.of(id, end, OPEN, "other replicas may have more of " + describeLog(id)));
+      findings.doubt(
+          Findings.of(id, end, OPEN, "other replicas may have more of " + describeLog(id)));
     }
   }
 
@@ -141,7 +142,8 @@ public final class Export {
 
   private void missUnreadable(long lane, long from, long to) {
     if (from < to) {
-      findings.miss(Findings.of(lane, from, to, "files are damaged or gone in " + describeLog(lane)));
+      findings.miss(
+          Findings.of(lane, from, to, "files are damaged or gone in " + describeLog(lane)));
     }
   }
 
@@ -149,13 +151,17 @@ public final class Export {
     long id = lane.info().id();
     long committed = log.committedEnd(lane);
     if (committed < lane.end()) {
-      findings.note(Findings.of(id, committed, lane.end(), "exported, though they may never have been acknowledged"));
+      findings.note(
+          Findings.of(
+              id, committed, lane.end(), "exported, though they may never have been acknowledged"));
     }
     for (StoredReplica other : log.replicas) {
       long shared = log.sharedEnd(other, id);
       long end = other.lane(id).map(Extent::end).orElse(0L);
       if (shared < end) {
-        findings.note(Findings.of(id, shared, end, "taken from a later leader's log, and not from " + other.folder));
+        findings.note(
+            Findings.of(
+                id, shared, end, "taken from a later leader's log, and not from " + other.folder));
       }
     }
   }
@@ -173,7 +179,8 @@ public final class Export {
 
   private void missPositions(long from, long to) {
     if (from < to) {
-      findings.miss("the lanes of positions " + new Range(from, to) + ": no folder says which they are");
+      findings.miss(
+          "the lanes of positions " + new Range(from, to) + ": no folder says which they are");
     }
   }
 
@@ -206,7 +213,10 @@ public final class Export {
         + holdings
             .directory
             .log(log)
-            .map(it -> ", which was on nodes " + it.voters().stream().map(ReplicaId::node).sorted().toList())
+            .map(
+                it ->
+                    ", which was on nodes "
+                        + it.voters().stream().map(ReplicaId::node).sorted().toList())
             .orElse("");
   }
 }

@@ -28,14 +28,20 @@ final class Holdings {
   Holdings(List<StoppedFolder> folders, Findings findings) {
     for (StoppedFolder folder : folders) {
       Optional<SavedDirectory> saved =
-          Optional.ofNullable(folder.folders().get(SavedDirectory.FOLDER)).flatMap(SavedDirectory::read);
+          Optional.ofNullable(folder.folders().get(SavedDirectory.FOLDER))
+              .flatMap(SavedDirectory::read);
       saved.ifPresentOrElse(
           it -> addDirectory(folder.name(), it),
-          () -> findings.note(folder.name() + " has no readable directory, so its node and its cluster are unknown"));
+          () ->
+              findings.note(
+                  folder.name()
+                      + " has no readable directory, so its node and its cluster are unknown"));
       addReplicas(folder, saved.map(SavedDirectory::owner).orElse(Ids.NO_NODE));
     }
     directory =
-        directories.values().stream().max(Comparator.comparingLong(Directory::version)).orElseGet(Directory::new);
+        directories.values().stream()
+            .max(Comparator.comparingLong(Directory::version))
+            .orElseGet(Directory::new);
   }
 
   private void addDirectory(String folder, SavedDirectory saved) {
@@ -81,7 +87,8 @@ final class Holdings {
             () ->
                 new IllegalArgumentException(
                     "these folders know of no topic %s, only of %s"
-                        .formatted(name, topics().map(TopicInfo::name).distinct().sorted().toList())));
+                        .formatted(
+                            name, topics().map(TopicInfo::name).distinct().sorted().toList())));
   }
 
   private Stream<TopicInfo> topics() {

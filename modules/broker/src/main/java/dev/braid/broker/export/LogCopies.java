@@ -30,7 +30,8 @@ final class LogCopies {
     for (StoredReplica other : replicas.subList(1, replicas.size())) {
       for (Extent lane : other.lanes.values()) {
         if (!agrees(other, lane)) {
-          throw Holdings.forked(latest.folder, other.folder, "lane " + lane.info().id() + " differs");
+          throw Holdings.forked(
+              latest.folder, other.folder, "lane " + lane.info().id() + " differs");
         }
       }
     }
@@ -71,31 +72,41 @@ final class LogCopies {
   /** An end that may hide damage counts only if every voter is here, and none shows any. */
   private boolean meetsEveryMajority(Members view) {
     int voters = Math.max(1, view.voters().size());
-    return votersOf(view, this::isIntact) == voters || 2 * votersOf(view, it -> isIntact(it) && !mayHideDamage(it)) >= voters;
+    return votersOf(view, this::isIntact) == voters
+        || 2 * votersOf(view, it -> isIntact(it) && !mayHideDamage(it)) >= voters;
   }
 
   private boolean mayHideDamage(StoredReplica replica) {
     return replica.torn
         || (replica.endsClosed
-            && replicas.stream().noneMatch(it -> !it.id.equals(replica.id) && it.last.equals(replica.last)));
+            && replicas.stream()
+                .noneMatch(it -> !it.id.equals(replica.id) && it.last.equals(replica.last)));
   }
 
   private boolean isIntact(StoredReplica replica) {
     long own = Epochs.find(replica.id, replica.epochs);
     return replica.intact
-        && replicas.stream().noneMatch(it -> Epochs.supersedes(Epochs.find(replica.id, it.epochs), own));
+        && replicas.stream()
+            .noneMatch(it -> Epochs.supersedes(Epochs.find(replica.id, it.epochs), own));
   }
 
   /** The offset from which a lane's messages may not have been committed. */
   long committedEnd(Extent lane) {
     boolean isOnAMajority =
         latest.views.stream()
-            .allMatch(view -> 2 * votersOf(view, it -> it.last.equals(latest.last)) > view.voters().size());
+            .allMatch(
+                view ->
+                    2 * votersOf(view, it -> it.last.equals(latest.last)) > view.voters().size());
     return isOnAMajority ? lane.end() : lane.committed().end();
   }
 
   private long votersOf(Members view, Predicate<StoredReplica> test) {
-    return replicas.stream().filter(test).map(it -> it.id).filter(view.voters()::contains).distinct().count();
+    return replicas.stream()
+        .filter(test)
+        .map(it -> it.id)
+        .filter(view.voters()::contains)
+        .distinct()
+        .count();
   }
 
   /** Gives, in order, each message between two offsets that any replica can read. */
@@ -103,7 +114,8 @@ final class LogCopies {
     read(replicas, lane, from, to, each);
   }
 
-  private void read(List<StoredReplica> from, long lane, long start, long end, Consumer<Delivery> each) {
+  private void read(
+      List<StoredReplica> from, long lane, long start, long end, Consumer<Delivery> each) {
     if (from.isEmpty() || start >= end) {
       return;
     }

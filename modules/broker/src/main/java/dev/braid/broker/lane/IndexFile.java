@@ -1,7 +1,5 @@
 package dev.braid.broker.lane;
 
-import java.util.function.Predicate;
-import java.util.Optional;
 import dev.braid.log.Segment;
 import dev.braid.log.disk.Files;
 import dev.braid.protocol.codec.ByteReader;
@@ -13,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * A segment's index file: a sorted table of its runs, and then each run's node and blocks. Every

@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "export",
     description = {
-      "Writes a topic's messages from stopped nodes' folders, as lines that 'produce --json' reads.",
+      "Writes a topic's messages from stopped nodes' folders, as lines that 'produce --json'"
+          + " reads.",
       "It changes nothing, and keeps each sub-key in order. Give it every folder that you have."
     },
     exitCodeListHeading = "It ends with:%n",
@@ -34,7 +35,11 @@ final class ExportCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "TOPIC")
   String topic;
 
-  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FOLDER", description = "A node's data folder, or a copy of one.")
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FOLDER",
+      description = "A node's data folder, or a copy of one.")
   List<Path> folders;
 
   private final OutputStream out =
@@ -53,7 +58,9 @@ final class ExportCommand implements Callable<Integer> {
       System.err.println(exported + ", which is not the whole topic.");
       return 1;
     } else if (!report.unproven().isEmpty()) {
-      System.err.println(exported + ": all that these folders hold, but later ones may have been saved without them.");
+      System.err.println(
+          exported
+              + ": all that these folders hold, but later ones may have been saved without them.");
       return UNPROVEN;
     }
     System.err.println(exported + ". None is missing.");

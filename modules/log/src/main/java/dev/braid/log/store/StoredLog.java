@@ -25,7 +25,8 @@ public final class StoredLog {
     // Until a segment has closed, the checkpoint holds nothing that its entries need.
     boolean isYoung = files.size(Segment.logFile(1)) > 0 && Segment.indexedIn(files).isEmpty();
     this.recovery =
-        new Recovery(log, node, files, Optional.of(Checkpoint.genesis(List.of())).filter(_ -> isYoung));
+        new Recovery(
+            log, node, files, Optional.of(Checkpoint.genesis(List.of())).filter(_ -> isYoung));
   }
 
   /** Without one, it has no entries. */

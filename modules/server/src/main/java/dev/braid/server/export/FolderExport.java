@@ -23,7 +23,8 @@ public final class FolderExport {
 
   private FolderExport() {}
 
-  public static Report run(List<Path> paths, String topic, Consumer<Delivery> out) throws IOException {
+  public static Report run(List<Path> paths, String topic, Consumer<Delivery> out)
+      throws IOException {
     List<FileChannel> locks = new ArrayList<>();
     try {
       for (Path path : paths) {
