@@ -15,6 +15,7 @@ from urllib.parse import quote_plus
 
 import record
 from judge import Judge
+
 from timetables import timetable
 
 OFFSETS = re.compile(r"(\w+): lane (\d+), offsets (?:from )?(\d+) (?:to (\d+)|on):")
@@ -55,7 +56,7 @@ def judge_export(s: Any, nodes: list[int], messages: dict[int, Any], stopped: fl
     folders = [f"/run/copy{it}" for it in nodes]
     digest = f"tar -c {' '.join(folders)} 2>/dev/null | cksum"
     before = subprocess.getoutput(digest)
-    ended = subprocess.run([s.braid, "node", "export", "pay", *folders], text=True, capture_output=True, timeout=200)
+    ended = subprocess.run([s.braid, "node", "export", "pay", *folders], text=True, capture_output=True, timeout=200, check=False)
     s.say("export of", nodes, "ends with", ended.returncode, ended.stderr[-200:])
     s.fact("O17", subprocess.getoutput(digest) == before, f"the export of {nodes} changed a folder")
 
