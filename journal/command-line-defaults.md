@@ -26,6 +26,28 @@ A slice cannot move while one of its messages is unanswered, so a slow program m
 
 `FIONREAD`, or `SIOCOUTQ` for a socket, says what the reader has yet to take, and `poll` whether it has gone. No event says that a pipe is empty, so the writer polls, once for each batch of up to 128 lines. A read with `--count` or `--idle` needs no flag, because scripts of the last release pipe those into `wc` and `sort`, and a dead reader makes it fail.
 
+That does not make such a read safe. A Node.js reader of 5,000 messages was killed at its 100th, and restarted:
+
+| | missed |
+| --- | --- |
+| 5e4459dc, with `--idle` and a pipe | 1,238 |
+| now, the same way | 1,180, and the error gives the seek that brings them back |
+| `--exec` | 0, and one was handled twice |
+
+Emptying the pipe gained little by itself, because `readline` buffers far more than a pipe does. Committing only at the end of a read would be safe, but a worker is given no more than its buffer, and no child lane, until it commits.
+
+## Speed
+
+One node and the client shared three cores of a busy machine. The topic had 500,000 messages of 100 bytes, with uneven keys. Times include the JVM's start, and are single runs unless two are given, which alternated.
+
+| `consume --json` | 5e4459dc | now |
+| --- | --- | --- |
+| to `/dev/null` | 6.7 s, 6.0 s | 6.5 s, 5.6 s |
+| into `wc -l` | 7.7 s, 6.4 s | 5.3 s, 5.6 s |
+| into Python that parses and prints, with `--idle 1s` | 8.5 s | 11.5 s by `--exec`; 11.9 s with Node.js |
+
+`--exec --count` first took one message at a time, because a concurrent worker that closes finishes what it has overtaken, and so passes any count. 100,000 messages took 15.7 s. Now a concurrent worker with a small buffer takes all but the last 8,192, and a second takes those singly: 6.8 s.
+
 ## Deletes, and two founders
 
 The command asks the leaders for each group's lag, and then deletes. A message may come between the two. Closing that gap needs every log to stop the topic's writes first, and to start them again on a refusal, which is a lot for a guard against a mistyped name.

@@ -6,6 +6,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +15,6 @@ import java.util.concurrent.CompletableFuture;
 final class OutputSink implements Sink {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final CompletableFuture<Void> WRITTEN = CompletableFuture.completedFuture(null);
-  private static final String READER_HAS_GONE =
-      "its reader has gone. What was left in the pipe will be delivered again. Lines that it had"
-          + " read and not handled need 'group seek'; --exec avoids that";
 
   /** Not a PrintStream, which would hide a failure. */
   private final OutputStream out =
@@ -25,6 +23,7 @@ final class OutputSink implements Sink {
   private final Optional<OutputPipe> pipe;
   private final boolean json;
   private volatile IOException broken;
+  private volatile long earliestMillis = Long.MAX_VALUE;
 
   OutputSink(Optional<OutputPipe> pipe, boolean json) {
     this.pipe = pipe;
@@ -44,6 +43,9 @@ final class OutputSink implements Sink {
     }
     try {
       for (Delivery delivery : messages) {
+        if (delivery.timeMillis() < earliestMillis) {
+          earliestMillis = delivery.timeMillis();
+        }
         out.write(Lines.ended(json ? JsonMessages.write(delivery) : delivery.message().value()));
       }
       out.flush();
@@ -60,8 +62,17 @@ final class OutputSink implements Sink {
   @Override
   public Optional<String> failure() {
     return pipe.filter(OutputPipe::hasLostReader)
-        .map(_ -> READER_HAS_GONE)
+        .map(_ -> readerHasGone())
         .or(() -> Optional.ofNullable(broken).map(IOException::getMessage))
         .map(why -> "cannot write to standard output: " + why);
+  }
+
+  private String readerHasGone() {
+    return earliestMillis == Long.MAX_VALUE
+        ? "its reader has gone"
+        : "its reader has gone. What was left in the pipe will be delivered again, but not what the"
+            + " reader had buffered: 'group seek' --to "
+            + Instant.ofEpochMilli(earliestMillis)
+            + " brings that back, and --exec avoids it";
   }
 }
