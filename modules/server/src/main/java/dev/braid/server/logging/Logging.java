@@ -41,6 +41,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     root.addAppender(console);
     root.setLevel(Level.toLevel(System.getProperty(LEVEL), Level.INFO));
     loggers.getLogger("io.microraft").setLevel(Level.ERROR);
+    // It warns on a machine with no network card, of an ID that Braid never uses.
+    loggers.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     for (String property : System.getProperties().stringPropertyNames()) {
       if (property.startsWith(LEVEL + ".")) {
         loggers
