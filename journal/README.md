@@ -24,7 +24,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it
-| [waiting-for-room](waiting-for-room.md) | a send gets its ID before it waits, and only the next thread is woken |
+- [Waiting for room](waiting-for-room.md): a send gets its ID before it waits, and only the next thread is woken
+- [Named producers](named-producers.md): watermarks belong to positions, and follow a seal in pages; and [a review of their first form](review-named.md)
 - [Clients go around a node that they cannot use](unusable-nodes.md)
 - [Cloned producers](cloned-producers.md): an acknowledgement names the records that it is for
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage

@@ -23,4 +23,7 @@ Another thread that gets it passes it on, so the order matters only for speed. A
 | | saved | time | another topic's longest wait |
 | --- | --- | --- | --- |
 | one thread sends them all | 10,000 | 4.1 s | 0.5 s |
+| every answer wakes all, as before | 10,000 | 6.1 s | 1.7 s |
 | only the next is woken | 10,000 | 2.6 s | 0.5 s |
+
+An earlier run of the old code had saved only 2,803 in 61 s. That collapse did not recur on these three cores.

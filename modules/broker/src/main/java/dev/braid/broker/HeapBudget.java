@@ -36,6 +36,9 @@ public record HeapBudget(long heapBytes, long commonHeapBytes) {
   /** With its copies in checkpoints, deduplication state takes twice its own size. */
   private static final int DEDUPLICATION_COPIES = 2;
 
+  /** However large the heap, a checkpoint encodes them in one task, and a seal copies them. */
+  private static final long MOST_WATERMARK_BYTES = 32 << 20;
+
   public HeapBudget(long heapBytes) {
     this(heapBytes, heapBytes);
   }
@@ -59,6 +62,11 @@ public record HeapBudget(long heapBytes, long commonHeapBytes) {
   public long deduplicationBytes(int replicas, long laneBytes) {
     long full = deduplicationBytes(replicas);
     return Math.max(full / 2, full - laneBytes / DEDUPLICATION_COPIES);
+  }
+
+  /** The part of one log's deduplication state within which it takes new named producers. */
+  public long watermarkBytes(int replicas) {
+    return Math.min(deduplicationBytes(replicas) / 4, MOST_WATERMARK_BYTES);
   }
 
   /** The part of their full limits that buffers may have, on a node that leads so many logs. */

@@ -229,6 +229,11 @@ final class BlockingAdmin implements Admin {
     return new Contact(List.of(node), contact.token());
   }
 
+  /** The principal under which this client would produce to the topic. */
+  String producerOf(String topic) {
+    return call(new Operation.IdentifyProducer(topic), Result.Principal.class).name();
+  }
+
   private <T extends Result> T call(Operation operation, Class<T> type) {
     return expect(start(contact, operation, timeout).join(), type);
   }

@@ -1,7 +1,5 @@
 package dev.braid.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.SubKey;
 import java.util.HashMap;
@@ -23,18 +21,12 @@ final class PausedSubKeys {
 
   private long failures;
 
-  /** As a record holds it: UTF-8 has '?' for half of a surrogate pair. */
-  static SubKey asStored(String key, String subKey) {
-    return new SubKey(
-        new String(key.getBytes(UTF_8), UTF_8), new String(subKey.getBytes(UTF_8), UTF_8));
-  }
-
   long failures() {
     return failures;
   }
 
   boolean isPaused(Message message) {
-    return !paused.isEmpty() && paused.containsKey(asStored(message.key(), message.subKey()));
+    return !paused.isEmpty() && paused.containsKey(SubKey.of(message));
   }
 
   boolean isPaused(SubKey subKey) {

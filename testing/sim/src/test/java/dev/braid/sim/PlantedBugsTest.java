@@ -41,6 +41,22 @@ class PlantedBugsTest {
     assertCaught(trusting, true, "NOTHING_LOST");
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      textBlock =
+          """
+          a child does not wait for watermarks, broker.lane.NamedProducers, isAwaited, false, ONCE
+          a page is taken for old news, broker.lane.Watermarks, includes, true, ONCE
+          any higher number is accepted, broker.lane.NamedProducers, follows, true, NO_GAPS
+          """)
+  void aBugInNamedProducers(
+      String bug, String type, String method, boolean answer, String invariant)
+      throws ReflectiveOperationException {
+    assertCaught(
+        new Mutant().replace(type, method, code -> code.loadConstant(answer ? 1 : 0).ireturn()),
+        invariant);
+  }
+
   @Test
   void anEarlyGate() throws ReflectiveOperationException {
     assertCaught(new Mutant().replace("broker.lane.Cursor", "hasReached", YES), "PARENTS_FIRST");

@@ -84,12 +84,12 @@ final class TopicQuotas {
   }
 
   /** Why an append to this lane must wait; or null if it need not. */
-  String objection(Lane lane, long producer) {
+  String objection(Lane lane, long producer, boolean isNamed) {
     Usage usage = byTopic.get(lane.info().topic());
     if (usage != null && usage.storedBytes >= quotaNow(usage)) {
       term.mark("intake.over_quota");
       return "topic " + usage.topic.name() + " is at its quota of bytes in log " + term.log();
-    } else if (!mayRemember(lane, producer, usage)) {
+    } else if (!isNamed && !mayRemember(lane, producer, usage)) {
       term.mark("intake.too_many_producers");
       String name = usage == null ? "#" + lane.info().topic() : usage.topic.name();
       return "topic " + name + " has too many producers in log " + term.log();
@@ -214,6 +214,10 @@ final class TopicQuotas {
         heap.deduplicationBytes(mostReplicas - 1),
         term.lanes().deduplicationBytes(),
         oldestFirst.stream().mapToLong(it -> it.anyLane.sequences().bytes()).toArray());
+  }
+
+  long watermarkBytes() {
+    return term.node().settings().heap().watermarkBytes(mostReplicas);
   }
 
   /** On any node of this log. Followers cannot refuse, and hold other logs' state too. */

@@ -6,7 +6,7 @@ public enum Verdict {
   ALREADY_SAVED,
   /** Its lane is sealed, or gone. */
   ENDED,
-  /** Its lane is waiting for another log to commit a merge, or call it off. */
+  /** Its lane is waiting for another log to decide a merge, or to send watermarks. */
   FROZEN,
   OUT_OF_ORDER,
   TOO_OLD

@@ -54,10 +54,10 @@ public final class Relays {
     } else if (!outlet.isBackedUp()) {
       clients.put(client, replies);
       outlet.send(new PeerMessage.Relayed(client, relay.request()));
-    } else if (Request.CODEC.decode(relay.request()) instanceof Request.Append append) {
+    } else if (Request.CODEC.decode(relay.request()) instanceof Request.Write write) {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
-      replies.accept(Reply.CODEC.encode(Reply.Refused.of(append, busy)));
+      replies.accept(Reply.CODEC.encode(Reply.Refused.of(write.append(), busy)));
     }
   }
 

@@ -37,6 +37,14 @@ final class Counters {
         "intake.too_many_producers",
         "refused.producer.appends",
         "Appends refused for their topic's limit on deduplication state.");
+    name(
+        "named.too_many",
+        "refused.name.appends",
+        "Appends refused for their principal's limit on named producers.");
+    name(
+        "named.conflict",
+        "conflicting.appends",
+        "Named producers' numbers that were reused or skipped.");
     name("intake.bad_stamp", "expired.appends", "Appends stamped too far from their log's clock.");
 
     name("group.skipped", "skipped.messages", "Stuck messages that an operator skipped.");

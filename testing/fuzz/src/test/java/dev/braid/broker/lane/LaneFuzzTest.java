@@ -43,6 +43,11 @@ class LaneFuzzTest {
             }
 
             @Override
+            public void onNumbered(Batch.Numbered append, int at, int length) {
+              assertThat(at + length).isBetween(Entry.HEADER_BYTES, frame.length);
+            }
+
+            @Override
             public void onCommand(Command command) {
               Decoders.refusesOrRoundTrips(Command.CODEC, Command.CODEC.encode(command));
             }

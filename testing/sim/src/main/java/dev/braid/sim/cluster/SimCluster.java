@@ -184,6 +184,11 @@ public final class SimCluster {
     return producer;
   }
 
+  /** An empty table, with no copy of its named producer running yet. */
+  public SimOutbox outbox(String topic, String name) {
+    return new SimOutbox(this, contact, topic, name);
+  }
+
   /** Returns at once. Its clock is up to an hour off. */
   public SimProducer startProducer(String topic, ProducerOptions options) {
     Machine machine = client("p" + clients.size());

@@ -1,6 +1,7 @@
 package dev.braid.sim.cluster;
 
 import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.HeapBudget;
 import dev.braid.broker.node.Broker;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.NodeReport;
@@ -16,6 +17,7 @@ public final class SimNode {
   private final BrokerSettings settings;
   private final Map<String, Long> earlierMarks = new TreeMap<>();
   private Host host;
+  private HeapBudget heap;
   private Broker broker;
   private int restarts;
   private boolean stopping;
@@ -24,6 +26,12 @@ public final class SimNode {
   SimNode(Machine machine, BrokerSettings settings) {
     this.machine = machine;
     this.settings = settings;
+    this.heap = settings.heap();
+  }
+
+  /** From its next start on. */
+  public void setHeap(HeapBudget value) {
+    heap = value;
   }
 
   /** Starts its process. Only the first start of a founding node formats. */
@@ -58,7 +66,7 @@ public final class SimNode {
                 formatNodes,
                 log,
                 settings.tuning(),
-                settings.heap()));
+                heap));
     machine.listen(broker);
     host.loop().execute(broker::start);
   }

@@ -27,6 +27,7 @@ final class Shoppers {
   private final int mostValueBytes;
   private final double hugeChance;
   private final List<SimProducer> producers = new ArrayList<>();
+  private final Outboxes outboxes;
   private int saleMessagesLeft = SALE_MESSAGES;
 
   Shoppers(SimCluster cluster, Dice dice, long laneMessagesPerSecond, boolean small) {
@@ -39,6 +40,7 @@ final class Shoppers {
     for (int i = dice.between(1, 4); i > 0; i--) {
       producers.add(newProducer());
     }
+    this.outboxes = new Outboxes(cluster, dice.fork(), this::drawOptions);
   }
 
   static String anyMerchant(Dice dice) {
@@ -46,11 +48,13 @@ final class Shoppers {
   }
 
   private SimProducer newProducer() {
-    ProducerOptions options =
-        ProducerOptions.DEFAULT
-            .withDeadline(Duration.ofMillis(dice.chance(0.3) ? dice.scale(100, 3_000) : 40_000))
-            .withDirectConnections(dice.chance(0.25) ? 2 : 32);
-    return cluster.startProducer(Orders.TOPIC, options);
+    return cluster.startProducer(Orders.TOPIC, drawOptions());
+  }
+
+  private ProducerOptions drawOptions() {
+    return ProducerOptions.DEFAULT
+        .withDeadline(Duration.ofMillis(dice.chance(0.3) ? dice.scale(100, 3_000) : 40_000))
+        .withDirectConnections(dice.chance(0.25) ? 2 : 32);
   }
 
   /** It is there besides the others, since only its last outcome for each message is judged. */
@@ -63,6 +67,7 @@ final class Shoppers {
   }
 
   void shopUntil(long end, long stretch) {
+    outboxes.crashUntil(end, stretch);
     trickle(stretch * SECOND / dice.scale(10, 100), end);
     for (int sales = dice.between(0, 3); sales > 0; sales--) {
       String merchant = anyMerchant(dice);
@@ -130,7 +135,10 @@ final class Shoppers {
     }
     int bytes =
         dice.chance(hugeChance) ? Limits.MESSAGE_BYTES - 16 : (int) dice.scale(16, mostValueBytes);
-    producers.get(index).send(merchant, "o" + dice.nextInt(orders), bytes);
+    String order = "o" + dice.nextInt(orders);
+    if (!outboxes.offer(merchant, order, bytes)) {
+      producers.get(index).send(merchant, order, bytes);
+    }
   }
 
   private void stopOne() {

@@ -1,0 +1,46 @@
+package dev.braid.broker.intake;
+
+import dev.braid.broker.lane.WatermarkTable;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.wire.Request;
+import java.util.function.LongSupplier;
+
+/**
+ * Divides one log's room for watermarks among principals. Each may hold a multiple of what is still
+ * free, so the largest is refused first, and none can take it all.
+ */
+public final class NameQuota {
+  private static final int BYTES_PER_FREE_BYTE = 3;
+
+  /** Names that are known, here or to a parent's log, may take up to this multiple of the room. */
+  private static final int CEILING = 2;
+
+  private final WatermarkTable table;
+  private final LongSupplier roomBytes;
+
+  NameQuota(WatermarkTable table, LongSupplier roomBytes) {
+    this.table = table;
+    this.roomBytes = roomBytes;
+  }
+
+  /** A known name may always send its oldest record, which raises its floor and so frees marks. */
+  boolean admits(Request.Numbered numbered) {
+    int owner = numbered.numbering().owner();
+    byte[] record = numbered.append().record();
+    return isWithin(owner, 1)
+        || (table.knows(numbered.append().topic(), Records.producer(record, 0))
+            && (isBelowCeiling(owner)
+                || numbered.numbering().floor() == Records.counter(record, 0, record.length)));
+  }
+
+  public boolean isBelowCeiling(int owner) {
+    return isWithin(owner, CEILING);
+  }
+
+  /** What others hold counts as a part of the ceiling, so one that is there shuts nobody out. */
+  private boolean isWithin(int owner, int multiple) {
+    long own = table.bytesOf(owner);
+    long left = (CEILING * roomBytes.getAsLong() - (table.bytes() - own)) * multiple / CEILING;
+    return own < BYTES_PER_FREE_BYTE * (left - own);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.braid.broker.lane;
+
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.model.Range;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2LongCounterMap;
+
+/**
+ * The {@link Watermarks} that one log holds, by topic and producer, and the heap that they take.
+ */
+public final class WatermarkTable {
+  /**
+   * Some of a topic's watermarks, encoded.
+   *
+   * @param next the producer at which the next page begins; or 0 if this is the last
+   */
+  public record Page(int topic, byte[] rows, long next) {}
+
+  /** Producers are sorted, so that they can be paged through while they change. */
+  private final Map<Integer, NavigableMap<Long, Watermarks>> topics = new TreeMap<>();
+
+  private final Long2LongCounterMap bytesByOwner = new Long2LongCounterMap(0);
+  private long bytes;
+
+  /** Null if the producer is not remembered. */
+  Watermarks get(int topic, long producer) {
+    return of(topic).get(producer);
+  }
+
+  public boolean knows(int topic, long producer) {
+    return get(topic, producer) != null;
+  }
+
+  boolean knows(int topic) {
+    return topics.containsKey(topic);
+  }
+
+  private NavigableMap<Long, Watermarks> of(int topic) {
+    return topics.getOrDefault(topic, Collections.emptyNavigableMap());
+  }
+
+  void merge(int topic, long producer, Watermarks news) {
+    Watermarks known = get(topic, producer);
+    Watermarks merged = known == null ? news : known.merge(news);
+    topics.computeIfAbsent(topic, _ -> new TreeMap<>()).put(producer, merged);
+    count(merged.owner(), merged.heapBytes() - (known == null ? 0 : known.heapBytes()));
+  }
+
+  void merge(int topic, byte[] rows, long nowMillis) {
+    for (ByteReader in = new ByteReader(rows); in.remaining() > 0; ) {
+      merge(topic, in.int64(), Watermarks.read(in, nowMillis));
+    }
+  }
+
+  /** Of so many producers from this one on, what a log needs in order to own this range. */
+  public Page export(int topic, Range range, long from, int producers, long nowMillis) {
+    ByteWriter out = new ByteWriter();
+    int left = producers;
+    for (Map.Entry<Long, Watermarks> each : of(topic).tailMap(from, true).entrySet()) {
+      if (left-- == 0) {
+        return new Page(topic, out.finish(), each.getKey());
+      } else if (each.getValue().mayHaveStoredIn(range)) {
+        each.getValue().write(out.int64(each.getKey()), range, nowMillis);
+      }
+    }
+    return new Page(topic, out.finish(), 0);
+  }
+
+  /** The rows of a page that would change this table, less those of owners that have no room. */
+  public byte[] newsIn(Page page, IntPredicate hasRoom) {
+    ByteWriter out = new ByteWriter();
+    for (ByteReader in = new ByteReader(page.rows); in.remaining() > 0; ) {
+      int start = in.at();
+      Watermarks known = get(page.topic, in.int64());
+      Watermarks row = Watermarks.read(in, 0);
+      if ((known == null || !known.includes(row)) && hasRoom.test(row.owner())) {
+        out.raw(page.rows, start, in.at() - start);
+      }
+    }
+    return out.finish();
+  }
+
+  List<Page> image() {
+    return topics.keySet().stream()
+        .map(topic -> export(topic, Range.ALL, 0, Integer.MAX_VALUE, 0))
+        .toList();
+  }
+
+  void expire(long nowMillis) {
+    for (int topic : List.copyOf(topics.keySet())) {
+      removeIf(topic, it -> it.expiresAtMillis() <= nowMillis);
+    }
+  }
+
+  void forget(IntPredicate isDeleted) {
+    for (int topic : topics.keySet().stream().filter(isDeleted::test).toList()) {
+      removeIf(topic, _ -> true);
+    }
+  }
+
+  private void removeIf(int topic, Predicate<Watermarks> isOver) {
+    for (var each = of(topic).values().iterator(); each.hasNext(); ) {
+      Watermarks row = each.next();
+      if (isOver.test(row)) {
+        count(row.owner(), -row.heapBytes());
+        each.remove();
+      }
+    }
+    topics.remove(topic, Map.of());
+  }
+
+  private void count(int owner, long more) {
+    if (more != 0) {
+      bytes += more;
+      bytesByOwner.getAndAdd(owner, more);
+    }
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  public long bytesOf(int owner) {
+    return bytesByOwner.get(owner);
+  }
+}

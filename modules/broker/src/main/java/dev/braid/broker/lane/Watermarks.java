@@ -1,0 +1,198 @@
+package dev.braid.broker.lane;
+
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Range;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What one log knows of one named producer: a floor, below which all its records are stored, and
+ * above that a high-water mark for each range of positions.
+ *
+ * <p>These are facts about the topic, not about a lane or a log, and they never become false. So
+ * they can be copied to any log, at any time and any number of times, and two sets are merged by
+ * taking the maximum at each position.
+ *
+ * @param owner whose limit they count towards
+ * @param first the lowest number that is known to be stored
+ * @param start with {@code end}, it bounds the positions of the records that they were made from
+ * @param expiresAtMillis on the log's uptime clock
+ * @param marks sorted and disjoint. None is below the floor, so there is usually one
+ */
+record Watermarks(
+    int owner,
+    long floor,
+    long first,
+    int firstDigest,
+    long start,
+    long end,
+    long expiresAtMillis,
+    List<Mark> marks) {
+  /** Heap for a producer, with its place in the table; and for each of its marks. */
+  private static final int PRODUCER_BYTES = 160;
+
+  private static final int MARK_BYTES = 48;
+
+  /**
+   * Every record up to {@code last} is stored, of those from position {@code start} to {@code end}.
+   *
+   * @param digest that of record {@code last}
+   */
+  record Mark(long start, long end, long last, int digest) {
+    private static final Mark BEYOND_ALL = new Mark(Long.MAX_VALUE, Long.MAX_VALUE, -1, 0);
+
+    /** The first position after this one at which the mark starts or ends. */
+    private long nextBoundary(long position) {
+      return start > position ? start : end;
+    }
+  }
+
+  /** What a single stored record shows. */
+  static Watermarks of(Batch.Numbered append, long position, Mark mark, long nowMillis) {
+    return new Watermarks(
+        append.owner(),
+        append.floor(),
+        mark.last,
+        mark.digest,
+        position,
+        position + 1,
+        nowMillis + append.memoryMillis(),
+        List.of(mark));
+  }
+
+  int heapBytes() {
+    return PRODUCER_BYTES + MARK_BYTES * marks.size();
+  }
+
+  boolean mayHaveStoredIn(Range range) {
+    return start < range.end() && range.start() < end;
+  }
+
+  /**
+   * Whether a merge would add nothing. It ignores the expiry: what covers a record was learned
+   * after that was stored, and so lasts for long enough.
+   */
+  boolean includes(Watermarks other) {
+    for (Mark mark : other.marks) {
+      if (!covers(mark.last, mark.start, mark.end)) {
+        return false;
+      }
+    }
+    return other.floor <= floor && first <= other.first && start <= other.start && other.end <= end;
+  }
+
+  /** Whether every record up to this number is stored, of those in these positions. */
+  boolean covers(long number, long start, long end) {
+    if (number < floor) {
+      return true;
+    }
+    long covered = start;
+    for (Mark mark : marks) {
+      if (mark.start <= covered && covered < mark.end && number <= mark.last) {
+        covered = mark.end;
+      }
+    }
+    return covered >= end;
+  }
+
+  long highest() {
+    long highest = floor;
+    for (Mark mark : marks) {
+      highest = Math.max(highest, mark.last);
+    }
+    return highest;
+  }
+
+  /** Of a record that they cover. Only the first record and each mark's last have digests here. */
+  Comparison compare(long number, long position, int digest) {
+    for (Mark mark : marks) {
+      if (mark.last == number) {
+        return Comparison.of(mark.digest == digest);
+      }
+    }
+    if (number == first) {
+      return Comparison.of(firstDigest == digest);
+    }
+    boolean isOutside = number < first || position < start || position >= end;
+    return isOutside ? Comparison.ABSENT : Comparison.UNKNOWN;
+  }
+
+  Watermarks merge(Watermarks other) {
+    long newFloor = Math.max(floor, other.floor);
+    Watermarks older = first <= other.first ? this : other;
+    return new Watermarks(
+        owner,
+        newFloor,
+        older.first,
+        older.firstDigest,
+        Math.min(start, other.start),
+        Math.max(end, other.end),
+        Math.max(expiresAtMillis, other.expiresAtMillis),
+        maximum(marks, other.marks, newFloor));
+  }
+
+  /** Sweeps both lists from the lowest position, and keeps the higher mark at each. */
+  private static List<Mark> maximum(List<Mark> left, List<Mark> right, long floor) {
+    List<Mark> result = new ArrayList<>(left.size() + right.size());
+    long position = 0;
+    for (int i = 0, j = 0; i < left.size() || j < right.size(); ) {
+      Mark a = i < left.size() ? left.get(i) : Mark.BEYOND_ALL;
+      Mark b = j < right.size() ? right.get(j) : Mark.BEYOND_ALL;
+      long start = Math.max(position, Math.min(a.start, b.start));
+      position = Math.min(a.nextBoundary(start), b.nextBoundary(start));
+      Mark higher = b.start > start || (a.start <= start && a.last >= b.last) ? a : b;
+      if (higher.last >= floor) {
+        extend(result, start, position, higher);
+      }
+      i += a.end == position ? 1 : 0;
+      j += b.end == position ? 1 : 0;
+    }
+    return List.copyOf(result);
+  }
+
+  private static void extend(List<Mark> marks, long start, long end, Mark mark) {
+    boolean joins =
+        !marks.isEmpty() && marks.getLast().end == start && marks.getLast().last == mark.last;
+    long from = joins ? marks.removeLast().start : start;
+    boolean whole = from == mark.start && end == mark.end;
+    marks.add(whole ? mark : new Mark(from, end, mark.last, mark.digest));
+  }
+
+  /** Leaves out the marks outside a range. Logs' clocks differ, so the expiry is relative. */
+  void write(ByteWriter out, Range range, long nowMillis) {
+    out.int32(owner).varint(first).varint(floor - first).int32(firstDigest);
+    long from = Math.max(start, range.start());
+    out.varint(from).varint(Math.min(end, range.end()) - from);
+    out.varint(expiresAtMillis - nowMillis);
+    for (Mark mark : marks) {
+      if (mark.start < range.end() && range.start() < mark.end) {
+        out.varint(mark.end - mark.start).varint(mark.start);
+        out.varint(mark.last - floor).int32(mark.digest);
+      }
+    }
+    out.varint(0);
+  }
+
+  static Watermarks read(ByteReader in, long nowMillis) {
+    int owner = in.int32();
+    long first = in.varint();
+    long floor = first + in.varint();
+    int firstDigest = in.int32();
+    long from = in.varint();
+    long to = from + in.varint();
+    long expiresAtMillis = nowMillis + in.varint();
+    List<Mark> marks = new ArrayList<>();
+    for (long width = in.varint(), end = 0; width != 0; width = in.varint()) {
+      long start = in.varint();
+      if (start < end || start + width <= start || start + width > Range.ALL.end()) {
+        throw new MalformedException("a named producer's marks overlap, or are out of range");
+      }
+      end = start + width;
+      marks.add(new Mark(start, end, floor + in.varint(), in.int32()));
+    }
+    return new Watermarks(
+        owner, floor, first, firstDigest, from, to, expiresAtMillis, List.copyOf(marks));
+  }
+}
