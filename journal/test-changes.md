@@ -828,6 +828,7 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | `OtherFormatTest` | It changes the directory's format byte behind the preamble, and has seven more cases | The same |
 | `StoreTest.aCheckpointOfTheVersionBeforeIsRead` | The old checkpoint is spelled out | It was today's, less a byte |
 | `DiskFuzzTest` | A decoder may throw `OtherFormatException` for bytes with a sound checksum | They were taken for damage |
+| `SpreadTest` | It uses the new commands of `bench/spread`, and two load hosts. The workload, the fault and the assertions on them are the same | The old commands are gone |
 
 ## A declared restore
 

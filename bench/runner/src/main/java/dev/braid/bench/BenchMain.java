@@ -1,5 +1,6 @@
 package dev.braid.bench;
 
+import dev.braid.bench.cli.BrokersCommand;
 import dev.braid.bench.cli.CeilingCommand;
 import dev.braid.bench.cli.ChaosCommand;
 import dev.braid.bench.cli.CheckCommand;
@@ -24,7 +25,8 @@ import picocli.CommandLine.Option;
       CheckCommand.class,
       CeilingCommand.class,
       ChaosCommand.class,
-      DemoCommand.class
+      DemoCommand.class,
+BrokersCommand.class
     })
 public final class BenchMain {
   @Option(

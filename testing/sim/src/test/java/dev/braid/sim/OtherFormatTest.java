@@ -14,7 +14,9 @@ import dev.braid.protocol.codec.Checksum;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.SimDisk;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -81,6 +83,14 @@ class OtherFormatTest {
           return withFrameStamped(bytes, at);
         },
         "bytes left over");
+  }
+
+  /** That release wrote this file. Its format has the same number as c79de7e's. */
+  @Test
+  void andOnAFolderOf6f46935() throws IOException {
+    byte[] old =
+        java.nio.file.Files.readAllBytes(Path.of("src/test/resources/directory-of-6f46935"));
+    assertRefused("node", "directory", _ -> old, "a layout from before c79de7e");
   }
 
   private static int lengthOf(byte[] log, int frameAt) {

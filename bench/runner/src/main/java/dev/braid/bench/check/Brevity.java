@@ -23,6 +23,7 @@ final class Brevity {
     this.timeline = timeline;
     this.stoppages =
         timeline.outages().stream()
+            .filter(_ -> pardon != Pardon.NONE)
             .map(
                 it ->
                     new Stoppage(
@@ -36,7 +37,7 @@ final class Brevity {
 
   /** A send may fairly fail while there is no majority. Any other failure is an endless wait. */
   long waitOf(Send send, long position) {
-    return send.isAcked() || isStoppedAt(send.settled(), position)
+    return send.isAcked() || timeline.wasCutShort(send) || isStoppedAt(send.settled(), position)
         ? send.settled() - send.scheduled() - stoppedFor(send, position)
         : Time.NEVER;
   }

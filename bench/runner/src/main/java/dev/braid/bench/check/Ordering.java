@@ -118,7 +118,10 @@ final class Ordering {
       Send send = trace.send;
       Send next = nextStored.get(send.producer());
       if (trace.wasStored()) {
-        nextStored.put(send.producer(), send);
+        // In a run that was stopped, only a delivery shows that what came before it is missing.
+        if (timeline.stop() == null || trace.original() != null) {
+          nextStored.put(send.producer(), send);
+        }
       } else if (next != null
           && (send.outcome() == Send.Outcome.KILLED
               || next.sent() + FAILURE_IN_TRANSIT < send.settled())) {

@@ -135,8 +135,9 @@ final class ShardCheck {
                   + (send.isAcked() ? words.of(send) : words.of(original)));
     }
     if (seen.equals(original)) {
+      // A run that was stopped may not have heard of the last seals.
       Lane lane = lanes.get(seen.lane());
-      if (lane == null || !lane.range().contains(position)) {
+      if (lane == null ? timeline.stop() == null : !lane.range().contains(position)) {
         tally.violated(
             Violation.UNOWNED_RANGES,
             () ->
@@ -153,13 +154,16 @@ final class ShardCheck {
   private void checkFate(Trace trace, long position, List<Sighting> slowCalls) {
     Send send = trace.send;
     tally.add(Count.SENT, 1);
-    if (send.outcome() != Send.Outcome.KILLED) {
+    if (send.outcome() != Send.Outcome.KILLED && !timeline.wasCutShort(send)) {
       tally.add(send.isAcked() ? Count.ACKED : Count.FAILED, 1);
     }
     if (send.scheduled() >= 0) {
       lag.record(send.scheduled(), send.sent());
     }
     stopwatch.acknowledgement(send, position);
+    if (send.isAcked() && !timeline.hasFinished(reread) && trace.firstIn(reread) == null) {
+      tally.add(Count.NOT_REREAD, 1);
+    }
     boolean lost = false;
     for (int index = reread; index >= 0; index--) {
       int group = index;
@@ -173,7 +177,7 @@ final class ShardCheck {
       // The reread may find a send in doubt that was only stored after the groups had finished.
       boolean due =
           send.isAcked() || (trace.original() != null && trace.original().group() != reread);
-      if (first == null && due && !lost) {
+      if (first == null && due && !lost && timeline.hasFinished(group)) {
         lost = true;
         tally.violated(
             Violation.LOST,

@@ -15,6 +15,7 @@ import java.util.Map;
 
 /** Sorts each message's waits into the cells of a {@link Tally}, for promises 5 and 6. */
 final class Stopwatch {
+  private final Timeline timeline;
   private final Tally tally;
   private final Excuses excuses;
   private final Map<Pardon, Brevity> brevities = new EnumMap<>(Pardon.class);
@@ -23,6 +24,7 @@ final class Stopwatch {
   private final KeyClass[] classes;
 
   Stopwatch(Timeline timeline, CatchUps catchUps, Tally tally) {
+    this.timeline = timeline;
     this.catchUps = catchUps;
     this.tally = tally;
     this.excuses = new Excuses(timeline);
@@ -58,6 +60,13 @@ final class Stopwatch {
   }
 
   void acknowledgement(Send send, long position) {
+    brevities.forEach(
+        (pardon, it) -> {
+          if (send.outcome() != Send.Outcome.KILLED
+              && (send.scheduled() >= 0 || pardon == Pardon.NONE)) {
+            tally.ackWaited(pardon, it.waitOf(send, position), () -> it.explain(send, position));
+          }
+        });
     if (send.scheduled() < 0) {
       return;
     }
@@ -65,13 +74,9 @@ final class Stopwatch {
     if (send.outcome() == Send.Outcome.KILLED) {
       return;
     }
-    long acked = send.isAcked() ? send.settled() : Time.NEVER;
+    long acked = send.isAcked() || timeline.wasCutShort(send) ? send.settled() : Time.NEVER;
     boolean excused = excuses.cover(position, send.scheduled(), send.settled());
     tally.cell(cell(send, Cell.ACK, excused)).record(send.scheduled(), acked);
-
-    brevities.forEach(
-        (pardon, it) ->
-            tally.ackWaited(pardon, it.waitOf(send, position), () -> it.explain(send, position)));
   }
 
   /**
@@ -99,6 +104,11 @@ final class Stopwatch {
     }
     if (send.scheduled() < 0 || (at == Time.NEVER && send.outcome() == Send.Outcome.KILLED)) {
       return;
+    }
+    if (first == null
+        && !timeline.hasFinished(group)
+        && (send.isAcked() || timeline.wasCutShort(send))) {
+      at = Math.max(send.scheduled(), timeline.stop().at()); // It waited at least so long.
     }
     excused |= excuses.cover(position, send.scheduled(), at == Time.NEVER ? send.settled() : at);
     tally.cell(cell(send, group, excused)).record(send.scheduled(), at);

@@ -24,6 +24,7 @@ public final class Tally {
     FAILED,
     DELIVERED,
     REDELIVERED,
+    NOT_REREAD,
     SENT_AFTER_WARM_UP
   }
 
@@ -49,6 +50,8 @@ public final class Tally {
 
   /** What is left out of a wait. */
   public enum Pardon {
+    /** Nothing, not even the warm-up. */
+    NONE,
     /** The time in which most of its log's replicas were under a fault. */
     MAJORITY_DOWN,
     /** That, and the time until they had started and could be trusted. */

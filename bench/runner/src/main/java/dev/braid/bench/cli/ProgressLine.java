@@ -44,20 +44,31 @@ final class ProgressLine implements Watcher {
 
   static String describe(Moment moment) {
     Status status = moment.status();
+    if (moment.phase().equals(Moment.REREADING)) {
+      long read = status.deliveredTo(moment.plan().workload().groups().size());
+      return String.format(
+          Locale.ROOT,
+          "%7.1f s  rereading %,d of %,d messages (%d%%)",
+          Time.seconds(moment.now()),
+          read,
+          status.acked(),
+          100 * read / Math.max(1, status.acked()));
+    }
     long unread =
         IntStream.range(0, moment.plan().workload().groups().size())
             .mapToLong(group -> status.acked() - status.deliveredTo(group))
             .reduce(0, Math::max);
     return String.format(
         Locale.ROOT,
-        "%7.1f s  %-9s %,8.0f/s  %3d lanes  p99 ms: quiet %6.1f, hot %6.1f  unanswered %,d  unread"
-            + " %,d",
+        "%7.1f s  %-9s %,8.0f/s  %3d lanes  p99 ms: quiet %6.1f, hot %6.1f  failed %,d  unanswered"
+            + " %,d  unread %,d",
         Time.seconds(moment.now()),
         moment.phase(),
         status.ackRate(),
         moment.cluster().lineage().open().size(),
         status.quietP99Millis(),
         status.hotP99Millis(),
+        Math.max(0, status.settled() - status.acked()),
         status.sent() - status.settled(),
         unread);
   }

@@ -1,6 +1,7 @@
 package dev.braid.bench.cli;
 
 import dev.braid.bench.report.Report;
+import dev.braid.bench.run.EarlyStop;
 import dev.braid.bench.run.Run;
 import dev.braid.bench.run.Setup;
 import dev.braid.bench.workload.WorkloadException;
@@ -83,10 +84,13 @@ public final class RunCommand implements Callable<Integer> {
             folders.history,
             false,
             spread == null ? null : spread.outside());
-    Optional<Report> report = new Run(subject.workload(), setup, new ProgressLine()).execute();
-    if (report.isPresent()) {
-      outputs.publish(report.get());
+    try (EarlyStop stop = new EarlyStop(true)) {
+      Optional<Report> report =
+          new Run(subject.workload(), setup, new ProgressLine()).execute(stop);
+      if (report.isPresent()) {
+        outputs.publish(report.get());
+      }
+      return report.map(Report::hasPassed).orElse(true) ? 0 : 1;
     }
-    return report.map(Report::hasPassed).orElse(true) ? 0 : 1;
   }
 }

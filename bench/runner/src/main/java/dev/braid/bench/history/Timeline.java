@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
  * @param noise for each second after the warm-up, the worst that any machine saw
  * @param notes what a reader of the report should know
  * @param problems whatever fails the run, beyond what the messages show
+ * @param stop null unless the run was stopped early
  */
 public record Timeline(
     Workload workload,
@@ -38,8 +41,25 @@ public record Timeline(
     Totals totals,
     List<Noise> noise,
     List<String> notes,
-    List<String> problems) {
+    List<String> problems,
+    Counts counts,
+    Stop stop) {
   private static final String FILE = "timeline.json";
+
+  public Timeline {
+    counts = Objects.requireNonNullElse(counts, new Counts(Map.of(), Map.of()));
+  }
+
+  /**
+   * The sums of the brokers' counters, by name.
+   *
+   * @param measured from the end of the warm-up until the producers stop
+   * @param whole from the first send until the drain ends
+   */
+  public record Counts(Map<String, Long> measured, Map<String, Long> whole) {}
+
+  /** When a run was stopped, and whether its groups had finished by then. Its reread had not. */
+  public record Stop(long at, boolean drained) {}
 
   /**
    * A fault, as it happened.
@@ -107,6 +127,16 @@ public record Timeline(
   /** The index that the final reread has among the groups. */
   public int rereadGroup() {
     return workload.groups().size();
+  }
+
+  /** Whether a group had the time to read everything. */
+  public boolean hasFinished(int group) {
+    return stop == null || (stop.drained && group != rereadGroup());
+  }
+
+  /** Whether a send was still waiting for its answer when the run was stopped. */
+  public boolean wasCutShort(Send send) {
+    return stop != null && !send.isAcked() && send.settled() >= stop.at;
   }
 
   /** Whether one sighting came before another for certain, given how far clocks may differ. */

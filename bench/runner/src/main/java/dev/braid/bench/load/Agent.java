@@ -35,6 +35,8 @@ public final class Agent {
           failure.printStackTrace();
           Runtime.getRuntime().halt(1);
         });
+    // Ctrl-C reaches every process of a run, which then needs this one to finish its history.
+    Runtime.getRuntime().addShutdownHook(new Thread(new CompletableFuture<>()::join));
     Plan plan = Json.read(Files.readString(Path.of(args[0])), Plan.class);
     int index = Integer.parseInt(args[3]);
     Clients clients =

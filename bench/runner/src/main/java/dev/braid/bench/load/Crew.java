@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -37,6 +38,7 @@ final class Crew implements Role {
 
   private final AtomicInteger faults = new AtomicInteger();
 
+  private volatile boolean finished;
   private volatile RunClock clock = new RunClock(0);
 
   Crew(Plan plan, int index, Clients clients, HistoryWriter history) {
@@ -116,7 +118,7 @@ final class Crew implements Role {
     Hand victim = hands.get(instruction.worker());
     long until = instruction.nanos() == Time.NEVER ? Time.NEVER : clock.now() + instruction.nanos();
     if (instruction.verb() == Instruction.Verb.REREAD) {
-      handsOf(groups.size() - 1).forEach(Hand::join);
+      at(clock.now(), () -> handsOf(groups.size() - 1).forEach(Hand::join));
     } else if (victim != null && instruction.verb() == Instruction.Verb.KILL_WORKER) {
       victim.kill();
       at(until, victim::join);
@@ -158,7 +160,7 @@ final class Crew implements Role {
 
   @Override
   public void finish() {
-    // Their process is about to end, and nothing that they might still commit matters.
+    finished = true;
   }
 
   /** A place in a group, which one worker after another may fill. */
@@ -219,6 +221,10 @@ final class Crew implements Role {
         long end = clock.now();
         for (Sighting sighting : sightings) {
           history.record(sighting.endedAt(end));
+        }
+        while (finished) {
+          // The history may have missed this call, so no other worker may get what follows it.
+          LockSupport.park();
         }
         handled.addAndGet(sightings.length);
         if (now < frozenUntil) {

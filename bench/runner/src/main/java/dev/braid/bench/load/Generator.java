@@ -71,9 +71,10 @@ final class Generator implements Role {
             });
   }
 
-  private void send(Schedule.Event event, RunClock clock) {
+  /** Under the lock, so that none begins once a run that was stopped early is finishing. */
+  private synchronized void send(Schedule.Event event, RunClock clock) {
     Member producer = schedule.producerOf(event, producers);
-    if (producer == null || producer.killed) {
+    if (!sending || producer == null || producer.killed) {
       return;
     }
     long number = serial += plan.generators();
@@ -150,7 +151,9 @@ final class Generator implements Role {
   @Override
   public void finish() {
     sending = false;
-    routing = producers.abortAll();
+    synchronized (this) {
+      routing = producers.abortAll();
+    }
     for (int tries = 0; tries < 500 && settled.sum() < sent.get(); tries++) {
       Time.sleep(10 * Time.MILLISECOND);
     }

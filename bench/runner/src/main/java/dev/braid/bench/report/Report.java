@@ -66,12 +66,40 @@ public final class Report {
     addCosts();
     addNoise();
     addVerdict();
+    Traffic.add(json, timeline.counts(), tally.count(Count.SENT_AFTER_WARM_UP));
+    addSeconds();
+  }
+
+  private void addSeconds() {
+    put(
+        json,
+        "first_surge_s",
+        timeline.workload().surges().stream()
+            .map(Workload.Surge::atSeconds)
+            .min(Double::compare)
+            .orElse(null));
+    Map<Integer, Double> quiet = windows.quietP99BySecond();
+    Map<Integer, Double> hot = windows.p99BySecond(KeyClass.HOT, false);
+    ArrayNode seconds = json.putArray("seconds");
+    windows
+        .sentBySecond()
+        .forEach(
+            (second, sent) -> {
+              ObjectNode row =
+                  seconds.addObject().put("at_s", second).put("sent", sent.longValue());
+              put(row, "quiet_p99_ms", quiet.get(second));
+              put(row, "hot_p99_ms", hot.get(second));
+            });
   }
 
   private void addViolations() {
     ObjectNode counts = json.putObject("violations");
     Stream.of(Violation.values()).forEach(kind -> counts.put(kind.field(), tally.violations(kind)));
-    json.put("safe", Stream.of(Violation.values()).allMatch(kind -> tally.violations(kind) == 0));
+    boolean none = Stream.of(Violation.values()).allMatch(kind -> tally.violations(kind) == 0);
+    Timeline.Stop stop = timeline.stop();
+    json.put("safe", none && stop != null ? null : Boolean.valueOf(none));
+    put(json, "stopped_at_s", stop == null ? null : Time.seconds(stop.at()));
+    json.put("not_reread", tally.count(Count.NOT_REREAD));
   }
 
   private void addLatencies() {
@@ -79,9 +107,14 @@ public final class Report {
     put(json, "quiet_worst_second_p99_ms", quiet.stream().max(Double::compare).orElse(null));
     put(
         json,
+        "quiet_median_second_p99_ms",
+        quiet.stream().sorted().skip(quiet.size() / 2).findFirst().orElse(null));
+    put(
+        json,
         "quiet_sale_p99_ms",
         windows.quietP99During(timeline.workload().surges()).orElse(null));
     json.put("quiet_seconds_over_50ms", quiet.stream().filter(p99 -> p99 >= QUIET_MILLIS).count());
+    put(json, "longest_write_ms", longestWaitMillis(Pardon.NONE));
     put(json, "longest_ack_wait_ms", longestWaitMillis(Pardon.MAJORITY_DOWN));
     put(json, "longest_wait_outside_outages_ms", longestWaitMillis(Pardon.OUTAGES));
     Workload workload = timeline.workload();
@@ -220,7 +253,7 @@ public final class Report {
     put(into, "mean", seconds.getCount() == 0 ? null : seconds.getAverage());
   }
 
-  private static Double ratio(Number amount, double per) {
+  static Double ratio(Number amount, double per) {
     return amount == null || per == 0 ? null : amount.doubleValue() / per;
   }
 
@@ -298,7 +331,7 @@ public final class Report {
     return met;
   }
 
-  private static void put(ObjectNode into, String field, Double value) {
+  static void put(ObjectNode into, String field, Double value) {
     into.put(
         field,
         value == null || value.isInfinite()
@@ -336,6 +369,10 @@ public final class Report {
   /** JSON has no infinity, but its parsers read this number as that. */
   public String toJson() {
     return json.toPrettyString().replace("\"Infinity\"", "1e999") + "\n";
+  }
+
+  long measuredMessages() {
+    return tally.count(Count.SENT_AFTER_WARM_UP);
   }
 
   Timeline timeline() {

@@ -58,6 +58,12 @@ final class Conductor implements AutoCloseable {
   private Long diskBytes;
   private Long peakBytes;
   private long drainedAt;
+  private Map<String, Long> firstCounts;
+  private CompletableFuture<Map<String, Long>> measuredCounts;
+  private Timeline.Counts counts;
+
+  /** Null unless some machine has asked to stop. */
+  private Timeline.Stop stop;
 
   Conductor(
       Workload workload,
@@ -120,6 +126,7 @@ final class Conductor implements AutoCloseable {
   void conduct(Agents started, RunClock runClock) {
     agents = started;
     clock = runClock;
+    firstCounts = control.counts();
 
     nemesis = new Nemesis(plan, clock, brokers, agents, observer, problems);
     if (workload.hasFault(Fault.Action.ROLLBACK)) {
@@ -139,11 +146,29 @@ final class Conductor implements AutoCloseable {
       workload.faults().forEach(nemesis::arm);
     }
     watchUntil("warm-up", 0);
+    CompletableFuture<Map<String, Long>> countsBefore = countSoon();
     Double before = brokers.cpuSeconds();
     Long packetsBefore = brokers.areLocal() ? NoiseProbe.loopbackPackets() : null;
     watchUntil("running", Time.ofSeconds(workload.durationSeconds()));
     brokerCpuSeconds = before == null ? null : brokers.cpuSeconds() - before;
     packets = packetsBefore == null ? null : NoiseProbe.loopbackPackets() - packetsBefore;
+    measuredCounts = countsBefore.thenCombine(countSoon(), Conductor::increase);
+  }
+
+  private CompletableFuture<Map<String, Long>> countSoon() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          var _ = observer.look();
+          return control.counts();
+        },
+        Thread::startVirtualThread);
+  }
+
+  private static Map<String, Long> increase(Map<String, Long> before, Map<String, Long> after) {
+    Map<String, Long> increase = new TreeMap<>(after);
+    increase.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
+    increase.values().removeIf(count -> count <= 0);
+    return increase;
   }
 
   private void at(double seconds, Runnable task) {
@@ -155,7 +180,7 @@ final class Conductor implements AutoCloseable {
   }
 
   private void watchUntil(String phase, long end) {
-    while (clock.now() < end) {
+    while (clock.now() < end && stop == null) {
       clock.sleepUntil(Math.min(end, clock.now() + TICK));
       watch(phase);
     }
@@ -163,16 +188,22 @@ final class Conductor implements AutoCloseable {
 
   private void watch(String phase) {
     agents.requireAlive();
+    List<Run.Progress> all = peers.gather("status", Run.Progress.class);
+    if (all.stream().anyMatch(Run.Progress::wantsToStop)) {
+      stop = new Timeline.Stop(clock.now(), phase.equals(Watcher.Moment.REREADING));
+      watcher.announce("stopping early, to judge the history so far");
+      return;
+    }
     brokers
         .reviveCrashed()
         .forEach(words -> problems.add("at " + Time.show(clock.now()) + ", " + words));
-    status = peers.gather("status", Status.class).stream().reduce(Status.NONE, Status::plus);
+    status = all.stream().map(Run.Progress::status).reduce(Status.NONE, Status::plus);
     watcher.show(
         new Watcher.Moment(plan, phase, clock.now(), status, observer.latest(), nemesis.strikes()));
   }
 
-  /** Waits for every answer, and for every group to have read everything. */
-  long drain() {
+  /** Waits for every answer, and for every group to have read everything. False if stopped. */
+  boolean drain() {
     List<Integer> groups = IntStream.range(0, workload.groups().size()).boxed().toList();
     boolean mayExpire =
         workload.topic().retentionSeconds() != null
@@ -189,20 +220,27 @@ final class Conductor implements AutoCloseable {
                 && clock.now() > lastBacklog
                 && (mayExpire || hasAllBeenDelivered(groups)));
     for (Fault fault : nemesis.disarm()) {
-      if (!setup.chaos()) {
+      if (mustStrikeAll()) {
         problems.add("a trigger never fired: " + fault.trigger());
       }
     }
     drainedAt = clock.now();
     for (Fault fault : workload.faults()) {
-      if (fault.atSeconds() != null && Time.ofSeconds(fault.atSeconds()) > drainedAt) {
+      if (stop == null
+          && fault.atSeconds() != null
+          && Time.ofSeconds(fault.atSeconds()) > drainedAt) {
         problems.add("the run was over before its fault at " + fault.atSeconds() + " s");
       }
     }
     Long onAllDisks = brokers.diskBytes();
     diskBytes = onAllDisks == null ? null : onAllDisks / observer.latest().replicas();
     peakBytes = brokers.peakBytes();
-    return drainedAt;
+    counts = new Timeline.Counts(measuredCounts.join(), increase(firstCounts, control.counts()));
+    return stop == null;
+  }
+
+  private boolean mustStrikeAll() {
+    return !setup.chaos() && stop == null;
   }
 
   /** Waits for a fresh group to have read the whole topic again. */
@@ -210,7 +248,7 @@ final class Conductor implements AutoCloseable {
     List<Integer> group = List.of(workload.groups().size());
     long began = clock.now();
     awaitSilence(
-        "rereading",
+        Watcher.Moment.REREADING,
         group,
         began + REREAD,
         () -> hasAllBeenDelivered(group) || clock.now() > began + 2 * LONG_SILENCE);
@@ -224,7 +262,7 @@ final class Conductor implements AutoCloseable {
 
   private void awaitSilence(
       String phase, List<Integer> groups, long deadline, BooleanSupplier due) {
-    for (long heard = clock.now(); clock.now() < deadline; ) {
+    for (long heard = clock.now(); clock.now() < deadline && stop == null; ) {
       Status before = status;
       watchUntil(phase, clock.now() + TICK);
       if (groups.stream().anyMatch(group -> status.deliveredTo(group) != before.deliveredTo(group))
@@ -242,7 +280,7 @@ final class Conductor implements AutoCloseable {
 
   Timeline timeline(List<Run.Ending> endings, long rereadEndedAt, List<String> notes) {
     Status total = endings.stream().map(Run.Ending::status).reduce(Status.NONE, Status::plus);
-    if (total.faults() < nemesis.clientFaults() && !setup.chaos()) {
+    if (total.faults() < nemesis.clientFaults() && mustStrikeAll()) {
       problems.add(
           "of "
               + nemesis.clientFaults()
@@ -280,7 +318,9 @@ final class Conductor implements AutoCloseable {
         totals,
         List.copyOf(noise.values()),
         notes,
-        List.copyOf(problems));
+        List.copyOf(problems),
+        counts,
+        stop);
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -29,7 +30,12 @@ final class Peers implements AutoCloseable {
   /** A peer that cannot be reached for this long is given up for dead. */
   private static final long PATIENCE = 180 * Time.SECOND;
 
+  private static final long LINGER = 3 * Time.SECOND;
   private static final int CLOCK_PROBES = 200;
+  private static final long LONGEST_PROBING = 1_500 * Time.MILLISECOND;
+
+  /** As the leader sees them. Probes that queued there would make every round trip long. */
+  private static final long BETWEEN_PROBES = Time.MILLISECOND / 4;
 
   /** How far the leader's clock is ahead of ours, give or take {@code error}. */
   record Offset(long nanos, long error) {}
@@ -37,6 +43,7 @@ final class Peers implements AutoCloseable {
   private final List<String> addresses;
   private final int share;
   private final Map<String, Supplier<byte[]>> posted = new ConcurrentHashMap<>();
+  private volatile byte[] failure;
   private HttpServer server;
   private HttpClient client;
 
@@ -75,6 +82,17 @@ final class Peers implements AutoCloseable {
         : List.of(addresses.get(share), addresses.get((share + 1) % count()));
   }
 
+  /** Gives the others, and the hosts of bench/spread, time to hear this machine's last word. */
+  void linger() {
+    Time.sleep(server == null ? 0 : LINGER);
+  }
+
+  /** Makes whoever asks anything fail too, so that no machine waits out its patience. */
+  void fail(Exception cause) {
+    failure = ("share " + share + " failed: " + cause.getMessage()).getBytes(StandardCharsets.UTF_8);
+    linger();
+  }
+
   boolean leads() {
     return share == 0;
   }
@@ -94,7 +112,8 @@ final class Peers implements AutoCloseable {
       return read(fetch(0, name), type);
     }
     T value = decision.get();
-    post(name, () -> value);
+    byte[] json = Json.write(value).getBytes(StandardCharsets.UTF_8);
+    postBytes(name, () -> json);
     return value;
   }
 
@@ -119,7 +138,9 @@ final class Peers implements AutoCloseable {
    */
   Offset measureOffset() {
     Offset best = new Offset(0, leads() ? 0 : Long.MAX_VALUE);
-    for (int probe = 0; probe < CLOCK_PROBES && !leads(); probe++) {
+    long until = System.nanoTime() + LONGEST_PROBING;
+    for (int probe = 0; probe < CLOCK_PROBES && System.nanoTime() < until && !leads(); probe++) {
+      Time.sleep(ThreadLocalRandom.current().nextLong(2 * BETWEEN_PROBES * count()));
       long asked = System.nanoTime();
       byte[] theirs = fetch(0, "clock");
       long half = (System.nanoTime() - asked) / 2;
@@ -146,6 +167,8 @@ final class Peers implements AutoCloseable {
             client.send(request, HttpResponse.BodyHandlers.ofByteArray());
         if (response.statusCode() == HttpURLConnection.HTTP_OK) {
           return response.body();
+        } else if (response.statusCode() == HttpURLConnection.HTTP_GONE) {
+          throw new IllegalStateException(new String(response.body(), StandardCharsets.UTF_8));
         }
         heard = System.nanoTime();
       } catch (IOException | InterruptedException e) {
@@ -159,6 +182,11 @@ final class Peers implements AutoCloseable {
 
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
+      if (failure != null) {
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_GONE, failure.length);
+        exchange.getResponseBody().write(failure);
+        return;
+      }
       Supplier<byte[]> value = posted.get(exchange.getRequestURI().getPath().substring(1));
       byte[] body = value == null ? new byte[0] : value.get();
       exchange.sendResponseHeaders(

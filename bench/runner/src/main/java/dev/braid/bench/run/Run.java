@@ -18,14 +18,17 @@ import dev.braid.bench.workload.Fault;
 import dev.braid.bench.workload.Workload;
 import dev.braid.bench.workload.WorkloadException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -39,6 +42,9 @@ public final class Run {
 
   /** What a machine knows at the end, beyond its history. */
   record Ending(Status status, double cpuSeconds, long clockError, List<Noise> noise) {}
+
+  /** What a machine says of itself during the run. */
+  record Progress(Status status, boolean wantsToStop) {}
 
   private final Workload workload;
   private final Setup setup;
@@ -69,54 +75,77 @@ public final class Run {
     }
   }
 
-  /** Returns the report on the first machine, and nothing on the others. */
+  /** A signal ends it at once. */
   public Optional<Report> execute() throws IOException {
+    return execute(new EarlyStop(false));
+  }
+
+  /** Returns the report on the first machine, and nothing on the others. */
+  public Optional<Report> execute(EarlyStop stop) throws IOException {
     Setup.Outside outside = setup.outside();
-    try (Workspace workspace = new Workspace(setup.data(), setup.history(), setup.jvmFlags());
+    try (Workspace workspace =
+            new Workspace(setup.data(), setup.history(), setup.jvmFlags(), stop);
         Peers peers =
             outside == null
                 ? new Peers(List.of(), 0)
                 : new Peers(outside.peers(), outside.share())) {
-      Timeline timeline;
-      try (Conductor conductor =
-          peers.leads()
-              ? new Conductor(workload, setup, target, workspace, peers, watcher)
-              : null) {
-        timeline = play(workspace, peers, conductor);
+      try {
+        return playAndCheck(workspace, peers, stop);
+      } catch (IOException | RuntimeException e) {
+        peers.fail(e);
+        throw e;
       }
-      workspace.stopProcesses();
-      timeline.save(workspace.history());
-      watcher.announce("checking " + timeline.totals().sent() + " messages");
-      return check(timeline, new History(List.of(workspace.history())), peers);
     }
   }
 
-  private Timeline play(Workspace workspace, Peers peers, Conductor conductor) throws IOException {
+  private Optional<Report> playAndCheck(Workspace workspace, Peers peers, EarlyStop stop) throws IOException {
+    Timeline timeline;
+    try (Conductor conductor =
+        peers.leads() ? new Conductor(workload, setup, target, workspace, peers, watcher) : null) {
+      timeline = play(workspace, peers, conductor, stop);
+    }
+    peers.post("finished", () -> true); // The hosts of bench/spread may stop their brokers.
+    workspace.stopProcesses();
+    timeline.save(workspace.history());
+    watcher.announce("checking " + timeline.totals().sent() + " messages");
+    return check(timeline, new History(List.of(workspace.history())), peers);
+  }
+
+  private Timeline play(Workspace workspace, Peers peers, Conductor conductor, EarlyStop stop)
+      throws IOException {
     Plan plan = peers.decide("plan", Plan.class, () -> conductor.prepare());
     Agents agents = new Agents(workspace, plan, peers.share(), peers.count());
     agents.awaitConnected();
     Peers.Offset offset = peers.measureOffset();
-    peers.post("status", agents::status);
+    peers.post("status", () -> new Progress(agents.status(), stop.isAsked()));
     RunClock clock =
         new RunClock(
             peers.decide("origin", Long.class, () -> chooseOrigin(peers)) - offset.nanos());
+    stop.arm();
     agents.tell(Instruction.of(Instruction.Verb.START, clock.origin()));
     List<Noise> noise =
         NoiseProbe.start(workspace, clock, workload.durationSeconds(), peers.ownAndNext());
+    CompletableFuture<Void> over = new CompletableFuture<>();
     CompletableFuture<Double> cpuSeconds =
-        CompletableFuture.supplyAsync(() -> measureCpu(agents, clock), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(
+            () -> measureCpu(agents, clock, over), Thread::startVirtualThread);
     if (peers.leads()) {
+      byte[] schedule = HostSchedule.of(workload, clock).getBytes(StandardCharsets.UTF_8);
+      peers.postBytes("schedule", () -> schedule);
       conductor.conduct(agents, clock);
     }
-    peers.decide("drained", Long.class, () -> conductor.drain());
-    agents.tell(Instruction.of(Instruction.Verb.REREAD, 0));
+    if (peers.decide("drained", Boolean.class, () -> conductor.drain())) {
+      agents.tell(Instruction.of(Instruction.Verb.REREAD, 0));
+    }
+    over.complete(null);
+    double cpu = cpuSeconds.join();
     long rereadEndedAt = peers.decide("reread", Long.class, () -> conductor.reread());
 
     Status status = agents.finish();
     Peers.Offset later = peers.measureOffset();
     long clockError =
         Math.max(offset.error(), Math.abs(later.nanos() - offset.nanos()) + later.error());
-    Ending ending = new Ending(status, cpuSeconds.join(), clockError, List.copyOf(noise));
+    Ending ending = new Ending(status, cpu, clockError, List.copyOf(noise));
     peers.post("ending", () -> ending);
     return peers.decide(
         "timeline",
@@ -126,7 +155,7 @@ public final class Run {
 
   private long chooseOrigin(Peers peers) {
     // Each machine posts its status once its clients are connected.
-    peers.gather("status", Status.class);
+    peers.gather("status", Progress.class);
     Instant start = setup.outside() == null ? null : setup.outside().start();
     long wait = start == null ? NOTICE : Duration.between(Instant.now(), start).toNanos();
     if (wait < NOTICE) {
@@ -136,10 +165,13 @@ public final class Run {
     return System.nanoTime() + wait + Time.ofSeconds(workload.warmupSeconds());
   }
 
-  private double measureCpu(Agents agents, RunClock clock) {
-    clock.sleepUntil(0);
+  private double measureCpu(Agents agents, RunClock clock, CompletableFuture<Void> over) {
+    LongConsumer await =
+        time ->
+            over.copy().completeOnTimeout(null, time - clock.now(), TimeUnit.NANOSECONDS).join();
+    await.accept(0);
     double before = agents.cpuSeconds();
-    clock.sleepUntil(Time.ofSeconds(workload.durationSeconds()));
+    await.accept(Time.ofSeconds(workload.durationSeconds()));
     return agents.cpuSeconds() - before;
   }
 
@@ -160,8 +192,7 @@ public final class Run {
     }
     List<Tally.Part> parts = peers.gather("tally", Tally.Part.class);
     peers.post("over", () -> true);
-    // The others must hear that before this machine's server goes.
-    Time.sleep(peers.count() > 1 ? 2 * Time.SECOND : 0);
+    peers.linger();
     return Optional.of(new Report(timeline, Checker.conclude(timeline, catchUps, parts)));
   }
 }

@@ -21,5 +21,7 @@ public interface Watcher {
       long now,
       Status status,
       Snapshot cluster,
-      List<Timeline.Strike> strikes) {}
+      List<Timeline.Strike> strikes) {
+    public static final String REREADING = "rereading";
+  }
 }

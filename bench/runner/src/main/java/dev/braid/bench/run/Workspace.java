@@ -16,13 +16,14 @@ final class Workspace implements AutoCloseable {
   private final List<String> jvmFlags;
 
   private final List<Child> children = new ArrayList<>();
-  private final Thread hook = new Thread(this::destroy, "clean-up");
+  private final Thread hook;
   private boolean stopped;
 
   /**
    * The history and the processes' logs outlive the run only if {@code keptHistory} is not null.
    */
-  Workspace(Path parent, Path keptHistory, List<String> jvmFlags) throws IOException {
+  Workspace(Path parent, Path keptHistory, List<String> jvmFlags, EarlyStop stop)
+      throws IOException {
     this.jvmFlags = jvmFlags;
     if (keptHistory != null && Files.isDirectory(keptHistory)) {
       try (Stream<Path> files = Files.list(keptHistory)) {
@@ -37,6 +38,14 @@ final class Workspace implements AutoCloseable {
     history =
         Files.createDirectories(keptHistory != null ? keptHistory : root.resolve("history"))
             .toAbsolutePath();
+    hook =
+        new Thread(
+            () -> {
+              if (!stop.isArmed()) {
+                destroy();
+              }
+            },
+            "clean-up");
     Runtime.getRuntime().addShutdownHook(hook);
   }
 

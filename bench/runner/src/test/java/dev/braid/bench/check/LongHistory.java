@@ -73,7 +73,9 @@ final class LongHistory {
             new Timeline.Totals(messages, 0, null, null, null, 0, null, null, null),
             List.of(),
             List.of(),
-            List.of())
+            List.of(),
+            null,
+            null)
         .save(folder);
   }
 

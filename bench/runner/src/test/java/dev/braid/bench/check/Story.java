@@ -64,6 +64,7 @@ final class Story {
   String more = "";
   String pauses = "[]";
   long clockError;
+  Timeline.Stop stop;
 
   /**
    * Messages 1 to 3 are one hot order across the split, 4 and 5 a lane-mate's, and 6 another key's.
@@ -250,7 +251,9 @@ final class Story {
             new Timeline.Totals(sends.size(), 0, 0L, 0L, 0.0, 0, 0L, 0L, 0L),
             List.of(),
             List.of(),
-            List.of())
+            List.of(),
+            null,
+            stop)
         .save(folder);
     Timeline timeline = Timeline.load(List.of(folder));
     History history = new History(List.of(folder));

@@ -44,6 +44,14 @@ class TimelinessTest {
     story.deliverAt(serial, sentMillis + waitMillis);
   }
 
+  @Test
+  void aWaitInTheWarmUpCountsOnlyInTheLongestWrite() throws IOException {
+    story.message(0, OTHER, 2, -9_000);
+    story.settle(0, OTHER, Outcome.ACKED, -1_000);
+    assertThat(figure("longest_write_ms")).isEqualTo(8_000);
+    assertThat(figure("longest_ack_wait_ms")).isEqualTo(2);
+  }
+
   private void strike(long atMillis, int log) {
     story.strikes.add(
         new Strike("kill", millis(atMillis), Time.NEVER, false, Set.of(log), Set.of(), null));

@@ -43,6 +43,7 @@ final class BraidControl implements Control {
 
   private final Braid braid;
   private final Admin admin;
+  private final NodeCounts counts = new NodeCounts();
   private TopicSettings settings = TopicSettings.DEFAULT;
   private CompletableFuture<?> refresh = CompletableFuture.completedFuture(null);
   private volatile ClusterView view;
@@ -118,6 +119,7 @@ final class BraidControl implements Control {
         .join();
     ClusterView seen = view;
     List<NodeReport> reports = admin.inspect(seen);
+    reports.forEach(report -> counts.add(report.node(), report.counts()));
     Map<Integer, Snapshot.Log> logs = new HashMap<>();
     for (LogInfo log : seen.logs()) {
       logs.put(
@@ -139,6 +141,11 @@ final class BraidControl implements Control {
                     new Snapshot.Node(node.info().zone(), answered.contains(node.id()))));
     return new Snapshot(
         lineage(seen), nodes, logs, controller, activity(reports), isWhole(seen, reports));
+  }
+
+  @Override
+  public Map<String, Long> counts() {
+    return counts.sums();
   }
 
   private static int leader(LogInfo log, List<NodeReport> reports) {
