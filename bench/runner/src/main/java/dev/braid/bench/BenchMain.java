@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
       CeilingCommand.class,
       ChaosCommand.class,
       DemoCommand.class,
-BrokersCommand.class
+      BrokersCommand.class
     })
 public final class BenchMain {
   @Option(

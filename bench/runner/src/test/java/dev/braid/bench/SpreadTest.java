@@ -54,6 +54,7 @@ class SpreadTest {
 
   @TempDir Path kit;
   @TempDir Path folder;
+  private String agentFlags = "";
   private final List<Process> started = new ArrayList<>();
   private final int port = Ports.reserve(HOSTS.size()) + 1;
 
@@ -135,6 +136,22 @@ class SpreadTest {
     assertThat(output()).contains("no violation, but stopped at");
   }
 
+  /** Otherwise every machine would be held for minutes. */
+  @Test
+  void aLoadHostThatFailsEndsEveryPart() throws IOException {
+    Files.writeString(folder.resolve("sale.yaml"), SALE);
+    HOSTS
+        .subList(0, BROKERS + 1)
+        .forEach(host -> spread("part", host, "sale.yaml", "results/" + host));
+    agentFlags = "-XX:+NoSuchFlag";
+    spread("part", HOSTS.getLast(), "sale.yaml", "results/last");
+
+    assertThat(started).as(this::output).map(SpreadTest::statusOf).containsOnly(2);
+    assertThat(output())
+        .contains("spread: share 0 failed", "share 1 failed")
+        .doesNotContain("does not answer");
+  }
+
   private boolean hasRestartedANode() {
     return HOSTS.stream()
         .map(host -> resultsOf(host).resolve("faults").toFile())
@@ -187,6 +204,7 @@ class SpreadTest {
                 "JAVA_HOME", System.getProperty("java.home"),
                 "NODE_OPTS", "--http=off",
                 "REMOTE", arguments[0].equals("launch") ? "bash " + kit.resolve("remote") : ""));
+    script.environment().put("AGENT_JAVA_OPTS", agentFlags);
     try {
       started.add(script.start());
     } catch (IOException e) {

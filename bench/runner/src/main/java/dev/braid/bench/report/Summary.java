@@ -104,7 +104,7 @@ public final class Summary {
 
   private static String timeliness(Report report) {
     if (report.figure("timely").booleanValue()) {
-      return "latency bounds met";
+      return "latency bounds met" + (report.figure("stopped_at_s").isNull() ? "" : " so far");
     }
     return report.isBrief() ? "latency bounds missed" : "a write waited over 5 s";
   }

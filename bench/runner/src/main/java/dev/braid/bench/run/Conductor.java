@@ -156,6 +156,10 @@ final class Conductor implements AutoCloseable {
   }
 
   private CompletableFuture<Map<String, Long>> countSoon() {
+    if (stop != null) {
+      // The cluster may be down, and the producers go on until this returns.
+      return CompletableFuture.completedFuture(control.counts());
+    }
     return CompletableFuture.supplyAsync(
         () -> {
           var _ = observer.look();
@@ -252,7 +256,9 @@ final class Conductor implements AutoCloseable {
         group,
         began + REREAD,
         () -> hasAllBeenDelivered(group) || clock.now() > began + 2 * LONG_SILENCE);
-    var _ = observer.look();
+    if (stop == null) {
+      var _ = observer.look();
+    }
     return clock.now();
   }
 

@@ -89,7 +89,8 @@ final class Peers implements AutoCloseable {
 
   /** Makes whoever asks anything fail too, so that no machine waits out its patience. */
   void fail(Exception cause) {
-    failure = ("share " + share + " failed: " + cause.getMessage()).getBytes(StandardCharsets.UTF_8);
+    failure =
+        ("share " + share + " failed: " + cause.getMessage()).getBytes(StandardCharsets.UTF_8);
     linger();
   }
 

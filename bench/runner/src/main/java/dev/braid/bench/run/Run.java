@@ -98,7 +98,8 @@ public final class Run {
     }
   }
 
-  private Optional<Report> playAndCheck(Workspace workspace, Peers peers, EarlyStop stop) throws IOException {
+  private Optional<Report> playAndCheck(Workspace workspace, Peers peers, EarlyStop stop)
+      throws IOException {
     Timeline timeline;
     try (Conductor conductor =
         peers.leads() ? new Conductor(workload, setup, target, workspace, peers, watcher) : null) {
