@@ -12,7 +12,17 @@
 | Replicas that differ | Their union can hold two messages at one offset | The one that Raft would elect decides. The others fill its holes, up to what they share with it |
 | Two histories | To merge them needs an order that does not exist | They are refused. Beside the cluster ID and the directory, the last shared message of each lane is compared: two restored clusters can have the same terms and indexes |
 | A damaged index | Following only the Fenwick links loses every run that it links to | The segments' own tables are searched too |
-| Entries past a bad one in the open segment | They can be found. But whether each append was saved, and at which offset, depends on the lost entry | They are named as missing |
+| Entries past a bad one in the open segment | To leave them: in the check, six bad bytes in each log cut one disk's export from 19,610 messages to 9,898. To write them always: whether each was saved, and at which offset, depends on the lost entry | They are named as missing, and `--salvage` writes them |
 
 **A wrong guess:** that two replicas which show no damage prove a log whole. In `ExportTest`'s random damage, one of them had lost the file of its open segment, which leaves no trace, and the other had stopped earlier. In 2 seeds of 12, saved messages were neither given nor named.
 A replica that ends torn, or ends with a closed segment where no other does, now counts only if all the log's voters were given, and none shows damage. Without that last condition, 4 seeds of 80 still failed.
+
+## Speed
+
+One folder of 1.4 GB in the page cache, a heap of 48 MB (64 MB in the last column), and four cores of a busy machine. One run each, into `wc`.
+
+| Topic | At first | With the JVM's second compiler | And with a decoder that stops at the first byte that is not UTF-8 |
+| --- | --- | --- | --- |
+| One message | 1.4 s | | |
+| 2 million of 150 bytes | 25 s | 8.8 s | 8.5 s |
+| 1,000 of 1 MB, binary | 61 s | 41 s | 13 s |

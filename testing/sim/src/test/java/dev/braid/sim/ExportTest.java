@@ -51,6 +51,7 @@ class ExportTest {
   private final List<Sent> sends = new ArrayList<>();
   private final List<Delivery> exported = new ArrayList<>();
   private SimCluster cluster;
+  private boolean salvages;
   private World world;
   private SimProducer producer;
 
@@ -162,6 +163,33 @@ class ExportTest {
 
     assertThat(exported.size()).isGreaterThan(count * 85 / 100);
     assertThat(findings.missing()).hasSize(exported.size() < count ? 1 : 0);
+  }
+
+  @Test
+  void salvageGivesTheOpenSegmentOfALostCheckpoint() {
+    writeAndStop(1_000);
+    delete("checkpoint");
+    salvages = true;
+
+    assertThat(export(nodes(0)).missing()).hasSize(1);
+    assertThatAllAreGiven();
+    assertThat(exported.getLast().offset()).isEqualTo(-1);
+  }
+
+  @Test
+  void salvageLosesOnlyTheBadEntry() {
+    writeAndStop(80);
+    diskOf(nodes(0).getFirst()).spoil(laneFolder(), "0000000001.log", 2_000, 2_150, false);
+    assertThat(export(nodes(0)).missing()).hasSize(1);
+    assertThat(exported).hasSizeLessThan(15);
+    salvages = true;
+
+    assertThat(export(nodes(0)).missing()).hasSize(1);
+    assertThat(exported)
+        .map(it -> it.id().counter())
+        .hasSizeBetween(70, 79)
+        .isSorted()
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -291,7 +319,8 @@ class ExportTest {
 
   private Findings export(List<SimNode> nodes) {
     exported.clear();
-    return Export.run(nodes.stream().map(ExportTest::folderOf).toList(), TOPIC, exported::add);
+    return Export.run(
+        nodes.stream().map(ExportTest::folderOf).toList(), TOPIC, salvages, exported::add);
   }
 
   private static StoppedFolder folderOf(SimNode node) {

@@ -12,6 +12,7 @@ import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Seal;
+import dev.braid.server.export.FolderExport;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +63,27 @@ class OldFoldersIT {
     assertThat(read("payments/picky", parked.size())).map(Delivery::id).isEqualTo(parked);
 
     assertThatNewDataJoins(all);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"c79de7e-tail", "c79de7e-checkpoints", "5e4459dc-tail", "5e4459dc-checkpoints"})
+  void anExportGivesWhatTheOldReleaseGaveANewGroup(String name, @TempDir Path folder)
+      throws Exception {
+    Files.copy(Path.of("src", "test", "folders", name + ".tar.gz"), folder.resolve("old.tar.gz"));
+    SampleFolders.run(folder, "tar -xzf old.tar.gz");
+    List<Path> data = Stream.of(1, 2, 3).map(it -> folder.resolve("node-" + it + "/data")).toList();
+    List<String> given = new ArrayList<>();
+
+    FolderExport.Report report =
+        FolderExport.run(
+            data, TOPIC, false, it -> given.add(SampleFolders.describe("payments/new", it)));
+
+    assertThat(report.missing()).isEmpty();
+    assertThat(report.unproven()).isEmpty();
+    assertThat(Files.readAllLines(folder.resolve(SampleFolders.DELIVERED)))
+        .filteredOn(it -> it.startsWith("payments/new "))
+        .containsExactlyInAnyOrderElementsOf(given);
   }
 
   /** The logs then hold both formats. */

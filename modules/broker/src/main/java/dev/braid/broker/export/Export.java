@@ -7,11 +7,13 @@ import dev.braid.broker.export.StoredReplica.Extent;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +30,7 @@ public final class Export {
   private final Findings findings = new Findings();
   private final Holdings holdings;
   private final TopicInfo topic;
+  private final boolean salvages;
   private final Consumer<Delivery> out;
   private final Map<Integer, LogCopies> logs = new TreeMap<>();
 
@@ -39,7 +42,9 @@ public final class Export {
   /** The ranges of the lanes that end the known lineage, and are accounted for. */
   private final List<Range> ends = new ArrayList<>();
 
-  private Export(List<StoppedFolder> folders, String name, Consumer<Delivery> out) {
+  private Export(
+      List<StoppedFolder> folders, String name, boolean salvages, Consumer<Delivery> out) {
+    this.salvages = salvages;
     this.holdings = new Holdings(folders, findings);
     this.topic = holdings.topic(name);
     this.out = out;
@@ -52,9 +57,12 @@ public final class Export {
   /**
    * Throws {@link IllegalArgumentException}, before it gives any message, if the folders know of no
    * such topic or are not of one history.
+   *
+   * @param salvages whether each lane is followed by the appends that damage has cut off from it
    */
-  public static Findings run(List<StoppedFolder> folders, String topic, Consumer<Delivery> out) {
-    Export export = new Export(folders, topic, out);
+  public static Findings run(
+      List<StoppedFolder> folders, String topic, boolean salvages, Consumer<Delivery> out) {
+    Export export = new Export(folders, topic, salvages, out);
     export.gatherLanes();
     export.checkParents();
     export.lanes.values().stream()
@@ -103,6 +111,23 @@ public final class Export {
       if (parents.contains(id) || logOf(id).filter(LogCopies::hasEveryCommit).isEmpty()) {
         findings.miss(Findings.of(id, end, OPEN, lackOf(id)));
       }
+    }
+    logOf(id).filter(it -> salvages && !it.hasEveryCommit()).ifPresent(it -> salvage(it, id));
+  }
+
+  private void salvage(LogCopies log, long lane) {
+    Set<MessageId> given = new HashSet<>();
+    Consumer<Delivery> once =
+        delivery -> {
+          if (given.add(delivery.id())) {
+            out.accept(delivery);
+          }
+        };
+    log.replicas.stream()
+        .filter(it -> it.cutShort || it.torn)
+        .forEach(it -> it.salvage(lane, log.latest.last.index(), once));
+    if (!given.isEmpty()) {
+      findings.note("lane " + lane + ": " + given.size() + " sends were salvaged, saved or not");
     }
   }
 

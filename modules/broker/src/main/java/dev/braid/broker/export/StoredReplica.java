@@ -3,6 +3,7 @@ package dev.braid.broker.export;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.StoredLanes;
+import dev.braid.broker.lane.UnjudgedAppends;
 import dev.braid.log.Epochs;
 import dev.braid.log.Members;
 import dev.braid.log.Point;
@@ -84,6 +85,17 @@ final class StoredReplica {
     if (from < to) {
       state().read(lane, from, to, each);
     }
+  }
+
+  /** Gives what was sent to a lane in the entries after an index, saved or not. */
+  void salvage(long lane, long afterIndex, Consumer<Delivery> each) {
+    new StoredLog(log, id.node(), files)
+        .scan(
+            entry -> {
+              if (entry.index() > afterIndex) {
+                UnjudgedAppends.read(entry, lane, each);
+              }
+            });
   }
 
   private StoredLanes state() {

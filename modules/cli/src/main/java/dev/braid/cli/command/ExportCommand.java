@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -42,13 +43,22 @@ final class ExportCommand implements Callable<Integer> {
       description = "A node's data folder, or a copy of one.")
   List<Path> folders;
 
+  // It gains the rest of a damaged open segment: up to an hour of a log. It is off since it may
+  // write sends that were refused. Use it if no other replica is left. See journal/export.md.
+  @Option(
+      names = "--salvage",
+      description =
+          "Also writes the sends that lie past damage, with the offset -1. Some may never have been"
+              + " saved.")
+  boolean salvage;
+
   private final OutputStream out =
       new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
   private long count;
 
   @Override
   public Integer call() throws IOException {
-    FolderExport.Report report = FolderExport.run(folders, topic, this::write);
+    FolderExport.Report report = FolderExport.run(folders, topic, salvage, this::write);
     out.flush();
     report.notes().forEach(it -> System.err.println("note: " + it));
     report.unproven().forEach(it -> System.err.println("unproven: " + it));

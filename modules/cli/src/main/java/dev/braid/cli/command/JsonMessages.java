@@ -12,6 +12,8 @@ import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Unicode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
@@ -90,10 +92,9 @@ final class JsonMessages {
   }
 
   private static void putBytes(ObjectNode object, String name, byte[] bytes) {
-    String text = new String(bytes, UTF_8);
-    if (Arrays.equals(text.getBytes(UTF_8), bytes)) {
-      object.put(name, text);
-    } else {
+    try {
+      object.put(name, UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+    } catch (CharacterCodingException binary) {
       object.putObject(name).put(BASE64, Base64.getEncoder().encodeToString(bytes));
     }
   }

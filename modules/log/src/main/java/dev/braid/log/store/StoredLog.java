@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * The log in a stopped replica's folder, which it only reads. It has every entry there, committed
@@ -84,6 +85,18 @@ public final class StoredLog {
   /** Whether it ends with a segment, as it also would if the next one's file had been lost. */
   public boolean endsClosed() {
     return recovery.entries().isEmpty() || recovery.entries().getLast().closes();
+  }
+
+  /** Gives each whole entry of the open segments, with its frame, whatever lies between them. */
+  public void scan(Consumer<Entry> each) {
+    int first =
+        checkpoint()
+            .map(Checkpoint::nextSegment)
+            .orElseGet(() -> segments().stream().mapToInt(Segment::end).max().orElse(1));
+    StrandedEntries entries = new StrandedEntries(recovery, files);
+    files.list().stream()
+        .filter(name -> name.matches("\\d+\\.log") && name.compareTo(Segment.logFile(first)) >= 0)
+        .forEach(name -> entries.scan(name, each));
   }
 
   /** Gives each entry after the checkpoint, with its frame. */

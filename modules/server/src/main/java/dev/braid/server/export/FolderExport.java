@@ -23,7 +23,7 @@ public final class FolderExport {
 
   private FolderExport() {}
 
-  public static Report run(List<Path> paths, String topic, Consumer<Delivery> out)
+  public static Report run(List<Path> paths, String topic, boolean salvages, Consumer<Delivery> out)
       throws IOException {
     List<FileChannel> locks = new ArrayList<>();
     try {
@@ -34,7 +34,8 @@ public final class FolderExport {
           share(locks.getLast(), path);
         }
       }
-      Findings found = Export.run(paths.stream().map(FolderExport::open).toList(), topic, out);
+      Findings found =
+          Export.run(paths.stream().map(FolderExport::open).toList(), topic, salvages, out);
       return new Report(found.missing(), found.unproven(), found.notes());
     } finally {
       for (FileChannel lock : locks) {
