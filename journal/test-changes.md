@@ -861,3 +861,4 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | `testing/check/sandbox.py`, and the topic `sale` in `CommandLineIT` | A delete has `--force` | They delete unread messages on purpose |
 | `testing/check/Driver.java` | A key with half of a surrogate pair must be refused, and never stored | It had to be accepted, and was stored as `?` |
 | `FailedSendsOrderTest` | The case of a cut sub-key is gone, and its control stays | Such a message cannot be made; `MessageTest` shows that |
+| The check's `clocks` | **Stricter.** A group is also sought to an age while every clock is a day behind | An age needs no clock |

@@ -66,6 +66,7 @@ def clocks(s):
     s.command("consume brief --group away --idle 1s")
     s.produce("brief", "plain", 50)
     s.work("pay", "sought", "batch")
+    s.work("pay", "aged", "batch")
     day = 90_000
     for hosts, seconds in ([1], day), ([2], -day), ([3], 200), ([CLIENTS], day), ([1, 2, 3], day), ([1, 2, 3], -day):
         with s.fault(f"the clocks of {hosts} jump by {seconds} s, and a leader is killed"):
@@ -77,10 +78,37 @@ def clocks(s):
             sleep(2)
             if (hosts, seconds) == ([1, 2, 3], day) and s.command("group seek pay sought --to end"):
                 s.owe("pay", "sought", "G1.10", since=s.now())
+            asked = s.now()
+            if (hosts, seconds) == ([1, 2, 3], -day) and s.command("group seek pay aged --to 5s"):
+                s.owe("pay", "aged", "G1.10", asked, s.now() - 5)
             for host in hosts:
                 s.set_clock(host, 0)
     s.work("brief", "away", "batch")
     s.owe("brief", "away")
+
+
+@timetable(nodes=9, zones=3, fake_clocks=True)
+def minority(s):
+    """Three clocks of nine are slow, and are most of those that one leader hears. A group is sought to a true time."""
+    s.work("pay", "sought", "batch")
+    logs = s.logs().values()
+    peers = {node: ({s.leader(0)} | {voter for it in logs if it.leader == node for voter in it.voters}
+                    | {it.leader for it in logs if node in it.voters}) - {node}
+             for node in {it.leader for it in logs} - {s.leader(0)}}
+    slow = sorted(min(peers.values(), key=len))[:3]
+    with s.fault(f"the clocks of {slow} are ten minutes slow"):
+        for host in slow:
+            s.set_clock(host, -600)
+        sleep(45)
+        start, since = strftime("%FT%TZ", gmtime(time())), s.now()
+        sleep(5)
+        asked = s.now()
+        if s.command(f"group seek pay sought --to {start}"):
+            s.owe("pay", "sought", "G1.10", asked, since)
+        health = s.cli("cluster health").stdout
+        s.fact("G1.12", [it for it in sorted(s.nodes) if f"node {it}'s clock" in health] == slow, health)
+        for host in slow:
+            s.set_clock(host, 0)
 
 
 @timetable(nodes=5)

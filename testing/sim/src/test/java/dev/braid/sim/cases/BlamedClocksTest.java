@@ -8,6 +8,7 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.Trap;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -38,8 +39,9 @@ class BlamedClocksTest {
     Shop shop = Shop.byHand(3, 3);
     SimNode congested = shop.cluster.nodes().getLast();
     Set<Integer> blamed = new TreeSet<>();
-    for (int millis = 100; millis <= 3_000; millis += 100) {
-      shop.world.network().impair(congested.machine(), millis * MILLISECOND, 0);
+    Trap inbound = shop.cluster.aim().atFrame(it -> it.to() == congested.machine()).always();
+    for (int millis = 100; millis <= 1_600; millis += 50) {
+      inbound.hold(millis * MILLISECOND);
       blamed.addAll(blamedDuring(shop, 1));
     }
 
