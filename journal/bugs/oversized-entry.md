@@ -22,7 +22,7 @@ Trigger: the group has a dead-letter topic, and is behind on the parents of a wi
 
 ## Cost
 
-A group that parks more than that in the parents of one merge stops at their child, with a warning in the leader's log, until it is sought ([parked-too-much](parked-too-much.md)). Before, it stopped or cut the whole log. No format changes.
+A group that parks more than that in the parents of one merge stops at their child, with a warning in the leader's log, until some are released ([parked-too-much](parked-too-much.md)). Before, it stopped or cut the whole log. No format changes.
 
 ## Test
 

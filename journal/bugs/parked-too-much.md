@@ -14,11 +14,15 @@ A lane inherits its parents' parked sub-keys in one entry, so `ParentGate` refus
 
 ## Fix
 
-In part. A child that cannot inherit it all now drops the errors first (`Inheritance`). So the widest merge of 256 parents, each with 100 parked, fits if a key and its sub-key average 440 bytes together, however long the errors.
+In part. A child that cannot inherit it all drops the errors first (`Inheritance`). So the widest merge of 256 parents, each with 100 parked, fits if a key and its sub-key average 440 bytes together.
 
-**Still open:** with longer keys, or in merges of merges that a group has yet to read, the sub-keys themselves may not fit. With keys of the largest size that takes about 60 full parents, or 21 from a worker that lies.
-**Some stop must remain.** To forget a parked sub-key leaves a gap, and to keep every one leaves a cursor unbounded, so a group that parks without end must wait somewhere. It would be better to wait in a parent, where a mended handler frees it.
-But a parent cannot know its share: it may park before the merge exists, and the child between them has inherited nothing when the merge is judged. To give each lane a fixed share at its split would leave the lanes of a deep split next to none, in plain use. Neither was built.
+If the sub-keys themselves do not fit, the child commits the lists of as many parents as do, once the group has finished every parent. The others keep theirs.
+The sub-keys that it has can be released there, and are replayed although the child's own messages still wait. That makes room for the next list. With the last, the group goes on.
+**So the way out is `group release`, and leaves no gap.** It used to be a seek, which forgot the parked sub-keys and delivered their later messages without their dead letters.
+
+**Still open:** the group waits until an operator releases them. Some stop must remain. To forget a parked sub-key leaves a gap, and to keep every one leaves a cursor unbounded.
+
+Releasing in the parents was rejected, since [a parent cannot know](release-after-a-merge.md) whether its child has its list.
 
 ## Cost
 
@@ -26,4 +30,4 @@ Past 12 MiB, a sub-key's error, and that of its later dead letters, reads "see i
 
 ## Test
 
-`OversizedEntryTest.theGroupGoesOnToTheChildOfEighteen`. `…OfTwentyOne` is marked.
+`OversizedEntryTest.releasesLeadOutOfTwentyThreeWithNoGap` and `theGroupGoesOnToTheChildOfEighteen`. `…OfTwentyOne` is marked.

@@ -66,10 +66,29 @@ final class Balancer {
     if (feed.isReleased()) {
       cut(feed);
     }
-    if (mayRejoin(feed)) {
+    if (feed.awaitsRoom()) {
+      rejoinAfterReplays(feed);
+    } else if (mayRejoin(feed)) {
       feed.rejoin(feed.flows());
     } else if (feed.flows().size() > 1 && hasSettled(feed)) {
       rejoinAroundAnIsolatedSlice(feed);
+    }
+  }
+
+  /** Slices that have been sent nothing can always join, which makes room for more replays. */
+  private static void rejoinAfterReplays(Feed feed) {
+    List<Flow> run = new ArrayList<>();
+    for (Flow flow : feed.flows()) {
+      if (flow.isActive() && !(flow instanceof ReplayFlow)) {
+        run.add(flow);
+      } else if (run.size() > 1) {
+        break;
+      } else {
+        run.clear();
+      }
+    }
+    if (run.size() > 1) {
+      feed.rejoin(run);
     }
   }
 

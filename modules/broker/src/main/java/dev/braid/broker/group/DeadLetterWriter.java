@@ -32,11 +32,13 @@ final class DeadLetterWriter {
   private final Term term;
   private final Feed feed;
   private final DeadLetterTopics topics;
+  private final long position;
   private boolean busy;
   private long nextPassAt;
   private long retryAt;
 
-  DeadLetterWriter(Term term, Feed feed, DeadLetterTopics topics) {
+  DeadLetterWriter(Term term, Feed feed, DeadLetterTopics topics, long position) {
+    this.position = position;
     this.term = term;
     this.feed = feed;
     this.topics = topics;
@@ -49,7 +51,6 @@ final class DeadLetterWriter {
     if (busy || term.nanos() < retryAt || (!awaited && term.nanos() < nextPassAt)) {
       return;
     }
-    long position = parked.subKey().position();
     long limit = feed.cursor().offsetAt(position);
     if (parked.offset() < limit) {
       busy = true;

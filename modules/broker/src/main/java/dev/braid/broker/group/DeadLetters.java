@@ -113,7 +113,9 @@ final class DeadLetters {
     }
     for (ParkedSubKey parked : parking.subKeys()) {
       writers
-          .computeIfAbsent(parked.id(), _ -> new DeadLetterWriter(term, feed, topics))
+          .computeIfAbsent(
+              parked.id(),
+              _ -> new DeadLetterWriter(term, feed, topics, parked.subKey().position()))
           .pump(parked);
       if (parked.state() == ParkedSubKey.State.RELEASED) {
         beginReplay(parked);
@@ -183,7 +185,8 @@ final class DeadLetters {
             + feed.lane.id()
             + ", and the sub-key is still parked. Release it again in lane "
             + heir.id()
-            + ", which lists it once the group's workers have finished all of that lane's parents");
+            + ", which lists it once the group's workers have finished all of that lane's parents"
+            + ", and it has room");
   }
 
   /**
@@ -200,7 +203,7 @@ final class DeadLetters {
             .filter(
                 child ->
                     !heirs.contains(child.id()) && feed.hasFinished(feed.group.awaitedBy(child)))
-            .filter(child -> !parking.within(child.range()).isEmpty())
+            .filter(child -> parking.hasAnyWithin(child.range()))
             .toList();
     for (LaneInfo child : awaited) {
       term.node()

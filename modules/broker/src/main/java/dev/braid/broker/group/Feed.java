@@ -44,7 +44,10 @@ final class Feed {
   final DeadLetters deadLetters;
   final Lag lag;
 
-  /** The parents that the group is not yet known to have finished. */
+  /**
+   * The parents that the group is not yet known to have finished, or whose parked sub-keys wait for
+   * room.
+   */
   final Set<Long> waitingFor = new TreeSet<>();
 
   final Inheritance inheritance = new Inheritance();
@@ -95,6 +98,8 @@ final class Feed {
     this.lag = new Lag(term, this);
     if (!cursor().released()) {
       waitingFor.addAll(lane.info().parents());
+      cursor().inheritedFrom().forEach(waitingFor::remove);
+      mayInheritParking = awaitsRoom();
     }
   }
 
@@ -144,8 +149,22 @@ final class Feed {
    * calls under way.
    */
   boolean maySend() {
-    started = started || (term.directory().mayStart(group) && !team().isAtWorkBefore(group.id()));
-    return started && isReleased();
+    return hasStarted() && isReleased();
+  }
+
+  /** Dead letters are older than all of the lane's messages, and replaying them makes room. */
+  boolean mayReplay() {
+    return hasStarted() && (isReleased() || awaitsRoom());
+  }
+
+  /** Whether its parents are finished, but it has room for only some of their parked sub-keys. */
+  boolean awaitsRoom() {
+    return cursor() != null && !cursor().inheritedFrom().isEmpty();
+  }
+
+  private boolean hasStarted() {
+    started = started || (term.directory().mayStart(group) && !roster.isAtWorkBefore(group));
+    return started;
   }
 
   /**
@@ -309,7 +328,7 @@ final class Feed {
       rejoinDoublings = Math.min(rejoinDoublings + 1, MAX_REJOIN_DOUBLINGS);
     }
     joining = List.copyOf(adjacent);
-    stopAt = lane.end();
+    stopAt = awaitsRoom() ? joining.getFirst().handled() : lane.end();
     reslicedAt = term.nanos();
     term.schedule(
         patienceNanos,

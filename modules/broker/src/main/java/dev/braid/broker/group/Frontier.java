@@ -85,7 +85,7 @@ final class Frontier {
 
   /** Its parents or its slices may have changed. */
   void update(Feed feed) {
-    if (feed.waitingFor.isEmpty()) {
+    if (feed.waitingFor.isEmpty() || feed.awaitsRoom()) {
       stopWaiting(feed);
       active.add(feed);
     }

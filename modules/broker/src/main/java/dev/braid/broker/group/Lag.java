@@ -86,9 +86,11 @@ final class Lag {
         owed.put(Subject.of(flow), new Owed(nextOf(flow), feed.lane.end()));
       }
     }
+    long furthest = feed.flows().stream().mapToLong(Flow::handled).max().orElseThrow();
     for (ParkedSubKey parked : feed.cursor().parking().subKeys()) {
-      long position = parked.subKey().position();
-      long limit = feed.flowAt(position).handled(); // The rest count for the slice.
+      // The rest count for the slice. A position takes a hash, and most have nothing to count.
+      long limit =
+          parked.offset() < furthest ? feed.flowAt(parked.subKey().position()).handled() : 0;
       if (parked.offset() < limit) {
         owed.put(Subject.of(parked), new Owed(parked.offset(), limit));
       }
@@ -113,7 +115,7 @@ final class Lag {
       lag += whole ? counted : Math.max((double) counted, (feed.lane.end() - nextOf(flow)) * share);
     }
     for (ParkedSubKey parked : feed.cursor().parking().subKeys()) {
-      lag += counted(Subject.of(parked), parked.offset());
+      lag += counts.isEmpty() ? 0 : counted(Subject.of(parked), parked.offset());
       lag += parked.state() == ParkedSubKey.State.PARKED ? 0 : parked.letters() - parked.replayed();
     }
     return Math.round(lag);
@@ -125,7 +127,7 @@ final class Lag {
     long offset = feed.flows().stream().mapToLong(this::nextOf).min().orElseThrow();
     long oldest = offset < feed.lane.end() ? feed.backlog.millisAt(offset) : now;
     for (ParkedSubKey parked : feed.cursor().parking().subKeys()) {
-      if (counted(Subject.of(parked), parked.offset()) > 0) {
+      if (!counts.isEmpty() && counted(Subject.of(parked), parked.offset()) > 0) {
         oldest = Math.min(oldest, feed.lane.index().millisAt(parked.offset()));
       }
     }

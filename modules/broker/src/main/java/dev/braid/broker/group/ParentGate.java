@@ -50,7 +50,7 @@ final class ParentGate {
     child.askParentsAt =
         term.nanos() + (child.team().isLive() ? ASK_NANOS : ASK_FOR_STOPPED_GROUP_NANOS);
     Range range = child.group.awaitedBy(child.lane.info());
-    for (long parent : child.waitingFor) {
+    for (long parent : child.inheritance.worthAsking(child.waitingFor, child.cursor().parking())) {
       term.node()
           .peers()
           .sendToLeader(
@@ -114,38 +114,39 @@ final class ParentGate {
     }
     List<ParkedSubKey> parked =
         new Parking(finished.parked(), false).within(child.lane.info().range());
-    if (!child.inheritance.add(parked)) {
-      refuseToInherit(child);
-      return;
+    if (child.inheritance.add(finished.parent(), parked, child.cursor().parking())) {
+      child.waitingFor.remove(finished.parent());
     }
-    child.waitingFor.remove(finished.parent());
     child.mayInheritParking |= finished.retired() || !parked.isEmpty();
-    if (child.waitingFor.isEmpty()) {
-      term.mark("group.released");
-      term.proposals()
-          .add(
-              new Command.Release(finished.child(), finished.group(), child.inheritance.subKeys()));
-      child.pump();
-      answer(finished.child());
-    }
+    child
+        .inheritance
+        .propose(finished.child(), finished.group(), child.waitingFor)
+        .ifPresent(release -> commit(child, release));
   }
 
-  /** To forget a parked sub-key would leave a gap in it, so the group waits until it is sought. */
-  private void refuseToInherit(Feed child) {
-    if (child.askParentsAt != Long.MAX_VALUE) {
-      child.askParentsAt = Long.MAX_VALUE;
+  private void commit(Feed child, Command.Release release) {
+    if (release.partOf().isEmpty()) {
+      term.mark("group.released");
+      term.proposals().add(release);
+      child.pump();
+      answer(child.lane.id());
+    } else {
       term.mark("group.parked_too_much");
       LOG.warn(
-          "group {} has parked more in the parents of lane {} than that can inherit; seek it",
+          "group {} has parked more in the parents of lane {} than that can hold. It goes on once"
+              + " enough of the sub-keys that are listed in that lane have been released",
           child.group.name(),
           child.lane.id());
+      term.proposals().hurry(release, _ -> child.inheritance.onPartCommitted());
     }
   }
 
   /** Tells a parent that it may be retired, once its child no longer needs to ask it. */
   void onAwaitInherited(int from, PeerMessage.AwaitInherited question) {
     Feed child = feeds.of(question.child(), question.group());
-    if (child == null ? term.lanes().isGone(question.child()) : child.cursor().released()) {
+    if (child == null
+        ? term.lanes().isGone(question.child())
+        : child.cursor().released() || child.cursor().inheritedFrom().contains(question.parent())) {
       long parent = question.parent();
       term.node()
           .peers()

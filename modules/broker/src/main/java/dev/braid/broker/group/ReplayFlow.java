@@ -99,11 +99,11 @@ final class ReplayFlow extends Flow {
 
   @Override
   void pump() {
-    if (!isActive() || !feed.maySend()) {
+    if (!isActive() || !feed.mayReplay()) {
       return;
     }
     ParkedSubKey parked = parked();
-    if (replayed < parked.letters()) {
+    if (replayed < parked.letters() && feed.isReleased()) {
       passEmptyOffsets();
     }
     page = page != null && replayed < page.to() ? page : null;

@@ -2,6 +2,7 @@ package dev.braid.broker.lane;
 
 import static dev.braid.protocol.Invariant.check;
 
+import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * One group's committed place in one lane.
@@ -17,9 +19,16 @@ import java.util.stream.LongStream;
  * @param released whether the group has finished the lane's parents
  * @param sinceMillis messages that are older than this are skipped
  * @param slices in range order; they cover the lane
+ * @param inheritedFrom the parents whose parked sub-keys it has taken, while it waits for room for
+ *     the others'
  */
 public record Cursor(
-    int group, boolean released, long sinceMillis, List<Slice> slices, Parking parking) {
+    int group,
+    boolean released,
+    long sinceMillis,
+    List<Slice> slices,
+    Parking parking,
+    @Since(3) List<Long> inheritedFrom) {
   /** Everything below this has been handled, or is in the dead-letter topic. */
   public long offset() {
     return LongStream.concat(
@@ -46,16 +55,31 @@ public record Cursor(
   }
 
   /**
-   * Workers may hold its slices already, with no word of the parked sub-keys. They have been sent
-   * nothing, so new grants need not wait for their leases.
+   * Workers may hold its slices already, with no word of the parked sub-keys. Only a replay has
+   * been sent anything, and it keeps its grant. So new grants need not wait for leases.
    */
-  Cursor release(List<ParkedSubKey> parked, LongSupplier newGrant) {
-    if (released || parked.isEmpty()) {
-      return new Cursor(group, true, sinceMillis, slices, parking);
+  Cursor release(Command.Release command, LongSupplier newGrant) {
+    if (released || !Collections.disjoint(inheritedFrom, command.partOf())) {
+      return this;
     }
-    Cursor regranted = reslice(slices.stream().map(Slice::grant).toList(), slices, newGrant);
-    return new Cursor(
-        group, true, sinceMillis, regranted.slices, Parking.inheriting(parked, offset()));
+    List<Slice> next = new ArrayList<>(slices);
+    if (!command.parked().isEmpty()) {
+      next.replaceAll(
+          it ->
+              parking.replayingIn(it.range()).isPresent()
+                  ? it
+                  : new Slice(newGrant.getAsLong(), it.range(), it.offset(), it.worker()));
+    }
+    Parking inherited = parking.inheriting(command.parked(), offset());
+    return command.partOf().isEmpty()
+        ? new Cursor(group, true, sinceMillis, next, inherited, List.of())
+        : new Cursor(
+            group,
+            false,
+            sinceMillis,
+            next,
+            inherited,
+            Stream.concat(inheritedFrom.stream(), command.partOf().stream()).toList());
   }
 
   /** No sub-key is released here once it has been passed on to a child. */
@@ -68,7 +92,12 @@ public record Cursor(
       return this;
     }
     return new Cursor(
-        group, released, sinceMillis, resliced.slices, parking.apply(command.change(), newId));
+        group,
+        released,
+        sinceMillis,
+        resliced.slices,
+        parking.apply(command.change(), newId),
+        inheritedFrom);
   }
 
   Cursor advance(long grant, long offset) {
@@ -78,7 +107,7 @@ public record Cursor(
             slice.grant() == grant && offset > slice.offset()
                 ? new Slice(grant, slice.range(), offset, slice.worker())
                 : slice);
-    return new Cursor(group, released, sinceMillis, next, parking);
+    return new Cursor(group, released, sinceMillis, next, parking, inheritedFrom);
   }
 
   /** Unchanged, if the grants are not those of adjacent slices. */
@@ -98,6 +127,6 @@ public record Cursor(
         slice ->
             old.add(
                 new Slice(newGrant.getAsLong(), slice.range(), slice.offset(), slice.worker())));
-    return new Cursor(group, released, sinceMillis, next, parking);
+    return new Cursor(group, released, sinceMillis, next, parking, inheritedFrom);
   }
 }

@@ -37,7 +37,8 @@ final class Grants {
             readersOf(lane, group, readers).stream()
                 .map(reader -> new Slice(next(), reader.range(), offset, reader.worker()))
                 .toList();
-        lane.cursors.put(group.id(), new Cursor(group.id(), released, since, slices, Parking.NONE));
+        lane.cursors.put(
+            group.id(), new Cursor(group.id(), released, since, slices, Parking.NONE, List.of()));
       }
     }
   }

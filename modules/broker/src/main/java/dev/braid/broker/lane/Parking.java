@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The sub-keys that one group has parked in one lane.
@@ -34,8 +35,8 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
   public static final int MAX_SUB_KEYS = 100;
 
   /**
-   * The most that a lane inherits, since that goes whole into one entry. It holds 100 sub-keys of
-   * 440 bytes, without their errors, from each parent of the widest merge.
+   * The most that a lane inherits at a time, since that goes whole into one entry. It holds 100
+   * sub-keys of 440 bytes, without their errors, from each parent of the widest merge.
    */
   public static final int MAX_INHERITED_BYTES = 12 << 20;
 
@@ -71,10 +72,12 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
   @Tag(7)
   public record Inherited() implements Change {}
 
-  /** What a child starts with, given its parents' final lists and its own first offset. */
-  static Parking inheriting(List<ParkedSubKey> ofParents, long offset) {
-    return new Parking(
-        ofParents.stream().map(it -> it.storedTo(offset, it.letters())).toList(), false);
+  /** Adds parents' final lists, in a child that starts at this offset. */
+  Parking inheriting(List<ParkedSubKey> ofParents, long offset) {
+    Stream<ParkedSubKey> added = ofParents.stream().map(it -> it.storedTo(offset, it.letters()));
+    return ofParents.isEmpty()
+        ? this
+        : new Parking(Stream.concat(subKeys.stream(), added).toList(), false);
   }
 
   public static long bytesOf(List<ParkedSubKey> subKeys) {
@@ -98,9 +101,15 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
     return subKeys.stream().filter(it -> range.contains(it.subKey().position())).toList();
   }
 
+  public boolean hasAnyWithin(Range range) {
+    return subKeys.stream().anyMatch(it -> range.contains(it.subKey().position()));
+  }
+
   /** The sub-key whose dead letters a slice of this range delivers, if any. */
   public Optional<ParkedSubKey> replayingIn(Range range) {
-    return within(range).stream().filter(it -> it.state() == State.REPLAYING).findAny();
+    return subKeys.stream()
+        .filter(it -> it.state() == State.REPLAYING && range.contains(it.subKey().position()))
+        .findAny();
   }
 
   /** Whether every dead letter of a range below an offset is acknowledged, and no replay is due. */

@@ -4,12 +4,14 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.SubKey;
@@ -21,6 +23,7 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.cluster.SimWorker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +45,7 @@ import org.junit.jupiter.api.Test;
 class OversizedEntryTest {
   private static final String SECRET = "secret";
   private static final int PARKED = 100;
+  private static final String PADDING = "\u20ac".repeat(1_018);
 
   /** Keeps the worker within its allowance of requests. */
   private static final long PACE_NANOS = 15 * MILLISECOND;
@@ -50,6 +54,8 @@ class OversizedEntryTest {
   private final List<Sent> payments = new ArrayList<>();
   private SimProducer checkout;
   private LaneInfo merged;
+  private boolean parksRealOrders;
+  private final List<SubKey> orders = new ArrayList<>();
 
   /** The control: the same, but the entry is of 11 MB. */
   @Test
@@ -94,6 +100,66 @@ class OversizedEntryTest {
     shop.run(10);
 
     assertThat(shop.cursorOf(merged).waitingFor()).isEmpty();
+  }
+
+  /** Each parent has a real dead letter, whose order goes on in the child. */
+  @Test
+  @Tag("slow")
+  void releasesLeadOutOfTwentyThreeWithNoGap() {
+    parksRealOrders = true;
+    parkInParentsOfAMerge(23);
+    shop.run(10);
+    assertThat(shop.cursorOf(merged).waitingFor()).hasSize(3);
+    orders.forEach(it -> shop.producers.getFirst().send(it.key(), it.subKey()));
+    List<Delivery> got = new ArrayList<>();
+    SimWorker worker =
+        shop.cluster.worker(shop.cluster.expectGroup(Shop.TOPIC, "g", GroupSettings.DEFAULT));
+    worker.observedBy(got::add);
+    shop.run(5);
+    assertThat(got).isEmpty();
+
+    for (int left = 2; left >= 0; left--) {
+      releaseInTheChild(PARKED);
+      if (left == 1) {
+        SimNode leader = shop.cluster.leaderOf(merged.log());
+        leader.machine().kill();
+        leader.start();
+        shop.run(10);
+      }
+      shop.run(5);
+      assertThat(shop.cursorOf(merged).waitingFor()).hasSize(left);
+    }
+    releaseInTheChild(0);
+    shop.run(5);
+
+    assertThat(orders).hasSize(23);
+    for (SubKey order : orders) {
+      assertThat(got)
+          .filteredOn(it -> SubKey.of(it.message()).equals(order))
+          .map(Delivery::lane)
+          .containsExactly(Delivery.REPLAYED, merged.id());
+    }
+  }
+
+  /** The real orders that it lists, and so many others. */
+  private void releaseInTheChild(int others) {
+    var cursor = shop.cursorOf(merged);
+    for (ParkedSubKey it : cursor.parked()) {
+      if (it.state() == ParkedSubKey.State.PARKED
+          && (orders.contains(it.subKey()) || others-- > 0)) {
+        shop.admin.call(
+            new Operation.ReleaseSubKey(merged.id(), cursor.group(), it.id(), 0),
+            Result.Done.class);
+      }
+    }
+  }
+
+  private static String longKeyIn(Range range) {
+    return Stream.iterate(0, i -> i + 1)
+        .map(i -> PADDING + i)
+        .filter(it -> range.contains(Position.of(it, "")))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void assertPaymentsSurviveARestart(int parents) {
@@ -145,17 +211,24 @@ class OversizedEntryTest {
                 .flatMap(half -> shop.admin.split(half.id(), parents / 2).stream())
                 .toList();
     for (LaneInfo lane : lanes) {
-      shop.merchants(Shop.keysIn(lane.range(), 1)).burst(1);
+      if (parksRealOrders) {
+        orders.add(new SubKey(Shop.keysIn(lane.range(), 1).getFirst(), "order"));
+        shop.producers.getFirst().send(orders.getLast().key(), orders.getLast().subKey());
+      } else {
+        shop.merchants(Shop.keysIn(lane.range(), 1)).burst(1);
+      }
     }
     shop.run(60);
     assertThat(shop.openLanes()).hasSize(1);
     merged = shop.openLanes().getFirst();
 
-    RawClient.enforce(
-        shop.cluster,
-        "allow admin administer *",
-        "allow admin consume * group *",
-        "allow mallory consume orders group g");
+    if (!parksRealOrders) {
+      RawClient.enforce(
+          shop.cluster,
+          "allow admin administer *",
+          "allow admin consume * group *",
+          "allow mallory consume orders group g");
+    }
     Set<Long> ids = lanes.stream().map(LaneInfo::id).collect(Collectors.toSet());
     shop.cluster.nodes().forEach(node -> new Liar(node, ids).report(1));
     shop.run(5);
@@ -202,18 +275,13 @@ class OversizedEntryTest {
 
     /** Each string is within its limit in characters, and takes three bytes for each. */
     private Failure falseFailureIn(Reply.Assign slice) {
-      String padding = "\u20ac".repeat(1_018);
-      String key =
-          keys.computeIfAbsent(
-              slice.range(),
-              range ->
-                  Stream.iterate(0, i -> i + 1)
-                      .map(i -> padding + i)
-                      .filter(it -> range.contains(Position.of(it, "")))
-                      .findFirst()
-                      .orElseThrow());
-      SubKey subKey = new SubKey(key, padding + slice.parked().size());
-      return new Failure(slice.offset(), new MessageId(1, 1), subKey, 9, 9, padding);
+      String key = keys.computeIfAbsent(slice.range(), OversizedEntryTest::longKeyIn);
+      SubKey subKey =
+          orders.stream()
+              .filter(it -> slice.parked().isEmpty() && slice.range().contains(it.position()))
+              .findAny()
+              .orElse(new SubKey(key, PADDING + slice.parked().size()));
+      return new Failure(slice.offset(), new MessageId(1, 1), subKey, 9, 9, PADDING);
     }
   }
 }

@@ -3,9 +3,11 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimWorker;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -41,5 +43,21 @@ class RecreatedGroupTest {
     assertThat(old.handled()).isEmpty();
     ledger.hire(1, 20_000).awaitCaughtUp();
     assertThat(traffic.sends()).allMatch(ledger::hasHandled);
+  }
+
+  @Test
+  void theNewGroupWaitsForTheOldOnesCallThoughTheLeaderChanges() {
+    Crew ledger = shop.ledger(1, 15 * Clock.SECOND);
+    shop.merchant("shop").burst(1);
+    shop.run(1);
+    shop.admin.call(new Operation.DeleteGroup(Shop.TOPIC, "ledger"), Result.Done.class);
+    shop.run(0.5);
+    shop.cluster.leaderOf(shop.startingLaneOf("shop").log()).stop();
+    SimWorker next = ledger.hire(1, 20_000).workers.getLast();
+    shop.run(12);
+    assertThat(next.handled()).isEmpty();
+
+    shop.run(6);
+    assertThat(next.handled()).hasSize(1);
   }
 }
