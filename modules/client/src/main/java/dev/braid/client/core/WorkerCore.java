@@ -116,6 +116,7 @@ public final class WorkerCore implements Link.Listener {
             if (group.isPresent()) {
               join(map, group.get(), joined);
             } else if (ensured) {
+              joined.run(); // It did find its group, which has been deleted since.
               stop(Optional.of(deleted()));
             } else {
               createGroup(timeoutNanos, joined);
