@@ -30,4 +30,4 @@ Past 12 MiB, a sub-key's error, and that of its later dead letters, reads "see i
 
 ## Test
 
-`OversizedEntryTest.releasesLeadOutOfTwentyThreeWithNoGap` and `theGroupGoesOnToTheChildOfEighteen`. `…OfTwentyOne` is marked.
+`OversizedEntryTest.releasesLeadOutOfTwentyTwoWithNoGap` and `theGroupGoesOnToTheChildOfEighteen`. `…OfTwentyOne` is marked.

@@ -3,26 +3,13 @@
 #   suspended  A worker's machine is suspended, which its monotonic clock leaves out, until another
 #              worker has its sub-key. It wakes, and hears nothing for a second.
 #   fast       'group seek --to 5m' runs on a machine whose clock is ten minutes fast.
-# It needs root, for a network namespace of its own.
-if [[ -z ${ISOLATED:-} ]]; then
-  "$1/braid" --version >/dev/null && unshare --net true || exit 2
-  ISOLATED=1 exec unshare --net "$0" "$@"
-fi
-ip link set lo up
-first_port=24860
-# shellcheck source-path=SCRIPTDIR source=cluster.bash
-source "$(dirname "$0")/cluster.bash"
+# shellcheck source-path=SCRIPTDIR
+source "$(dirname "$0")/isolated.bash"
 
-await_call() {
-  for _ in $(seq 600); do
-    grep -qx "$1" "$work/calls" && return
-    sleep 0.2
-  done
-  give_up "no call $1"
-}
+await_call() { within 120 grep -qx "$1" calls || give_up "no call $1"; }
 
 suspended() {
-  cc -shared -fPIC -o "$work/clock.so" "$(dirname "$0")/stopped-clock.c" || give_up "no compiler"
+  cc -shared -fPIC -o "$work/clock.so" "$scripts/stopped-clock.c" || give_up "no compiler"
   head -c 8 /dev/zero >"$work/lag"
   cat >"$work/Slow.java" <<'JAVA'
 void main(String[] args) {

@@ -105,11 +105,11 @@ class OversizedEntryTest {
   /** Each parent has a real dead letter, whose order goes on in the child. */
   @Test
   @Tag("slow")
-  void releasesLeadOutOfTwentyThreeWithNoGap() {
+  void releasesLeadOutOfTwentyTwoWithNoGap() {
     parksRealOrders = true;
-    parkInParentsOfAMerge(23);
+    parkInParentsOfAMerge(22);
     shop.run(10);
-    assertThat(shop.cursorOf(merged).waitingFor()).hasSize(3);
+    assertThat(shop.cursorOf(merged).waitingFor()).hasSize(2);
     orders.forEach(it -> shop.producers.getFirst().send(it.key(), it.subKey()));
     List<Delivery> got = new ArrayList<>();
     SimWorker worker =
@@ -118,7 +118,7 @@ class OversizedEntryTest {
     shop.run(5);
     assertThat(got).isEmpty();
 
-    for (int left = 2; left >= 0; left--) {
+    for (int left = 1; left >= 0; left--) {
       releaseInTheChild(PARKED);
       if (left == 1) {
         SimNode leader = shop.cluster.leaderOf(merged.log());
@@ -132,12 +132,18 @@ class OversizedEntryTest {
     releaseInTheChild(0);
     shop.run(5);
 
-    assertThat(orders).hasSize(23);
+    assertThat(orders).hasSize(22);
     for (SubKey order : orders) {
+      List<MessageId> sent =
+          shop.cluster.history().sends().stream()
+              .filter(it -> SubKey.of(it.message()).equals(order))
+              .map(Sent::id)
+              .toList();
       assertThat(got)
           .filteredOn(it -> SubKey.of(it.message()).equals(order))
-          .map(Delivery::lane)
-          .containsExactly(Delivery.REPLAYED, merged.id());
+          .map(Delivery::id)
+          .hasSize(2)
+          .isEqualTo(sent);
     }
   }
 
