@@ -11,13 +11,26 @@ public record Standing(boolean willing, boolean hasRoom, Reach reach) {
   public static final Standing GOOD = new Standing(true, true, Reach.CLEAR);
   public static final Standing UNFIT = new Standing(false, true, Reach.CLEAR);
 
-  /** How well its node reaches the others. */
+  /** How promptly its node answers, beside the others. The best comes first. */
   public enum Reach {
     CLEAR,
+    /** It gave way lately. It is given the lead only by a leader that is poor, or must go. */
+    ON_PROBATION,
     /** It is given the lead only by a leader that must go, and has no better choice. */
     DOUBTFUL,
-    /** It also gives the lead to any replica in good standing. */
-    POOR
+    /** It is far slower than most under the same load, and gives the lead to a clear replica. */
+    SLOW,
+    /** Its network is slow or lossy, so it gives the lead even to a replica on probation. */
+    POOR;
+
+    public boolean givesWay() {
+      return this == SLOW || this == POOR;
+    }
+
+    /** Whether nothing seems wrong with it at present. */
+    public boolean seemsWell() {
+      return this == CLEAR || this == ON_PROBATION;
+    }
   }
 
   public boolean fit() {

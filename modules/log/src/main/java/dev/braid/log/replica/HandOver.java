@@ -15,14 +15,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives the lead to a better replica. A leader does that when it is unfit or is being replaced,
- * when its network or its disk is worse than another's, and when the replica that the controller
- * prefers has long kept up.
+ * when its network, its machine or its disk is worse than another's, and when the replica that the
+ * controller prefers has long kept up.
  */
 final class HandOver {
   private static final Logger LOG = LoggerFactory.getLogger(HandOver.class);
   private static final long PATIENCE_NANOS = 100 * Clock.MILLISECOND;
   private static final long SLOW_PATIENCE_NANOS = Clock.SECOND;
   private static final long RETRY_NANOS = 200 * Clock.MILLISECOND;
+
+  /**
+   * An attempt holds the log's writes, so one that is not needed waits longer after each failure.
+   */
+  private static final int MAX_DOUBLINGS = 7;
 
   /**
    * How long the preferred replica must keep up before it gets the lead back: clients need time to
@@ -43,6 +48,9 @@ final class HandOver {
   /** Only a quick disk keeps up for this long. One that is as slow is not worth an election. */
   private static final long QUICK_FOR_NANOS = Clock.SECOND;
 
+  /** A follower that has had the last entry for this long is quicker, however long it took. */
+  private static final long AHEAD_FOR_NANOS = 3 * Clock.SECOND;
+
   /**
    * A log keeps its leader on a poor network if it was idle for this long before that began, and
    * has been since. One that has just shed its lanes for that reason does not.
@@ -57,6 +65,8 @@ final class HandOver {
   private long busyAt;
   private long usedUntil = Long.MIN_VALUE;
   private long clearAt;
+  private long grewAt;
+  private int failures;
 
   /** Null unless a hand-over is under way. */
   private ReplicaId successor;
@@ -71,6 +81,7 @@ final class HandOver {
     this.followers = followers;
     this.openBytesAtTick = tail.openBytes();
     this.clearAt = context.nanos();
+    this.grewAt = context.nanos();
   }
 
   boolean isUnderWay() {
@@ -80,7 +91,10 @@ final class HandOver {
   /** At each tick. */
   void observeLoad(long lastIndexAtTick) {
     long now = context.nanos();
-    usedUntil = tail.last().index() > lastIndexAtTick ? now + IDLE_NANOS : usedUntil;
+    if (tail.last().index() > lastIndexAtTick) {
+      grewAt = now;
+      usedUntil = now + IDLE_NANOS;
+    }
     busyAt = tail.openBytes() - openBytesAtTick > BUSY_BYTES_PER_TICK ? now : busyAt;
     openBytesAtTick = tail.openBytes();
   }
@@ -88,9 +102,12 @@ final class HandOver {
   /** Says whether it did. */
   boolean beginIfWorthwhile(
       Members members, List<ReplicaId> wanted, Standing own, boolean slowDisk) {
-    boolean slow = own.reach() != Standing.Reach.CLEAR;
+    boolean slow = !own.reach().seemsWell();
     clearAt = slow ? clearAt : context.nanos();
-    if (context.nanos() - beganAt <= patienceNanos + RETRY_NANOS) {
+    boolean needed =
+        !own.fit() || own.reach() == Standing.Reach.POOR || isOutgoing(wanted) || slowDisk;
+    long retryNanos = RETRY_NANOS << (needed ? 0 : Math.clamp(failures - 1, 0, MAX_DOUBLINGS));
+    if (context.nanos() - beganAt <= patienceNanos + retryNanos) {
       return false;
     }
     Stream<ReplicaId> fit =
@@ -117,6 +134,11 @@ final class HandOver {
     if (own.reach() == Standing.Reach.POOR) {
       context.marks().hit("log.gave_way");
       LOG.warn("log {}: this node's network is slow or lossy; giving way", context.log());
+    } else if (own.reach() == Standing.Reach.SLOW) {
+      context.marks().hit("log.gave_way");
+      LOG.warn(
+          "log {}: this node is far slower than most under the same load; giving way",
+          context.log());
     }
     tryToFinish();
     return true;
@@ -131,6 +153,7 @@ final class HandOver {
     if (context.nanos() - beganAt > patienceNanos) {
       context.marks().hit("log.hand_over_abandoned");
       successor = null;
+      failures++;
       raft.abandonTransfer();
     }
   }
@@ -144,14 +167,22 @@ final class HandOver {
     } else if (!own.hasRoom() || isOutgoing(wanted)) {
       return byReach(wanted.stream());
     } else if (own.reach() == Standing.Reach.POOR && clearAt < usedUntil) {
-      return anyone.filter(this::isInGoodStanding);
+      return byReach(anyone).filter(peer -> raft.follower(peer).standing().reach().seemsWell());
     } else if (slowDisk) {
-      return byReach(anyone).filter(peer -> followers.hasKeptUp(peer, QUICK_FOR_NANOS));
+      return byReach(anyone).filter(this::hasAQuickDisk);
+    } else if (own.reach() == Standing.Reach.SLOW) {
+      return anyone.filter(this::isInGoodStanding);
     }
     return wanted.stream()
         .limit(1)
         .filter(preferred -> followers.hasKeptUp(preferred, steadyNanos()))
         .filter(this::isInGoodStanding);
+  }
+
+  /** While no entry is added, any follower keeps up. So it must have done so as the last came. */
+  private boolean hasAQuickDisk(ReplicaId peer) {
+    long sinceLastEntry = context.nanos() - grewAt;
+    return followers.hasKeptUp(peer, Math.clamp(sinceLastEntry, QUICK_FOR_NANOS, AHEAD_FOR_NANOS));
   }
 
   private boolean isOutgoing(List<ReplicaId> wanted) {
