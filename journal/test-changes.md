@@ -862,3 +862,10 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | `testing/check/Driver.java` | A key with half of a surrogate pair must be refused, and never stored | It had to be accepted, and was stored as `?` |
 | `FailedSendsOrderTest` | The case of a cut sub-key is gone, and its control stays | Such a message cannot be made; `MessageTest` shows that |
 | The check's `clocks` | **Stricter.** A group is also sought to an age while every clock is a day behind | An age needs no clock |
+
+## Judging a node against its peers
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `NodesTest.aFailedLeaderGivesWay…`, a controller's slow disk | Its mark accepts a pass | It passed on seeds 1 to 3, though [its bug](bugs/peer-ahead-is-ignored.md) is not fixed |
+| `InboundLoadTest.aJamByChance…`, `GuardsTest.itKeepsItOnEverySeed`, `ReliefTest.theChildrenOfSuchAKey…` | **Stricter:** their marks are gone | Their bugs are fixed |

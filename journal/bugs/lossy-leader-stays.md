@@ -1,6 +1,6 @@
 # lossy-leader-stays
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: `SlowNetworkTest`, on other seeds
 
@@ -12,19 +12,19 @@ A leader lost a tenth of its packets, and had not given way after 5 s. In a sale
 
 - A lost packet held arrivals up for half a second, and they then came in one tick. `InboundLoad` took that for a surge, which excuses late echoes. Once begun, a surge lasts for as long as the traffic is above what was usual before the sale.
 - A surge also begins when no echo has been prompt for half a second. Losses bring that about by chance.
+- A node that is lossy from its start never learns what is usual, so any full load is a surge.
 - With no sale, the hand-over itself crosses the lossy network, and may time out twice.
 
 ## Fix
 
-In part, by a change that was built, run and kept. A surge begins only once much has arrived in three ticks running, as it does on a full network.
+A surge begins only once much has arrived in three ticks running, and ends 5 s after its last sign. It excuses nothing if a peer is coping with over half as many appends.
 
-Of 75 seeds, two still fail in the sale (one by each of the first two causes), and one with no sale (the third). The third has no bound: each further loss doubles TCP's wait.
-A surge that ended sooner would mend the others. That was neither built nor run: lulls would end real ones too, and the flood would then follow the lead to the next node.
+On 40 new seeds of the sale, one failed before and none after, which is too few to prove much. The two tests below failed before the fix.
 
 ## Cost
 
-A flood of frames so large that some ticks get none is noticed only once no echo is prompt.
+A node that is flooded by less than twice a peer's load may hand its log over once. A hand-over must still cross the lossy network, and each further loss doubles TCP's wait.
 
 ## Test
 
-`InboundLoadTest`, of which `aJamByChance…` is marked.
+`InboundLoadTest.aJamByChance…` and `SickNodeTest.oneThatIsLossyFromTheStart…`.

@@ -1,6 +1,6 @@
 # needless-hand-over
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: running `GuardsTest` with `-Dbraid.seed=4`, in the fourth session
 
@@ -16,12 +16,12 @@ That is read from the code, and from the successors, which were all but one at t
 
 ## Fix
 
-None was tried. Keeping up should count only while entries are being added, but a leader whose own disk has stalled must still be able to leave.
+The follower must have kept up as the last entry was added, or else for 3 s. None of 60 seeds now hands over.
 
 ## Cost
 
-None yet.
+In an idle log whose followers are slow too, a leader whose disk has hung leaves after 3 s, and not 1 s.
 
 ## Test
 
-`GuardsTest.itKeepsItOnEverySeed`, which must fail. `aLeaderKeepsTheLeadWhenEveryDiskIsAsSlow` is its first seed, and stays strict.
+`GuardsTest.itKeepsItOnEverySeed`.

@@ -1,6 +1,6 @@
 # shed-to-a-busy-log
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: running `ReliefTest` with `-Dbraid.seed=2`, in the fourth session
 
@@ -18,13 +18,12 @@ With those moves declined, the same run has no wait over 3.6 s, and is prompt ag
 
 ## Fix
 
-None. Each of the three rules cured another fault ([relief](../relief.md)), and a change to one needs the scorecard and many seeds, for which there was no time.
-Declining at a lower delay is not enough: merges are admitted by the same rule, so a cluster with slow disks would never merge.
+Among ten logs or more, none is offered lanes while its delay is over the target and over twice the median. That is the shedder's choice, so merges are admitted as before.
 
 ## Cost
 
-None yet.
+Among fewer logs, the rule does not apply: there may be no better taker.
 
 ## Test
 
-`ReliefTest.theChildrenOfSuchAKeyAreNotMovedIntoOneLog`, which was that run on dcdac2de. Its mark accepts a pass, since any change to a core moves it. `aKeyOfOverTwice…` is the same test on seed 1, and stays strict.
+`SheddingTest.anOverloadedLogAmongMany…`. `ReliefTest.theChildrenOfSuchAKeyAreNotMovedIntoOneLog` has the seed of the first run, and is now strict.

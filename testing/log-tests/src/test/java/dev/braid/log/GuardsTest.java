@@ -6,7 +6,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.Recovery;
@@ -287,7 +286,6 @@ class GuardsTest {
   }
 
   @Test
-  @KnownBug("needless-hand-over")
   void itKeepsItOnEverySeed() {
     for (int seed = 1; seed <= 60; seed++) {
       assertKeepsTheLeadOnSlowDisks(new Cluster(seed, 3, ROOMY));

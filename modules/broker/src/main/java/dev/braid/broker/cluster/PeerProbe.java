@@ -5,6 +5,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Reply;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 
 /**
  * Pings to one peer, one at a time, on a connection of their own. There they queue behind no data,
@@ -16,8 +17,11 @@ import java.util.ArrayDeque;
  * and pads its ping too.
  */
 final class PeerProbe implements Connection.Listener {
-  private static final long PROMPT_NANOS = 50 * Clock.MILLISECOND;
+  /** An echo is late beyond this, or beyond twice what the peer itself usually waits for one. */
   private static final long LATE_NANOS = 75 * Clock.MILLISECOND;
+
+  private static final int USUAL_ECHOES = 15;
+
   private static final long MEMORY_NANOS = 5 * Clock.SECOND;
   private static final long LONE_MEMORY_NANOS = 1_500 * Clock.MILLISECOND;
   private static final long JUST_NANOS = 500 * Clock.MILLISECOND;
@@ -39,6 +43,10 @@ final class PeerProbe implements Connection.Listener {
   /** When each recent late echo came. Pings go one at a time, so there can be only a few. */
   private final ArrayDeque<Long> lateAt = new ArrayDeque<>();
 
+  private final long[] tripNanos = new long[USUAL_ECHOES];
+  private long echoes;
+  private long usualNanos;
+  private PeerMessage.Condition condition = new PeerMessage.Condition(false, 0, 0, 0, 0);
   private Connection connection;
   private boolean welcomed;
   private boolean waiting;
@@ -117,18 +125,44 @@ final class PeerProbe implements Connection.Listener {
 
   private void onEcho(PeerMessage.Echo echo) {
     long now = node.nanos();
-    long stalledNanos = echo.stalledNanos() + node.stalls().recentNanos();
-    if (now - askedAt < PROMPT_NANOS) {
+    condition = echo.condition();
+    long stalledNanos = condition.stalledNanos() + node.stalls().recentNanos();
+    long lateNanos = Math.max(LATE_NANOS, 2 * condition.echoNanos());
+    if (now - askedAt < 2 * lateNanos / 3) {
       promptUntil = now + JUST_NANOS;
-    } else if (now - askedAt - stalledNanos >= LATE_NANOS && !echo.swamped()) {
+    } else if (now - askedAt - stalledNanos >= lateNanos && !condition.swamped()) {
       lateAt.add(now);
     }
+    noteTrip(Math.max(0, now - askedAt - stalledNanos));
     if (askedForLarge) {
       dropsLarge = false;
       largeDueAt = now + LARGE_EVERY_NANOS;
     }
     echoedAskedAt = askedAt;
     waiting = false;
+  }
+
+  private void noteTrip(long nanos) {
+    tripNanos[(int) (echoes++ % USUAL_ECHOES)] = nanos;
+    long[] sorted = Arrays.copyOf(tripNanos, (int) Math.min(echoes, USUAL_ECHOES));
+    Arrays.sort(sorted);
+    usualNanos = Math.max(nanos, sorted[sorted.length / 2]);
+  }
+
+  boolean hasEchoedLately() {
+    return connection != null && echoedAskedAt > node.nanos() - 2 * REDIAL_NANOS;
+  }
+
+  /**
+   * The median of its latest echoes, less stalls; or the last, since all may have slowed at once.
+   */
+  long usualNanos() {
+    return usualNanos;
+  }
+
+  /** As of its last echo. */
+  PeerMessage.Condition condition() {
+    return condition;
   }
 
   @Override

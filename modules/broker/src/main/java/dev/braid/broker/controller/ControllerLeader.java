@@ -3,6 +3,7 @@ package dev.braid.broker.controller;
 import dev.braid.broker.RolledBackException;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Tenant;
@@ -129,14 +130,14 @@ final class ControllerLeader {
       // If this replica still leads, that node is of another history, or will be once a term has
       // begun in this one. It does not count. It is sent this directory, and gives way or stops.
       if (forked && restarts.isRecorded()) {
-        node.peers().answer(heartbeat, directory, node.id(), List.of());
+        node.peers().answer(heartbeat, directory, node.id(), LogLoads.UNKNOWN);
       }
       propose();
       return;
     } else if (!liveness.hear(heartbeat, node.nanos())
         || heartbeat.incarnation() != directory.incarnationOf(from)) {
       // Its news does not count, but it must learn which disk is admitted.
-      node.peers().answer(heartbeat, directory, node.id(), List.of());
+      node.peers().answer(heartbeat, directory, node.id(), LogLoads.UNKNOWN);
       propose();
       return;
     }
@@ -155,8 +156,8 @@ final class ControllerLeader {
     heartbeat.news().stream()
         .filter(directory::isNews)
         .forEach(it -> (hasEpochs(it) ? epochNews : news).add(it));
-    List<PeerMessage.Load> quietest = hints.takeFor(from, node.nanos());
-    node.peers().answer(heartbeat, directory, node.id(), quietest);
+    LogLoads loads = hints.takeFor(from, node.nanos());
+    node.peers().answer(heartbeat, directory, node.id(), loads);
     propose();
   }
 
@@ -471,8 +472,7 @@ final class ControllerLeader {
     Map<Long, List<Integer>> behind = liveness.takeBehind(node.nanos());
     behind.forEach(
         (version, ids) ->
-            node.peers()
-                .sendToAll(ids, PeerMessage.Update.from(directory, version, node.id(), List.of())));
+            node.peers().sendToAll(ids, PeerMessage.Update.from(directory, version, node.id())));
   }
 
   void onDeposed() {

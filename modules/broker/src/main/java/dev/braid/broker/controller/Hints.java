@@ -1,17 +1,16 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.PeerMessage.Load;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.port.Clock;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The quietest logs, where a split looks first. A node is told of them when they change. */
+/** The logs' loads and delays, as {@link LogLoads}. A node is told of them when they change. */
 final class Hints {
-  private static final int HINTED_LOGS = 64;
 
   /** For a node that missed the news, or has restarted since. */
   private static final long REMIND_NANOS = 2 * Clock.SECOND;
@@ -19,7 +18,7 @@ final class Hints {
   private final Directory directory;
   private final Map<Integer, Load> loads = new HashMap<>();
   private final Map<Integer, Long> toldAt = new HashMap<>();
-  private List<Load> quietest = List.of();
+  private LogLoads latest = LogLoads.UNKNOWN;
   private long rankedVersion;
   private boolean loadsChanged;
 
@@ -37,30 +36,28 @@ final class Hints {
     if (loadsChanged || rankedVersion != directory.version()) {
       loadsChanged = false;
       rankedVersion = directory.version();
-      List<Load> ranked = rank();
-      if (!ranked.equals(quietest)) {
-        quietest = ranked;
+      LogLoads ranked = LogLoads.of(ofAvailableLogs());
+      if (!ranked.equals(latest)) {
+        latest = ranked;
         toldAt.clear();
       }
     }
   }
 
-  private List<Load> rank() {
+  private List<Load> ofAvailableLogs() {
     return directory.logsOfLanes().stream()
         .filter(log -> directory.node(log.leader()).filter(NodeStatus::isAvailable).isPresent())
         .map(log -> loads.getOrDefault(log.id(), new Load(log.id(), 0, 0)))
-        .sorted(Comparator.comparingDouble(Load::messagesPerSecond))
-        .limit(HINTED_LOGS)
         .toList();
   }
 
-  /** Empty if the node has them already. */
-  List<Load> takeFor(int node, long now) {
+  /** Unknown if the node has them already. */
+  LogLoads takeFor(int node, long now) {
     Long told = toldAt.get(node);
     if (told != null && now - told < REMIND_NANOS) {
-      return List.of();
+      return LogLoads.UNKNOWN;
     }
     toldAt.put(node, now);
-    return quietest;
+    return latest;
   }
 }

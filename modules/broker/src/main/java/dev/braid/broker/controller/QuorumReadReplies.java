@@ -57,8 +57,7 @@ final class QuorumReadReplies {
   private void reply(int to, PeerMessage.QuorumRead question) {
     Directory directory = controller.directory();
     if (question.version() < directory.catalogVersion()) {
-      node.peers()
-          .send(to, PeerMessage.Update.from(directory, question.version(), Ids.NO_NODE, List.of()));
+      node.peers().send(to, PeerMessage.Update.from(directory, question.version(), Ids.NO_NODE));
     }
     Members members = controller.replica().views().getLast();
     node.peers()

@@ -5,6 +5,7 @@ import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.History;
+import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
@@ -49,7 +50,7 @@ public final class DirectoryCopy {
   private final Fence fence;
   private final Folder folder;
   private Replicas replicas;
-  private List<PeerMessage.Load> quietest = List.of();
+  private LogLoads loads = LogLoads.UNKNOWN;
   private int controller = Ids.NO_NODE;
   private final long startedAt;
   private long answeredAt;
@@ -116,8 +117,8 @@ public final class DirectoryCopy {
     fence.onSaved(incarnation, directory.fenceVersion(), saved.promises());
   }
 
-  List<PeerMessage.Load> quietestLogs() {
-    return quietest;
+  LogLoads loads() {
+    return loads;
   }
 
   /** The node that leads the controller, as far as this one knows. */
@@ -134,7 +135,7 @@ public final class DirectoryCopy {
         .controller()
         .map(Controller::directory)
         .filter(own -> own.version() > directory.version())
-        .map(own -> PeerMessage.Update.from(own, directory.version(), Ids.NO_NODE, List.of()))
+        .map(own -> PeerMessage.Update.from(own, directory.version(), Ids.NO_NODE))
         .filter(update -> !update.forksFrom(directory))
         .ifPresent(this::adopt);
     if (now >= beatAt || directory.version() == 0) {
@@ -277,7 +278,9 @@ public final class DirectoryCopy {
         .filter(Controller::isLeading)
         .ifPresentOrElse(
             it -> it.onHeartbeat(heartbeat),
-            () -> node.peers().answer(heartbeat, directory, controllerFor(heartbeat), List.of()));
+            () ->
+                node.peers()
+                    .answer(heartbeat, directory, controllerFor(heartbeat), LogLoads.UNKNOWN));
   }
 
   /**
@@ -321,7 +324,7 @@ public final class DirectoryCopy {
       }
       answeredAt = node.nanos();
       controller = from;
-      quietest = update.quietest().isEmpty() ? quietest : update.quietest();
+      loads = update.loads().logs() == 0 ? loads : update.loads();
     } else if (update.controller() != Ids.NO_NODE
         && (from == controller || node.nanos() - answeredAt > LOST_NANOS)) {
       controller = update.controller();

@@ -4,6 +4,7 @@ import dev.braid.broker.cluster.PeerMessage.QuietLane;
 import dev.braid.broker.lane.Parking;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +25,9 @@ final class MergeRows {
   /** Long enough for one report to be lost. */
   private static final long REPORT_NANOS = 5 * SealPlanner.BEAT_NANOS / 2;
 
+  /** Of the rate from which a key is large. */
+  private static final double SMALL_PART = 0.25;
+
   private record Report(QuietLane lane, long at) {}
 
   private final Map<Long, Report> reports = new TreeMap<>();
@@ -35,8 +39,12 @@ final class MergeRows {
     lanes.forEach(lane -> reports.put(lane.lane().id(), new Report(lane, now)));
   }
 
-  /** Rows of adjacent lanes, among these and the reported ones, each in range order. */
-  List<List<QuietLane>> due(List<QuietLane> local, long now, long retryNanos) {
+  /**
+   * Rows of adjacent lanes, among these and the reported ones, each in range order.
+   *
+   * @param largeKeyRate the messages a second from which a key stays split
+   */
+  List<List<QuietLane>> due(List<QuietLane> local, long now, long retryNanos, double largeKeyRate) {
     reports.values().removeIf(report -> now - report.at > REPORT_NANOS);
     triedAt.values().removeIf(at -> now - at > retryNanos);
     List<QuietLane> quiet =
@@ -45,9 +53,10 @@ final class MergeRows {
                 Comparator.<QuietLane>comparingInt(it -> it.lane().topic())
                     .thenComparingLong(it -> it.lane().range().start()))
             .toList();
-    Stream<List<QuietLane>> whole = rows(quiet).stream().filter(MergeRows::isWhole);
+
+    Stream<List<QuietLane>> whole = rows(quiet, largeKeyRate).stream().filter(MergeRows::isWhole);
     Stream<List<QuietLane>> partial =
-        rows(quiet.stream().filter(it -> it.idleFor() >= 1).toList()).stream()
+        rows(quiet.stream().filter(it -> it.idleFor() >= 1).toList(), largeKeyRate).stream()
             .filter(row -> row.stream().anyMatch(it -> it.idleFor() >= WAITED_FOR_THE_REST));
     List<List<QuietLane>> due = new ArrayList<>();
     for (List<QuietLane> row : Stream.concat(whole, partial).toList()) {
@@ -60,8 +69,26 @@ final class MergeRows {
     return due;
   }
 
+  /** Sub-keys are hashed, so any part of a key tells the rate of the whole. */
+  private static boolean isOfALargeKey(QuietLane part, double largeKeyRate) {
+    Range range = part.lane().range();
+    return range.isWithinOneKey()
+        && part.messagesPerSecond() * Position.keyRange(range.start()).width()
+            > largeKeyRate * range.width();
+  }
+
+  /** A large key stays apart from its lane-mates, and only its smallest parts merge. */
+  private static boolean keepsLargeKeysSplit(
+      List<QuietLane> row, QuietLane next, double largeKeyRate) {
+    List<QuietLane> longer = Stream.concat(row.stream(), Stream.of(next)).toList();
+    return longer.stream().noneMatch(it -> isOfALargeKey(it, largeKeyRate))
+        || (longer.stream().allMatch(it -> it.lane().range().isWithinOneKey())
+            && longer.stream().mapToDouble(QuietLane::messagesPerSecond).sum()
+                <= SMALL_PART * largeKeyRate);
+  }
+
   /** The rows of two or more adjacent lanes, each as long as its heat allows. */
-  private static List<List<QuietLane>> rows(List<QuietLane> lanes) {
+  private static List<List<QuietLane>> rows(List<QuietLane> lanes, double largeKeyRate) {
     List<List<QuietLane>> rows = new ArrayList<>();
     double heat = 0;
     int parked = 0;
@@ -72,7 +99,8 @@ final class MergeRows {
           || heat > Merges.MERGED
           || rows.getLast().size() == Limits.MERGE_LANES
           || parked > Parking.MAX_SUB_KEYS
-          || !adjoins(rows.getLast().getLast().lane(), lane.lane())) {
+          || !adjoins(rows.getLast().getLast().lane(), lane.lane())
+          || !keepsLargeKeysSplit(rows.getLast(), lane, largeKeyRate)) {
         rows.add(new ArrayList<>());
         parked = lane.parked();
         heat = lane.heat();

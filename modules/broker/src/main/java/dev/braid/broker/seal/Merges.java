@@ -1,5 +1,6 @@
 package dev.braid.broker.seal;
 
+import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.PeerMessage.QuietLane;
 import dev.braid.broker.group.Feeds;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.DoublePredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -36,6 +38,9 @@ final class Merges {
 
   private static final int FEW_LANES = 8;
 
+  /** A lane that its home declines waits twice as long each time, up to this many doublings. */
+  private static final int MAX_DOUBLINGS = 6;
+
   /** A merge looks back this far at the last moment, in case a sale has just begun. */
   private static final int NOW_STEPS = 10;
 
@@ -47,19 +52,23 @@ final class Merges {
     long costNanos;
     boolean stirred;
     boolean waitsForGroup;
+    long usedAt;
     long moveAt = Long.MIN_VALUE;
+    int moves;
   }
 
   private final Term term;
   private final Meters meters;
   private final Feeds feeds;
+  private final Supplier<LogLoads> loads;
   private final Map<Long, Calm> calms = new HashMap<>();
   private final MergeRows rows = new MergeRows();
 
-  Merges(Term term, Meters meters, Feeds feeds) {
+  Merges(Term term, Meters meters, Feeds feeds, Supplier<LogLoads> loads) {
     this.term = term;
     this.meters = meters;
     this.feeds = feeds;
+    this.loads = loads;
   }
 
   /**
@@ -67,10 +76,12 @@ final class Merges {
    *
    * @param hasRoom asks this log to take so many more messages a second
    */
-  List<Plan> due(List<Lane> open, DoublePredicate hasRoom) {
+  List<Plan> due(List<Lane> open, DoublePredicate hasRoom, SealBudget.Breaker budget) {
     List<Lane> fragments = open.stream().filter(lane -> !isWhole(lane) || !isHome(lane)).toList();
     calms.keySet().retainAll(fragments.stream().map(Lane::id).collect(Collectors.toSet()));
     fragments.forEach(this::observe);
+    double load =
+        fragments.isEmpty() ? 0 : open.stream().mapToDouble(meters::messagesPerSecond).sum();
     List<Plan> plans = new ArrayList<>();
     List<QuietLane> here = new ArrayList<>();
     Map<Integer, List<QuietLane>> byHome = new TreeMap<>();
@@ -83,15 +94,14 @@ final class Merges {
         here.add(describe(lane));
       } else if (lane.info().range().isWithinOneKey()) {
         byHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(describe(lane));
-      } else if (term.nanos() >= calm.moveAt
-          && (isReady(lane, calm.idleSince) || isLeftOver(lane))) {
-        calm.moveAt = term.nanos() + retryNanos(); // Its home may have no room.
+      } else if (term.nanos() >= calm.moveAt && shouldGoHome(lane, calm, load) && budget.take()) {
+        calm.moveAt = term.nanos() + (retryNanos() << Math.min(calm.moves++, MAX_DOUBLINGS));
         plans.add(move(lane, home, "quiet, so going home to merge"));
       }
     }
     byHome.forEach(
         (home, lanes) -> term.node().peers().sendToLeader(new PeerMessage.Mergeable(home, lanes)));
-    for (List<QuietLane> row : rows.due(here, term.nanos(), retryNanos())) {
+    for (List<QuietLane> row : rows.due(here, term.nanos(), retryNanos(), largeKeyRate())) {
       double arriving =
           row.stream()
               .filter(it -> it.lane().log() != term.log())
@@ -100,11 +110,43 @@ final class Merges {
       double rate = row.stream().mapToDouble(QuietLane::messagesPerSecond).sum();
       Plan plan =
           merge(row.stream().map(QuietLane::lane).toList(), rate, Plan.Urgency.IF_QUIET, "quiet");
-      if (plan.leaving() > 0 || plan.remoteParents().isEmpty() || hasRoom.test(arriving)) {
+      if (budget.hasRoom()
+          && (plan.leaving() > 0 || plan.remoteParents().isEmpty() || hasRoom.test(arriving))
+          && budget.take()) {
         plans.add(plan);
       }
     }
     return plans;
+  }
+
+  /**
+   * A part of a starting lane goes home to merge. A whole one has nothing to merge with, so it goes
+   * only if that redirects nobody, or if its home would still have under a quarter of this log's
+   * load. (A log that has shed once has half.)
+   */
+  private boolean shouldGoHome(Lane lane, Calm calm, double load) {
+    if (!isWhole(lane)) {
+      return isReady(lane, calm.idleSince) || isLeftOver(lane);
+    }
+    double most = load / 4 - meters.messagesPerSecond(lane);
+    int home = lane.info().origin().homeLog();
+    return isReady(lane, calm.usedAt)
+        || (isReady(lane, calm.idleSince)
+            && loads.get().quietest().stream()
+                .anyMatch(log -> log.log() == home && log.messagesPerSecond() < most));
+  }
+
+  /**
+   * A key that sends more stays split, or its lane would be most of some log's load. Among few
+   * logs, only heat decides.
+   */
+  private double largeKeyRate() {
+    LogLoads others = loads.get();
+    return others.areMany()
+        ? Math.max(
+            others.medianMessagesPerSecond() / 2,
+            LoadShedder.LEAST_LOAD * term.tuning().laneMessagesPerSecond())
+        : Double.POSITIVE_INFINITY;
   }
 
   void onMergeable(PeerMessage.Mergeable mergeable) {
@@ -142,6 +184,7 @@ final class Merges {
     calm.waitsForGroup = costNanos.isEmpty();
     calm.costNanos = costNanos.orElseGet(() -> feeds.readersOf(lane, false).costNanos());
     calm.heat = heatOf(lane, calm.costNanos, Heat.LATELY_STEPS);
+    calm.usedAt = fresh || calm.heat > 0 ? now : calm.usedAt;
     calm.idleSince = fresh || calm.heat > IDLE ? now : calm.idleSince;
     calm.calmSince = fresh || calm.heat > MERGED ? now : calm.calmSince;
     calm.stirred |= calm.heat > MERGED;

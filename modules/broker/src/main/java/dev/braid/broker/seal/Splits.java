@@ -1,5 +1,6 @@
 package dev.braid.broker.seal;
 
+import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.group.Feeds;
 import dev.braid.broker.lane.Lane;
@@ -48,20 +49,15 @@ final class Splits {
   private final Term term;
   private final Meters meters;
   private final Feeds feeds;
-  private final Supplier<List<PeerMessage.Load>> quietestLogs;
+  private final Supplier<LogLoads> loads;
   private final LaneRoom room;
 
-  Splits(
-      Term term,
-      Meters meters,
-      Feeds feeds,
-      LaneRoom room,
-      Supplier<List<PeerMessage.Load>> quietestLogs) {
+  Splits(Term term, Meters meters, Feeds feeds, LaneRoom room, Supplier<LogLoads> loads) {
     this.term = term;
     this.meters = meters;
     this.feeds = feeds;
     this.room = room;
-    this.quietestLogs = quietestLogs;
+    this.loads = loads;
   }
 
   /** Whether it may split by itself. */
@@ -285,7 +281,7 @@ final class Splits {
    */
   private List<Integer> candidates(int children) {
     List<Integer> logs =
-        quietestLogs.get().stream()
+        loads.get().quietest().stream()
             .map(PeerMessage.Load::log)
             .collect(Collectors.toCollection(ArrayList::new));
     if (logs.isEmpty()) {

@@ -2,7 +2,6 @@ package dev.braid.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HistoryTest {
@@ -18,7 +17,7 @@ class HistoryTest {
   }
 
   private static PeerMessage.Update updateFrom(Directory source) {
-    return PeerMessage.Update.from(source, 2, 1, List.of());
+    return PeerMessage.Update.from(source, 2, 1);
   }
 
   /** Each has two versions. */

@@ -2,7 +2,6 @@ package dev.braid.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A sale has just begun, and echoes are late. The figures are kilobytes in each tick. */
@@ -33,7 +32,6 @@ class InboundLoadTest {
 
   /** Once, the echoes from all three peers are lost together. The sale goes on as it was. */
   @Test
-  @KnownBug("lossy-leader-stays")
   void aJamByChanceIsNoSurgeTenSecondsLater() {
     load.onJam();
     for (int i = 0; i < 200; i++) {

@@ -77,7 +77,7 @@ class WithoutTermsTest {
   }
 
   private static PeerMessage.Update update(Directory source, long since) {
-    return PeerMessage.Update.from(source, since, 1, List.of());
+    return PeerMessage.Update.from(source, since, 1);
   }
 
   private static Directory backup(Change... since) {

@@ -77,7 +77,7 @@ class NodesTest {
   /** Every node leads one log and follows two, so this is the loss of a follower too. */
   @ParameterizedTest(name = "{0}; it leads the controller: {1}")
   @MethodSource("faults")
-  @KnownBug(value = "peer-ahead-is-ignored", cases = "SLOW_DISK, true")
+  @KnownBug(value = "peer-ahead-is-ignored", cases = "SLOW_DISK, true", sometimes = true)
   void aFailedLeaderGivesWayWithinOneAndAHalfSecondsAndNobodyElseNotices(
       Fault fault, boolean controller) {
     startTraffic(shop.producers);

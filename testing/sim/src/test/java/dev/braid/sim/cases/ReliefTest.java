@@ -101,7 +101,6 @@ class ReliefTest {
   }
 
   @Test
-  @KnownBug(value = "shed-to-a-busy-log", sometimes = true)
   void theChildrenOfSuchAKeyAreNotMovedIntoOneLog() {
     start(new Shop(2, 24, 24, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT), 1_000);
     Traffic sale = from(shop.merchant("hot")).at(6_000);

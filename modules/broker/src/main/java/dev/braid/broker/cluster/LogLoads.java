@@ -1,0 +1,61 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.broker.cluster.PeerMessage.Load;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * What the controller has heard of the cluster's logs, so that a leader can judge its own against
+ * them. It may be a second old, and older while there is no controller.
+ *
+ * @param quietest the logs that could best take lanes
+ * @param logs how many the medians are of
+ */
+public record LogLoads(
+    List<Load> quietest, int logs, double medianMessagesPerSecond, int medianDelayMillis) {
+  public static final LogLoads UNKNOWN = new LogLoads(List.of(), 0, 0, 0);
+
+  private static final int QUIETEST_LOGS = 64;
+  private static final int MANY_LOGS = 10;
+
+  public static LogLoads of(List<Load> all) {
+    return new LogLoads(
+        all.stream()
+            .sorted(Comparator.comparingDouble(Load::messagesPerSecond))
+            .limit(QUIETEST_LOGS)
+            .toList(),
+        all.size(),
+        median(all, Load::messagesPerSecond),
+        (int) median(all, Load::delayMillis));
+  }
+
+  private static double median(List<Load> all, ToDoubleFunction<Load> figure) {
+    return all.stream().mapToDouble(figure).sorted().skip(all.size() / 2).findFirst().orElse(0);
+  }
+
+  /**
+   * Echoes bring fresher news, of a few peers. If even the quickest has an unusual delay, the whole
+   * cluster has slowed, and its median is taken to be twice that peer's.
+   */
+  public LogLoads given(int quickestPeerMillis) {
+    return quickestPeerMillis <= 2 * medianDelayMillis
+        ? this
+        : new LogLoads(quietest, logs, medianMessagesPerSecond, 2 * quickestPeerMillis);
+  }
+
+  /** Among fewer logs, one node's trouble moves the medians, since it has replicas of most. */
+  public boolean areMany() {
+    return logs >= MANY_LOGS;
+  }
+
+  /** Among many logs, some are twice as quick as others by chance. */
+  public boolean isUsualDelay(int delayMillis) {
+    return areMany() && delayMillis <= 2 * medianDelayMillis;
+  }
+
+  /** Whether half of the logs carry about as much. */
+  public boolean isUsualLoad(double messagesPerSecond) {
+    return areMany() && messagesPerSecond <= 1.25 * medianMessagesPerSecond;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.braid.broker.seal;
+
+import dev.braid.protocol.TokenBucket;
+import dev.braid.protocol.port.Clock;
+
+/**
+ * Limits a whole node's attempts at the seals that may be called off. Each attempt costs other logs
+ * two commits, and they are called off most when the cluster is short of time.
+ *
+ * <p>Merges that fail must not delay relief, so each has its own circuit breaker. A split for heat
+ * needs none, since it is never called off.
+ */
+public record SealBudget(Breaker shedding, Breaker merging) {
+  public SealBudget(Clock clock) {
+    this(new Breaker(clock), new Breaker(clock));
+  }
+
+  /** Allows many attempts while they succeed. Once all fail, it allows one now and then. */
+  public static final class Breaker {
+    private static final int BURST = 64;
+    private static final long REFILL_NANOS = 20 * Clock.MILLISECOND;
+    private static final long TRIAL_NANOS = 2 * Clock.SECOND;
+
+    /** Longer than a trial and the wait for it, so that lasting trouble is not forgotten. */
+    private static final long MEMORY_NANOS = 6 * Clock.SECOND;
+
+    private final Clock clock;
+    private final TokenBucket attempts = new TokenBucket(REFILL_NANOS, BURST);
+    private final TokenBucket trials = new TokenBucket(TRIAL_NANOS, 1);
+    private long sealedAt = Long.MIN_VALUE;
+    private long failingUntil = Long.MIN_VALUE;
+
+    private Breaker(Clock clock) {
+      this.clock = clock;
+    }
+
+    boolean hasRoom() {
+      long now = clock.nanos();
+      return bucket(now).hasToken(now);
+    }
+
+    boolean take() {
+      long now = clock.nanos();
+      return bucket(now).take(now);
+    }
+
+    private TokenBucket bucket(long now) {
+      return now < failingUntil ? trials : attempts;
+    }
+
+    void onEnded(long beganAt, boolean sealed) {
+      if (sealed) {
+        sealedAt = clock.nanos();
+        failingUntil = Long.MIN_VALUE;
+      } else if (sealedAt < beganAt) {
+        failingUntil = clock.nanos() + MEMORY_NANOS;
+      }
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that is worse than its peers loses its logs, and gets none back while it is worse. */
+@Execution(ExecutionMode.CONCURRENT)
+class SickNodeTest {
+  private Shop shop;
+  private SimNode victim;
+  private int log;
+
+  @ParameterizedTest(name = "it loses {0} of its packets")
+  @ValueSource(doubles = {0.1, 0.3})
+  void oneThatIsLossyFromTheStartOfAFullLoadGivesWay(double loss) {
+    open(6);
+    shop.world.network().impair(victim.machine(), 0, loss);
+    Traffic everyone = shop.everyone().ofBytes(8_000).at(900);
+
+    assertGivesWayWithin(5);
+    everyone.ofBytes(16);
+    assertStaysAwayFor(15);
+  }
+
+  @Test
+  void oneThatIsSlowAmongManyGivesWayWithNoSealUntilItIsMended() {
+    open(12);
+    Traffic everyone = shop.everyone().at(1_800);
+    shop.run(3);
+    shop.world.network().impair(victim.machine(), 20 * MILLISECOND, 0);
+
+    assertGivesWayWithin(3);
+    everyone.at(100);
+    assertStaysAwayFor(80);
+    shop.world.network().mend(victim.machine());
+    shop.run(10);
+    shop.close();
+
+    assertThat(victim.leads(log)).isTrue();
+    assertThat(shop.marks("seal.relief")).isZero();
+  }
+
+  /** Each producer sends so seldom that redirects go on for seconds. */
+  @Test
+  void theNextLeaderDoesNotTakeRedirectsForDelay() {
+    open(4);
+    List<SimProducer> many =
+        Stream.generate(() -> shop.cluster.startProducer(Shop.TOPIC, ProducerOptions.DEFAULT))
+            .limit(800)
+            .toList();
+    shop.everyone().from(many).at(400);
+    shop.run(3);
+
+    shop.admin.start(new Operation.DrainNode(victim.id(), true), _ -> {});
+    assertGivesWayWithin(10);
+    shop.run(5);
+
+    assertThat(shop.marks("seal.relief")).isZero();
+  }
+
+  /** It looks well whenever it has nothing to lead. */
+  @Test
+  void oneThatRelapsesWaitsLongerEachTime() {
+    open(4);
+    shop.everyone().at(100);
+    for (int relapse = 0; relapse < 3; relapse++) {
+      assertThat(happens(() -> victim.leads(log), 30)).isTrue();
+      shop.world.network().impair(victim.machine(), 100 * MILLISECOND, 0);
+      assertGivesWayWithin(3);
+      shop.world.network().mend(victim.machine());
+    }
+
+    assertStaysAwayFor(45);
+  }
+
+  @Test
+  void nobodyGivesWayWhereAllAreSlowAndSomeALittleSlower() {
+    open(6);
+    shop.everyone().at(300);
+    for (SimNode node : shop.cluster.nodes()) {
+      shop.world.network().impair(node.machine(), (node == victim ? 55 : 28) * MILLISECOND, 0);
+    }
+
+    shop.run(15);
+    shop.close();
+
+    assertThat(shop.marks("log.gave_way")).isZero();
+  }
+
+  @Test
+  void oneThatIsFarSlowerGivesWayThoughAllAreSlow() {
+    open(6);
+    shop.everyone().at(300);
+    shop.cluster
+        .nodes()
+        .forEach(node -> shop.world.network().impair(node.machine(), 40 * MILLISECOND, 0));
+    shop.run(8);
+
+    shop.world.network().impair(victim.machine(), 200 * MILLISECOND, 0);
+
+    assertGivesWayWithin(4);
+    assertStaysAwayFor(10);
+  }
+
+  private void open(int nodes) {
+    shop = new Shop(nodes, 8 * nodes);
+    log = shop.startingLanes.getFirst().log();
+    victim = shop.cluster.leaderOf(log);
+  }
+
+  private void assertGivesWayWithin(int seconds) {
+    assertThat(happens(this::isLedByAnother, seconds)).as("gave way").isTrue();
+    shop.run(1);
+  }
+
+  private boolean isLedByAnother() {
+    return shop.cluster.nodes().stream().anyMatch(node -> node != victim && node.leads(log));
+  }
+
+  private void assertStaysAwayFor(int seconds) {
+    assertThat(happens(() -> victim.leads(log), seconds)).as("got its log back").isFalse();
+  }
+
+  private boolean happens(BooleanSupplier condition, int seconds) {
+    for (int tenth = 0; tenth < 10 * seconds && !condition.getAsBoolean(); tenth++) {
+      shop.run(0.1);
+    }
+    return condition.getAsBoolean();
+  }
+}
