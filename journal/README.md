@@ -11,6 +11,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Compaction](compaction.md): taking one topic's bytes off a shared log, and keeping the index off the heap
 - [Restarted replicas](restarted-replicas.md): one rule for every disk that comes back
 - [Fencing](fencing.md): reused node IDs, re-created topics and late commands
+- [A controller that has lost changes](lost-changes.md): no ID until the logs have reported, and a merge of two directories
 - [A restore is declared](declared-restore.md): a new cluster ID, and where it is kept
 - [A review of the write path](review-writes.md): messages that looked alike, and tunnels that nobody counted
 - [A review of the logs](review-logs.md): stale witnesses and stalled repairs

@@ -830,6 +830,17 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | `DiskFuzzTest` | A decoder may throw `OtherFormatException` for bytes with a sound checksum | They were taken for damage |
 | `SpreadTest` | It uses the new commands of `bench/spread`, and two load hosts. The workload, the fault and the assertions on them are the same | The old commands are gone |
 
+## Lost changes
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `LostNewsTest.aNodeThatKnowsOfALostTopicIsRefused…` | It first drains node 4, and creates another topic | Otherwise [the topic comes back](lost-changes.md), as the test beside it asks. That one has lost its mark |
+| `UnsavedChangeTest` | Stricter: no node may stop, and the lost topic's messages must be read. The kill is timed from the first acknowledgement, with more cases. The second topic is asked for without waiting. Nothing is sent to the log that loses two disks | That topic now waits for node 4. The lost topic returns, and the checker would see that log's lanes shrink |
+| `gives-way-with-a-lost-topic.sh` | The same two demands. The second topic may be refused until node 4 is back | The same |
+| `PastBug.TRIM_BY_A_STALE_DIRECTORY` | It names `HeldAnswers` | The method has moved there |
+| `NodesTest.aFailedLeaderGivesWay…` | Its marked case accepts a pass, as `AheadPeerTest` does | [The race](bugs/peer-ahead-is-ignored.md) is not fixed, but this run no longer meets it |
+| `ControllerEntryTest` | Only an argument | A heartbeat has another field |
+
 ## A declared restore
 
 | Test | Change | Why |

@@ -1,6 +1,6 @@
 # controller-forgets-a-change
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: the developer of [released-pledge-returns](released-pledge-returns.md), in the fourth session
 
@@ -15,15 +15,14 @@ The controller has lost its majority, and with it a change that gave out an ID o
 
 ## Fix
 
-A node now gives way if the controller lost nothing of that kind. For the rest nothing was built. Once the controller has used an ID again, the two histories cannot both be kept, and it cannot know that it should wait.
-Until then it could take the node's directory, but a restore that was meant [looks the same](node-newer-than-the-backup.md), and must not.
+After two of its replicas have restarted, the controller gives out no ID of a topic or group until every log has reported. A node that knows more offers its directory, and [the controller merges that into its own](../lost-changes.md).
 
-No offset is used twice, and the node deletes nothing. **Do not empty its folder, or vouch for its peers.** No command reads it.
+If a log of lanes has lost a seal along with the controller, [the node is still refused](seal-lost-with-the-controller.md).
 
 ## Cost
 
-None.
+While a log waits for a node that has been away since that restart, so do new topics, new groups and seeks.
 
 ## Test
 
-`LostNewsTest.aLostTopicCostsNoMessageOfAnother`, marked.
+`LostChangeTest`, and `LostNewsTest.aLostTopicCostsNoMessageOfAnother`; on real processes, `LostNewsIT`.

@@ -1,6 +1,6 @@
 # gives-way-with-a-lost-topic
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of the fix of [released-pledge-returns](released-pledge-returns.md), in the fourth session
 
@@ -15,14 +15,13 @@ Node 4 should be [refused](controller-forgets-a-change.md), but is judged by its
 
 ## Fix
 
-In part. A node now saves its directory as soon as the catalog changes. In simulation the power must then go within 8 ms of the topic's creation, where 50 ms was soon enough before.
-
-**Still open:** a follower can acknowledge before it has saved that directory, or has even heard of it. To close that, a log's adoption would have to name the controller's term. That changes a format, and there was no time for it.
+No replica holds a catalog that its node has not saved (`CatalogGate`). A leader adopts only what it has saved, and names that catalog's version and term beside its entries. A follower holds them until it has saved the same.
+So the saved directory never hides a topic, and [the controller takes it back](../lost-changes.md).
 
 ## Cost
 
-Each node syncs its directory once for each change of the catalog, and no longer once for those of a whole second. Splits and merges are not such changes. It was not timed.
+A log adopts a change of the catalog one save later.
 
 ## Test
 
-`UnsavedChangeTest`, with what is left marked. On real processes, `gives-way-with-a-lost-topic.sh`.
+`UnsavedChangeTest`; on real processes, `LostNewsIT`.

@@ -18,7 +18,7 @@ Once that was mended, node 4 had the only copy, and was refused for a directory 
 
 1. **The pledges go.** A disk goes back only across a restart. So the controller releases every pledge if two of its replicas may have restarted ([how it knows](pledge-returns-unnoticed.md)). A release is safe at any time, and pledgers that run on pledge anew.
 2. **The newer node gives way.** Terms, leaders, arbitrations, and which nodes are up and where, give out no ID, and the nodes report them again. Every other change is *lasting*.
-   The controller sends its whole directory to a node of another history. The node takes it in place of its own, and keeps its replicas, if (`Directory.mayGiveWayTo`):
+   The controller sends its whole directory to a node of another history. The node takes it in place of its own, and keeps its replicas, if (`Fork.mayGiveWay`):
 
 | Condition | Why |
 | --- | --- |
@@ -28,7 +28,7 @@ Once that was mended, node 4 had the only copy, and was refused for a directory 
 
 A bond outlives the exchange. If its serial is ahead of the controller's, one release ends it.
 
-Otherwise the node stops, as in an [uneven backup](uneven-backup.md). So it does if the controller has lost a lasting change. That has nothing to do with pledges, and is [open](controller-forgets-a-change.md).
+Otherwise the node stops, as in an [uneven backup](uneven-backup.md). If the controller has lost a lasting change, it first [takes that back](controller-forgets-a-change.md).
 
 ## Cost
 

@@ -103,7 +103,7 @@ class ControllerEntryTest {
             real.node(),
             real.incarnation(),
             real.point(),
-            real.lasting(),
+            real.savedVersion(),
             real.answered(),
             news,
             real.stalled(),

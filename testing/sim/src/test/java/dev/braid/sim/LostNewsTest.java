@@ -3,10 +3,11 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -125,16 +126,17 @@ class LostNewsTest {
     assertThat(cluster.readAll()).containsAll(sends);
   }
 
-  /** The controller would give that topic's ID to another. */
+  /** An operator has said, falsely, that it is gone for good. */
   @Test
-  void aNodeThatKnowsOfALostTopicIsRefused() {
+  void aNodeThatKnowsOfALostTopicIsRefusedOnceAnotherHasItsId() {
     loseATopic();
+    cluster.admin().call(new Operation.DrainNode(newer.id(), true), Result.Done.class);
+    cluster.admin().createTopic("other", 1, TopicSettings.DEFAULT);
 
     assertThatItIsRefused();
   }
 
   @Test
-  @KnownBug("controller-forgets-a-change")
   void aLostTopicCostsNoMessageOfAnother() {
     loseATopic();
     newer.start();

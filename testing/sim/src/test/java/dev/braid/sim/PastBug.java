@@ -32,7 +32,7 @@ enum PastBug {
   TRIM_BY_A_STALE_DIRECTORY(
       "SAVED|RETAINED|NO_GAPS",
       any(),
-      it -> it.replace("broker.controller.ControllerLeader", "unconfirmed", PastBug::empty)),
+      it -> it.replace("broker.controller.HeldAnswers", "unconfirmed", PastBug::empty)),
   REOPENED_FROM_ONE_COPY(
       "NOTHING_LOST|AGREEMENT|OWNED|SAVED|RETAINED|ONCE",
       with(Fault.UNMOUNT),

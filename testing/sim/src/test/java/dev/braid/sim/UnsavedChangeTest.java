@@ -4,8 +4,10 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -13,12 +15,13 @@ import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The controller loses a topic that node 4's logs know of, and its saved directory may not. */
+/** The controller loses a topic that node 4's logs have only just adopted. */
 class UnsavedChangeTest {
   private static final TopicSettings FIXED = TopicSettings.DEFAULT.withSplitting(false);
 
@@ -28,10 +31,10 @@ class UnsavedChangeTest {
   private final SimNode newer = nodes.get(3);
   private final List<String> panics = new ArrayList<>();
 
-  @ParameterizedTest(name = "node 4 is killed {0} ms after the topic; another is created: {1}")
-  @CsvSource({"50, true", "50, false", "3000, false", "4, true"})
-  @KnownBug(value = "gives-way-with-a-lost-topic", cases = "4, true")
-  void onlyNode4StopsAndNoOtherTopicHasItsMessages(int millis, boolean another) {
+  @ParameterizedTest(
+      name = "node 4 is killed {0} ms after the first send is saved; another is created: {1}")
+  @CsvSource({"50, true", "50, false", "3000, false", "0, true", "1, true", "4, true"})
+  void noNodeStopsAndNoOtherTopicHasItsMessages(int millis, boolean another) {
     cluster.admin().createTopic("orders", 12, FIXED);
     world.runFor(30 * SECOND);
     newer.machine().kill();
@@ -44,7 +47,13 @@ class UnsavedChangeTest {
 
     cluster.admin().createTopic("lost", 12, FIXED);
     SimProducer producer = cluster.producer("lost");
-    List<Sent> sends = IntStream.range(0, 100).mapToObj(i -> producer.send("m" + i, "")).toList();
+    List<Sent> sends =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "m" + i)
+            .filter(this::isOnNode4)
+            .map(key -> producer.send(key, ""))
+            .toList();
+    world.runUntil(() -> sends.stream().anyMatch(Sent::isSaved), SECOND);
     world.runFor(millis * MILLISECOND);
     producer.crash();
     nodes.forEach(it -> it.machine().kill());
@@ -55,16 +64,31 @@ class UnsavedChangeTest {
     nodes.subList(0, 3).forEach(SimNode::start);
     world.runFor(10 * SECOND);
     if (another) {
-      cluster.admin().createTopic("other", 12, FIXED);
+      cluster.admin().start(new Operation.CreateTopic("other", 12, FIXED), _ -> {});
+      world.runFor(5 * SECOND);
     }
     newer.start();
     world.runFor(20 * SECOND);
 
-    assertThat(panics).allMatch(it -> it.startsWith("4:"));
-    if (another && newer.isRunning()) {
+    assertThat(panics).isEmpty();
+    if (another) {
       assertThat(cluster.admin().openLanes("other"))
           .flatMap(lane -> cluster.admin().read(lane.id()))
           .isEmpty();
     }
+    assertThat(cluster.readAll()).containsAll(sends.stream().filter(Sent::isSaved).toList());
+  }
+
+  /** The other log loses both copies of a message. */
+  private boolean isOnNode4(String key) {
+    ClusterView view =
+        nodes.stream()
+            .map(it -> it.broker().view())
+            .max(Comparator.comparingLong(ClusterView::version))
+            .orElseThrow();
+    return view.openLanes(view.topic("lost").orElseThrow().id()).stream()
+        .filter(lane -> lane.range().contains(Position.of(key, "")))
+        .flatMap(lane -> view.log(lane.log()).orElseThrow().voters().stream())
+        .anyMatch(it -> it.node() == newer.id());
   }
 }

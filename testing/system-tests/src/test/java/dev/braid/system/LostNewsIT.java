@@ -21,6 +21,12 @@ class LostNewsIT {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"stops", "reused"})
+  void aLostTopicComesBack(String which, @TempDir Path folder) throws Exception {
+    Script.passes("gives-way-with-a-lost-topic", which, folder);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"frozen", "cut"})
   void noPledgeComesBackIfTheThirdNeverRestarted(String which, @TempDir Path folder)
       throws Exception {

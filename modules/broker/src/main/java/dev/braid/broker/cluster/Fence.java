@@ -246,6 +246,8 @@ public final class Fence {
       // Its epochs would supersede those of intact replicas.
       return isJoining(message)
           || message instanceof PeerMessage.Update
+          || message instanceof PeerMessage.Offer
+          || message instanceof PeerMessage.OfferRefused
           || message instanceof PeerMessage.OtherHistory;
     }
     if (message instanceof PeerMessage.OfLog && directory.lacks(sender.point())) {

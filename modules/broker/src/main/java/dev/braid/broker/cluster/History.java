@@ -11,7 +11,9 @@ import java.util.TreeMap;
  */
 public final class History {
   /** A version, and the random number of the term in which it was made; 0 if that had none. */
-  public record Point(long version, long nonce) {}
+  public record Point(long version, long nonce) {
+    public static final Point START = new Point(0, 0);
+  }
 
   private static final int MOST_TERMS = 1_024;
 

@@ -1,36 +1,94 @@
 package dev.braid.broker.cluster;
 
+import dev.braid.protocol.codec.Since;
+import dev.braid.protocol.model.NodeStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/**
- * The versions by which a node judges whether it may give up a directory that the controller has
- * lost: see {@link Directory#mayGiveWayTo}.
- */
+/** What a directory remembers of its own past, so that a {@link Fork} can be judged. */
 public final class LastChanges {
+  private static final int MOST_RECOVERED = 1_024;
+
   record Seen(int node, long version) {}
 
   /** In each format it is a list of one, which earlier versions did not write. */
-  public record Image(long lasting, long restarted, List<Seen> seen) {}
+  public record Image(
+      long lasting,
+      long restarted,
+      List<Seen> seen,
+      @Since(3) boolean inDoubt,
+      @Since(3) Optional<History.Point> idGiven,
+      @Since(3) List<History.Point> recovered) {}
 
   private final Map<Integer, Long> seenAt = new TreeMap<>();
   private long lasting;
   private long restarted;
+  private boolean inDoubt;
+  private History.Point idGiven = History.Point.START;
 
-  void note(Change change, boolean isLasting, long version) {
-    lasting = isLasting ? version : lasting;
+  /** The last point of each term of another history whose changes were recovered, newest first. */
+  private List<History.Point> recovered = List.of();
+
+  /** Call it before the change is applied to that directory. */
+  void note(Change change, Directory before, long version) {
+    lasting = isLasting(change, before) ? version : lasting;
+    idGiven = change.givesId() ? before.history().at(version) : idGiven;
     switch (change) {
-      case Change.ControllerRestarted _ -> restarted = version;
+      case Change.ControllerRestarted _ -> {
+        restarted = version;
+        inDoubt = true;
+      }
+      case Change.LogsHeard _ -> inDoubt = false;
+      case Change.Recovered it -> {
+        idGiven = it.idGiven();
+        recovered =
+            Stream.concat(it.terms().stream(), recovered.stream()).limit(MOST_RECOVERED).toList();
+      }
       case Change.NodeChanged it when it.node().up() -> seenAt.put(it.node().id(), version);
       case Change.NodeRemoved it -> seenAt.remove(it.node());
       default -> {}
     }
   }
 
+  private static boolean isLasting(Change change, Directory before) {
+    return switch (change) {
+      case Change.TermBegun _, Change.Arbitrated _, Change.LogsHeard _ -> false;
+      case Change.NodeChanged(NodeStatus now) ->
+          before.node(now.id()).filter(it -> it.draining() == now.draining()).isEmpty();
+      case Change.LogLed led ->
+          before
+              .log(led.log())
+              .filter(it -> it.term() > 0 && it.membersIndex() == led.membersIndex())
+              .isEmpty();
+      default -> true;
+    };
+  }
+
   /** That of the last change that the nodes would not simply report again if it were lost. */
   long lasting() {
     return lasting;
+  }
+
+  /** That of the last {@link Change.ControllerRestarted}; or 0. */
+  public long restarted() {
+    return restarted;
+  }
+
+  /** Whether a log may know of an ID that the controller has lost. It then gives out none. */
+  public boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  /** Where the last ID of a topic or group was given out, in this history or a recovered one. */
+  public History.Point idGiven() {
+    return idGiven;
+  }
+
+  List<History.Point> recovered() {
+    return recovered;
   }
 
   /** That at which the node was last found to be up; or 0. */
@@ -45,13 +103,20 @@ public final class LastChanges {
 
   public List<Image> image() {
     var seen = seenAt.entrySet().stream().map(it -> new Seen(it.getKey(), it.getValue())).toList();
-    return List.of(new Image(lasting, restarted, seen));
+    return List.of(new Image(lasting, restarted, seen, inDoubt, Optional.of(idGiven), recovered));
   }
 
-  void restore(List<Image> images, long version) {
-    Image image = images.isEmpty() ? new Image(version, 0, List.of()) : images.getFirst();
+  /** Where an earlier release kept less, any change up to these may have been of the worst kind. */
+  void restore(List<Image> images, long version, History.Point catalog) {
+    Image image =
+        images.isEmpty()
+            ? new Image(version, 0, List.of(), false, Optional.empty(), List.of())
+            : images.getFirst();
     lasting = image.lasting;
     restarted = image.restarted;
+    inDoubt = image.inDoubt;
+    idGiven = image.idGiven.orElse(catalog);
+    recovered = image.recovered;
     seenAt.clear();
     image.seen.forEach(it -> seenAt.put(it.node, it.version));
   }

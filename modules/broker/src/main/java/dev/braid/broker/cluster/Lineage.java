@@ -112,6 +112,15 @@ public final class Lineage {
     return open.containsKey(topic) ? open.get(topic).values() : List.of();
   }
 
+  /**
+   * Whether it has yet to hear of that lane's birth: it has an ancestor as open, or no such topic.
+   */
+  public boolean precedes(LaneInfo lane) {
+    return !open.containsKey(lane.topic())
+        || open.get(lane.topic()).floorEntry(lane.range().start()).getValue().epoch()
+            < lane.epoch();
+  }
+
   /** The open lanes in the range of the starting lane that has this position. None spans two. */
   public Collection<LaneInfo> openLanesAround(int topic, long position) {
     if (!open.containsKey(topic)) {

@@ -116,6 +116,12 @@ public final class Controller implements StateMachine {
     leader.starts.hear(times);
   }
 
+  public void onOffer(PeerMessage.Offer offer) {
+    if (leader != null) {
+      leader.onOffer(offer);
+    }
+  }
+
   public void onQuorumRead(int from, PeerMessage.QuorumRead question) {
     readReplies.onQuestion(from, question);
   }

@@ -26,22 +26,22 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * The controller's leader, for one term. It decides against committed state, one entry at a time.
  */
 final class ControllerLeader {
-  private static final long HOLD_NANOS = Clock.SECOND;
   private static final long REVIEW_NANOS = 200 * Clock.MILLISECOND;
   private static final long PUSH_NANOS = 10 * Clock.MILLISECOND;
   private static final Codec<Change> CHANGE = Codec.of(Change.class);
 
-  /** The other half is for one decision, which the limits on lanes and names keep far smaller. */
+  /** Only a whole directory comes near this. */
+  static final int DECISION_BYTES = Entry.MAX_BODY_BYTES * 15 / 32;
+
+  /** The other half is for one decision, and what is committed with it. */
   private static final int NEWS_BYTES = Entry.MAX_BODY_BYTES / 2;
 
   private static final int MAX_REQUESTS = 4_096;
@@ -53,14 +53,6 @@ final class ControllerLeader {
       OptionalLong start,
       Consumer<Result> done) {}
 
-  /**
-   * An answer that waits until logs have adopted a change.
-   *
-   * @param obstacle the answer if it can wait no longer; empty once they have
-   */
-  private record Held(
-      Supplier<Optional<Result>> obstacle, long until, Result result, Consumer<Result> done) {}
-
   private final NodeContext node;
   private final Replica replica;
   private final Directory directory;
@@ -69,6 +61,7 @@ final class ControllerLeader {
   private final Adoptions adoptions;
   final StartTimes starts;
   private final Liveness liveness;
+  private final LostChanges lostChanges;
   private final Hints hints;
   private final StalledRepairs stalled = new StalledRepairs();
   private final CommandOrder order = new CommandOrder();
@@ -83,7 +76,7 @@ final class ControllerLeader {
   private final Set<PeerMessage.Introduce> strangers = new LinkedHashSet<>();
   private final ArrayDeque<Asked> requests = new ArrayDeque<>();
   private final List<Runnable> answers = new ArrayList<>();
-  private final List<Held> held = new ArrayList<>();
+  private final HeldAnswers held;
 
   private long reviewAt;
   private boolean confirmationsDue;
@@ -95,12 +88,11 @@ final class ControllerLeader {
   private long tidyVersion;
 
   /**
-   * A node has heard of more than this replica has applied. Either it has been deposed, and will
-   * commit nothing more, or the controller's log has been rolled back.
+   * A log has adopted more than this replica has applied. Either it has been deposed, and will
+   * commit nothing more, or it has lost a catalog that no saved directory has.
    */
   private boolean behindANode;
 
-  private long highestVersion;
   private long highestCatalogVersion;
 
   ControllerLeader(
@@ -114,9 +106,11 @@ final class ControllerLeader {
     this.replica = replica;
     this.directory = directory;
     this.receipts = receipts;
+    this.lostChanges = new LostChanges(node, directory);
     this.hints = new Hints(directory);
     this.adoptions = new Adoptions(directory);
     this.starts = new StartTimes(node, directory, replica.term());
+    this.held = new HeldAnswers(node.loop(), directory, adoptions);
     this.liveness = new Liveness(directory, node.nanos());
   }
 
@@ -124,11 +118,9 @@ final class ControllerLeader {
     int from = heartbeat.node().id();
     restarts.hear(from, heartbeat.controllerEpochs());
     boolean forked = directory.lacks(heartbeat.point());
-    if (forked
-        || (heartbeat.version() > directory.version()
-            && directory.hasPassed(heartbeat.lasting()))) {
+    if (forked || heartbeat.version() > directory.version()) {
       // If this replica still leads, that node is of another history, or will be once a term has
-      // begun in this one. It does not count. It is sent this directory, and gives way or stops.
+      // begun in this one. It does not count. It is sent this directory, to judge the fork.
       if (forked && restarts.isRecorded()) {
         node.peers().answer(heartbeat, directory, node.id(), LogLoads.UNKNOWN);
       }
@@ -141,7 +133,7 @@ final class ControllerLeader {
       propose();
       return;
     }
-    highestVersion = Math.max(highestVersion, heartbeat.version());
+    lostChanges.hear(heartbeat);
     for (PeerMessage.Adopted adopted : heartbeat.adopted()) {
       highestCatalogVersion = Math.max(highestCatalogVersion, adopted.version());
     }
@@ -151,7 +143,7 @@ final class ControllerLeader {
       reviewAt = node.nanos(); // A node that joins would otherwise wait for its next heartbeat.
     }
     heartbeat.adopted().forEach(adopted -> confirmationsDue |= adoptions.hear(adopted));
-    releaseHeld();
+    held.release();
     heartbeat.loads().forEach(hints::hear);
     heartbeat.news().stream()
         .filter(directory::isNews)
@@ -171,9 +163,23 @@ final class ControllerLeader {
     propose();
   }
 
+  void onOffer(PeerMessage.Offer offer) {
+    lostChanges.onOffer(offer);
+    propose();
+  }
+
+  private void afterCommit(Runnable task) {
+    answers.add(
+        () -> {
+          if (!deposed) {
+            task.run();
+          }
+        });
+  }
+
   private void refuse(PeerMessage.Introduce stranger) {
     NodeInfo it = stranger.node();
-    if (!deposed && directory.lacks(stranger.point())) {
+    if (directory.lacks(stranger.point()) && !lostChanges.mayYetAdmit(it.id())) {
       var notice = new PeerMessage.OtherHistory(it.id(), stranger.incarnation());
       node.peers().sendToAddress(it.address(), notice);
     }
@@ -207,8 +213,7 @@ final class ControllerLeader {
     if (!replica.canPropose()) {
       return;
     }
-    behindANode =
-        highestVersion > directory.version() || highestCatalogVersion > directory.catalogVersion();
+    behindANode = highestCatalogVersion > directory.catalogVersion();
     if (behindANode) {
       replica.propose(Controller.encode(List.of(), List.of(), restarts.recorded()));
       return;
@@ -218,6 +223,8 @@ final class ControllerLeader {
       return;
     }
     List<Change> changes = opening(verdict == Restarts.Verdict.MAYBE_TWO);
+    Optional<Change> lost =
+        changes.isEmpty() ? lostChanges.decide(this::afterCommit) : Optional.empty();
     if (directory.clusterId() == 0) {
       List<ReplicaId> founders = replica.voters();
       changes.add(
@@ -226,6 +233,8 @@ final class ControllerLeader {
               founders.size(),
               Math.max(founders.size(), node.settings().formatNodes())));
       changes.add(new Change.LogPlaced(Ids.CONTROLLER_LOG, founders));
+    } else if (lost.isPresent()) {
+      changes.add(lost.get());
     } else if (node.nanos() >= reviewAt) {
       boolean founding = directory.logs().size() == 1;
       reviewAt = node.nanos() + (founding ? PUSH_NANOS : REVIEW_NANOS);
@@ -244,7 +253,7 @@ final class ControllerLeader {
       changes.addAll(adoptions.confirmations());
     }
     takeNews(changes);
-    strangers.forEach(stranger -> answers.add(() -> refuse(stranger)));
+    strangers.forEach(stranger -> afterCommit(() -> refuse(stranger)));
     strangers.clear();
     news.addAll(epochNews);
     epochNews.clear();
@@ -294,9 +303,10 @@ final class ControllerLeader {
     if (instead.isPresent()) {
       return new Decisions.Decision(List.of(), instead.get());
     }
-    var decision =
+    var wanted =
         new Decisions(directory, asked.start, asked.tenant, node.clock().millis())
             .decide(asked.operation);
+    var decision = lostChanges.permit(wanted);
     asked
         .ticket
         .map(it -> Receipts.Receipt.of(it, decision.result()))
@@ -332,80 +342,9 @@ final class ControllerLeader {
   private void answer(Asked asked, Result result) {
     if (deposed) {
       asked.done.accept(interrupted());
-      return;
+    } else {
+      held.answer(asked.operation, result, asked.done);
     }
-    Supplier<Optional<Result>> obstacle = obstacleTo(asked.operation, result);
-    Held answer = new Held(obstacle, node.nanos() + HOLD_NANOS, result, asked.done);
-    if (!tryToAnswer(answer)) {
-      held.add(answer);
-    }
-  }
-
-  /** What the operation's answer must wait for, be it of this attempt or of an earlier one. */
-  private Supplier<Optional<Result>> obstacleTo(Operation operation, Result result) {
-    if (operation instanceof Operation.DeleteTopic) {
-      // Even if it found no topic, since an earlier delete may still be waiting for a log.
-      long version = directory.catalogVersion();
-      return () -> notDeleted(version);
-    } else if (!(result instanceof Result.Done)) {
-      return Optional::empty;
-    }
-    Optional<Directory.Unconfirmed> change = unconfirmed(operation);
-    return () ->
-        change.flatMap(it -> directory.unconfirmed(it.topic(), it.group())).map(this::notAdopted);
-  }
-
-  private Optional<Directory.Unconfirmed> unconfirmed(Operation operation) {
-    return switch (operation) {
-      case Operation.EnsureGroup ensure -> unconfirmedGroup(ensure.topic(), ensure.group());
-      case Operation.SeekGroup seek -> unconfirmedGroup(seek.topic(), seek.group());
-      case Operation.AlterTopic alter ->
-          directory
-              .topic(alter.topic())
-              .flatMap(topic -> directory.unconfirmed(topic.id(), Directory.Unconfirmed.RETENTION));
-      default -> Optional.empty();
-    };
-  }
-
-  private Optional<Directory.Unconfirmed> unconfirmedGroup(String topic, String name) {
-    return directory
-        .topic(topic)
-        .flatMap(it -> directory.group(it.id(), name))
-        .flatMap(group -> directory.unconfirmed(group.topic(), group.id()));
-  }
-
-  private void releaseHeld() {
-    held.removeIf(this::tryToAnswer);
-  }
-
-  private boolean tryToAnswer(Held it) {
-    Optional<Result> obstacle = it.obstacle.get();
-    boolean due = obstacle.isEmpty() || deposed || node.nanos() >= it.until;
-    if (due) {
-      it.done.accept(obstacle.orElse(it.result));
-    }
-    return due;
-  }
-
-  /** Any log may have a lane of the topic, from a seal that the directory never heard of. */
-  private Optional<Result> notDeleted(long version) {
-    return adoptions.firstLogBehind(version).stream()
-        .<Result>mapToObj(
-            log ->
-                Result.Failed.of(
-                    Problem.Code.UNAVAILABLE,
-                    "the topic is being deleted, but log "
-                        + log
-                        + " has yet to hear of it, and may acknowledge sends to it until it has"))
-        .findFirst();
-  }
-
-  private Result notAdopted(Directory.Unconfirmed change) {
-    OptionalInt log = adoptions.firstLogBehind(change);
-    return Result.Failed.of(
-        Problem.Code.UNAVAILABLE,
-        (log.isPresent() ? "log " + log.getAsInt() : "a log")
-            + " has yet to adopt the change, and may not keep messages for it until it has");
   }
 
   private List<Change> review() {
@@ -453,9 +392,10 @@ final class ControllerLeader {
     if (behindANode) {
       throw new RolledBackException(Ids.CONTROLLER_LOG, "a node has a newer directory");
     }
+    lostChanges.onApplied();
     answers.forEach(Runnable::run);
     answers.clear();
-    releaseHeld();
+    held.release();
     if (!pushing) {
       pushing = true;
       // A little later, so that a burst of changes goes out to each node as one.
@@ -478,7 +418,7 @@ final class ControllerLeader {
   void onDeposed() {
     deposed = true;
     answers.forEach(Runnable::run);
-    releaseHeld();
+    held.releaseAll();
     requests.forEach(asked -> asked.done.accept(interrupted()));
     starts.failAll(interrupted());
   }

@@ -82,7 +82,7 @@ public final class LaneIds {
     return reservations.values();
   }
 
-  long lastNumber() {
+  public long lastNumber() {
     return lastNumber;
   }
 

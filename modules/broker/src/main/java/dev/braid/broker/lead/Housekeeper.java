@@ -12,6 +12,7 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A leader's housekeeping: it keeps its log and the directory in step, and forgets what is old. */
@@ -21,10 +22,12 @@ public final class Housekeeper {
   private final Retention retention;
   private final LaggingGroups lagging;
   private final RollbackCheck rollback;
+  private final Supplier<Directory.Image> saved;
   private final Runnable onAdopted;
   private long adopting;
 
-  public Housekeeper(Term term, Runnable onAdopted) {
+  public Housekeeper(Term term, Supplier<Directory.Image> saved, Runnable onAdopted) {
+    this.saved = saved;
     this.term = term;
     this.expiry = new Expiry(term);
     this.retention = new Retention(term, expiry);
@@ -37,24 +40,24 @@ public final class Housekeeper {
     return expiry;
   }
 
-  /** Proposes the directory's topics and groups to the log, if they have changed. */
+  /** Proposes the topics and groups to the log, once this node has saved a change to them. */
   public void adopt() {
-    Directory directory = term.directory();
+    Directory.Image directory = saved.get();
     Command.Adopt adopted = term.lanes().catalog();
     if (directory.catalogVersion() > Math.max(adopting, adopted.version())) {
       adopting = directory.catalogVersion();
       List<LaneInfo> starting =
-          directory.lineage().lanes().stream()
+          directory.view().lanes().stream()
               .filter(
                   lane ->
                       lane.log() == term.log()
                           && lane.parents().isEmpty()
                           && lane.topic() > adopted.lastId())
               .toList();
-      List<TopicInfo> topics = List.copyOf(directory.topics());
+      List<TopicInfo> topics = directory.view().topics();
       // To a log, a group that has been overtaken is as good as deleted.
       List<GroupInfo> groups =
-          directory.groups().stream().filter(group -> !group.isOvertaken()).toList();
+          directory.view().groups().stream().filter(group -> !group.isOvertaken()).toList();
       term.proposals()
           .hurry(
               new Command.Adopt(adopting, directory.lastId(), topics, groups, starting),

@@ -30,24 +30,25 @@ final class RollbackCheck {
     Lineage lineage = term.directory().lineage();
     for (LaneInfo lane : lineage.lanes()) {
       long id = lane.id();
-      if (lane.log() == term.log() && isBehind(id, !lineage.isOpen(id))) {
+      if (lane.log() == term.log() && isBehind(lane, !lineage.isOpen(id))) {
         boolean sealed = !lineage.isOpen(id);
-        term.proposals().hurry(NO_CHANGE, _ -> stopIfBehind(id, sealed));
+        term.proposals().hurry(NO_CHANGE, _ -> stopIfBehind(lane, sealed));
         return;
       }
     }
   }
 
-  private boolean isBehind(long id, boolean sealed) {
+  private boolean isBehind(LaneInfo listed, boolean sealed) {
+    long id = listed.id();
     Lane lane = term.lanes().get(id);
     return lane == null
         ? !term.lanes().isGone(id) && !term.lanes().mayCome(id)
-        : sealed && !lane.isSealed() && !lane.isFrozen();
+        : !lane.info().equals(listed) || (sealed && !lane.isSealed() && !lane.isFrozen());
   }
 
-  private void stopIfBehind(long id, boolean sealed) {
-    if (isBehind(id, sealed)) {
-      throw new RolledBackException(term.log(), "the directory knows more of lane " + id);
+  private void stopIfBehind(LaneInfo listed, boolean sealed) {
+    if (isBehind(listed, sealed)) {
+      throw new RolledBackException(term.log(), "the directory knows more of lane " + listed.id());
     }
   }
 }

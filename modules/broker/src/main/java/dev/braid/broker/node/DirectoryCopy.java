@@ -4,6 +4,7 @@ import dev.braid.broker.RolledBackException;
 import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Fence;
+import dev.braid.broker.cluster.Fork;
 import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
@@ -49,6 +50,7 @@ public final class DirectoryCopy {
   private final Directory directory;
   private final Fence fence;
   private final Folder folder;
+  private final CatalogGate gate;
   private Replicas replicas;
   private LogLoads loads = LogLoads.UNKNOWN;
   private int controller = Ids.NO_NODE;
@@ -60,6 +62,8 @@ public final class DirectoryCopy {
   private long savedVersion;
   private long saveAt;
   private boolean saving;
+  private long askedCatalog;
+  private String refusal = "";
 
   /** The disk's incarnation. The {@link Fence} uses it once it has been saved. */
   private long incarnation;
@@ -72,6 +76,7 @@ public final class DirectoryCopy {
     this.directory = node.directory();
     this.fence = node.peers().fence();
     this.folder = node.disk().open(SavedDirectory.FOLDER);
+    this.gate = new CatalogGate(directory);
     this.startedAt = node.nanos();
   }
 
@@ -114,7 +119,26 @@ public final class DirectoryCopy {
     fence.keepClusterId(saved.image().view().clusterId());
     directory.restore(saved.image(), saved.terms(), saved.arbitrations(), saved.lastChanges());
     incarnation = saved.incarnation();
+    replicas.foldersSetAside().addAll(saved.setAside());
     fence.onSaved(incarnation, directory.fenceVersion(), saved.promises());
+    gate.onSaved(directory.image(), directory.catalogPoint(), replicas::onMessage);
+  }
+
+  CatalogGate gate() {
+    return gate;
+  }
+
+  /** Whether the {@link CatalogGate} does. If this copy is behind, it asks the sender for news. */
+  boolean admits(int from, PeerMessage.OfLog message) {
+    if (gate.admits(from, message)) {
+      return true;
+    }
+    node.marks().hit("node.entries_await_catalog");
+    if (message.catalog().version() > Math.max(askedCatalog, directory.version())) {
+      askedCatalog = message.catalog().version();
+      beatSoon();
+    }
+    return false;
   }
 
   LogLoads loads() {
@@ -162,11 +186,13 @@ public final class DirectoryCopy {
   }
 
   /**
-   * Whether the cluster's ID, a catalog, a fence or this disk's incarnation has yet to be saved.
+   * Whether the cluster's ID, a catalog, the controller's restart, a fence or this disk's
+   * incarnation has yet to be saved.
    */
   private boolean mustSave() {
     return (savedVersion == 0 && directory.version() > 0)
         || directory.catalogVersion() > savedVersion
+        || directory.lastChanges().restarted() > savedVersion
         || fence.hasUnsavedFence()
         || fence.incarnation() != incarnation;
   }
@@ -185,7 +211,9 @@ public final class DirectoryCopy {
             directory.image(),
             directory.history().terms(),
             directory.arbitrations().all(),
-            directory.lastChanges().image());
+            directory.lastChanges().image(),
+            List.copyOf(replicas.foldersSetAside()));
+    History.Point catalog = directory.catalogPoint();
     saving = true;
     savedVersion = directory.version();
     saved.write(folder);
@@ -198,6 +226,11 @@ public final class DirectoryCopy {
             replicas.all().toList().forEach(Replica::distrust);
           }
           fence.onSaved(saved.incarnation(), saved.image().fenceVersion(), saved.promises());
+          gate.onSaved(saved.image(), catalog, replicas::onMessage);
+          replicas.leaders().forEach(Leader::onDirectoryChanged);
+          if (directory.lastChanges().isInDoubt()) {
+            beatSoon();
+          }
           then.run();
         });
   }
@@ -230,7 +263,7 @@ public final class DirectoryCopy {
             node.settings().self(),
             fence.incarnation(),
             directory.point(),
-            directory.lastingPoint(),
+            gate.savedVersion(),
             isAnswered(),
             Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
             replicas.stalled(),
@@ -239,6 +272,7 @@ public final class DirectoryCopy {
             replicas.leaders().map(Leader::adopted).toList(),
             replicas.controller().map(Controller::epochsToReport).orElse(List.of()));
     Set<Integer> targets = new TreeSet<>(List.of(controller()));
+    gate.senders().forEach(targets::add);
     if (!isAnswered()) {
       // Any node can say where the controller has gone, and pass on what it has heard from it.
       directory
@@ -307,7 +341,7 @@ public final class DirectoryCopy {
             .isPresent()) {
       var moved =
           new PeerMessage.Introduce(
-              sender, fence.clusterId(), heartbeat.incarnation(), 0, new History.Point(0, 0));
+              sender, fence.clusterId(), heartbeat.incarnation(), 0, History.Point.START);
       node.peers().sendToAll(holders, new PeerMessage.Moved(moved));
     }
   }
@@ -337,18 +371,42 @@ public final class DirectoryCopy {
     if (from != update.controller() || update.image().isEmpty() || !update.forksFrom(directory)) {
       return;
     }
-    Directory theirs = new Directory();
-    update.replace(theirs);
-    if (!directory.mayGiveWayTo(theirs, node.id())) {
+    Fork fork = new Fork(node.id(), directory, update.toDirectory());
+    if (fork.mayRecover()) {
+      offerTo(from);
+    } else if (!fork.mayGiveWay()) {
       throw new RolledBackException(Ids.CONTROLLER_LOG, "this node has another history");
     } else if (!saving) {
       LOG.warn("the controller has lost some news: this node goes back to its directory");
       node.marks().hit("node.directory_given_up");
-      long shared = directory.lastingPoint().version();
+      replicas.setAside(fork);
       update.replace(directory);
+      gate.onGaveWay();
+      askedCatalog = 0;
       save(() -> saveIfDue(node.nanos()));
-      onAdmissions(shared);
+      onAdmissions(0);
       replicas.onDirectoryChanged();
+    }
+  }
+
+  /** A history whose own controller answers has lost nothing. */
+  private void offerTo(int leader) {
+    if (!isAnswered()) {
+      var whole =
+          PeerMessage.Update.from(directory, PeerMessage.Update.WHOLE, Ids.NO_NODE, List.of());
+      node.peers().send(leader, new PeerMessage.Offer(node.id(), fence.incarnation(), whole));
+    }
+  }
+
+  void onOfferRefused(PeerMessage.OfferRefused answer) {
+    if (answer.incarnation() != fence.incarnation() || isAnswered()) {
+      return;
+    } else if (answer.forGood()) {
+      throw new RolledBackException(
+          Ids.CONTROLLER_LOG, "this node has another history, and " + answer.why());
+    } else if (!answer.why().equals(refusal)) {
+      refusal = answer.why();
+      LOG.warn("the controller has lost changes, and refuses this node: {}", refusal);
     }
   }
 

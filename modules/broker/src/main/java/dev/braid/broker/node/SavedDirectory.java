@@ -2,6 +2,7 @@ package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.Fork;
 import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.LastChanges;
 import dev.braid.log.Arbitration;
@@ -10,6 +11,7 @@ import dev.braid.log.disk.Folder;
 import dev.braid.log.store.SmallFile;
 import dev.braid.protocol.codec.AddedLater;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,6 +19,7 @@ import java.util.Optional;
  * A node's copy of the directory, as it is on disk.
  *
  * @param node its ID, which 5e4459dc wrote negated
+ * @param setAside the folders of replicas that a {@link Fork} stranded, which the node leaves alone
  */
 public record SavedDirectory(
     int node,
@@ -25,7 +28,8 @@ public record SavedDirectory(
     Directory.Image image,
     @AddedLater List<History.Point> terms,
     @AddedLater List<Arbitration> arbitrations,
-    @AddedLater List<LastChanges.Image> lastChanges) {
+    @AddedLater List<LastChanges.Image> lastChanges,
+    @Since(3) List<String> setAside) {
   /** Within a data folder. */
   public static final String FOLDER = "node";
 

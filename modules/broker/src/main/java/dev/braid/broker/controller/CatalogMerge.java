@@ -1,0 +1,157 @@
+package dev.braid.broker.controller;
+
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.Fork;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicSettings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The topics and groups of both sides of a {@link Fork}. At most one side has given out IDs. The
+ * merge deletes no message that the controller's side may have acknowledged, and shortens no
+ * retention, since an operator may have restored the cluster to undo just that.
+ */
+final class CatalogMerge {
+  final Map<Integer, TopicInfo> topics = new TreeMap<>();
+  final List<GroupInfo> groups = new ArrayList<>();
+  final List<Directory.Departure> departures;
+  private final Directory ours;
+  private final Directory theirs;
+
+  /** Whether only their side has changed the catalog. */
+  private final boolean theirsIsLater;
+
+  private long version;
+
+  CatalogMerge(Fork fork, LogReports reports) throws ConflictException {
+    ours = fork.ofController();
+    theirs = fork.ofNode();
+    theirsIsLater = theirs.knows(ours.catalogPoint());
+    departures = new ArrayList<>(ours.departures());
+    version = Math.max(ours.version(), theirs.version()) + 1;
+    if (!isNews()) {
+      ours.topics().forEach(topic -> topics.put(topic.id(), topic));
+      groups.addAll(ours.groups());
+    } else if (hasTheirIds() && !theirs.knows(ours.lastChanges().idGiven())) {
+      throw new ConflictException("the IDs of its topics or groups have been given out again");
+    } else {
+      mergeTopics(reports);
+      mergeGroups();
+    }
+  }
+
+  boolean isNews() {
+    return !ours.knows(theirs.catalogPoint());
+  }
+
+  boolean hasTheirIds() {
+    return !ours.knows(theirs.lastChanges().idGiven());
+  }
+
+  /** It is above every version, generation and departure of either side. */
+  long version() {
+    return version;
+  }
+
+  private void mergeTopics(LogReports reports) throws ConflictException {
+    for (TopicInfo topic : ours.topics()) {
+      Optional<TopicInfo> other = theirs.topic(topic.id());
+      if (other.isPresent() || topic.id() > theirs.lastId()) {
+        topics.put(
+            topic.id(),
+            other.filter(it -> prevails(it.settings(), topic.settings())).orElse(topic));
+      } else if (ours.lineage().lanes().stream()
+          .anyMatch(lane -> lane.topic() == topic.id() && reports.mayHaveServed(lane.log()))) {
+        throw new ConflictException(
+            "it has deleted topic "
+                + topic.name()
+                + ", which is in use again. Delete that topic once more; or if you meant a restore,"
+                + " empty the node's folder",
+            false);
+      }
+    }
+    theirs.topics().stream()
+        .filter(it -> it.id() > ours.lastId())
+        .forEach(it -> topics.put(it.id(), it));
+  }
+
+  private boolean prevails(TopicSettings their, TopicSettings our) {
+    return !our.keepsMoreThan(their) && (theirsIsLater || their.keepsMoreThan(our));
+  }
+
+  private void mergeGroups() throws ConflictException {
+    Map<Integer, GroupInfo> others = new HashMap<>();
+    theirs.groups().forEach(group -> others.put(group.id(), group));
+    theirs.departures().forEach(it -> depart(it.topic(), it.group()));
+    for (GroupInfo group : ours.groups()) {
+      if (others.containsKey(group.id()) || group.id() > theirs.lastId()) {
+        groups.add(merge(group, others.getOrDefault(group.id(), group)));
+      } else {
+        depart(group.topic(), group.name());
+      }
+    }
+    theirs.groups().stream()
+        .filter(it -> it.id() > ours.lastId())
+        .map(CatalogMerge::neverLate)
+        .forEach(groups::add);
+    groups.removeIf(group -> !topics.containsKey(group.topic()));
+    for (GroupInfo group : groups) {
+      if (group.deadLetters().filter(it -> !topics.containsKey(it.topic())).isPresent()) {
+        throw new ConflictException("the dead letters of group " + group.name() + " are deleted");
+      }
+    }
+  }
+
+  /** A log that adopts the group only now would take "the end" for a later place than was meant. */
+  private static GroupInfo neverLate(GroupInfo it) {
+    GroupSettings settings =
+        it.settings().startMillis() == GroupSettings.END
+            ? new GroupSettings(GroupSettings.BEGINNING, it.settings().strict())
+            : it.settings();
+    return new GroupInfo(
+        it.id(), it.topic(), it.name(), settings, it.deadLetters(), it.hold(), it.firstId());
+  }
+
+  /** Neither a dead-letter topic nor an overtaking is ever taken back. */
+  private GroupInfo merge(GroupInfo our, GroupInfo their) {
+    GroupInfo later = theirsIsLater ? their : our;
+    GroupInfo held =
+        later.withHold(later.hold().maxLagMillis(), our.isOvertaken() || their.isOvertaken());
+    return held.deadLetters().or(their::deadLetters).map(held::withDeadLetters).orElse(held);
+  }
+
+  /** Logs tell departures apart by their versions. */
+  private void depart(int topic, String group) {
+    departures.removeIf(it -> it.topic() == topic && it.group().equals(group));
+    departures.add(new Directory.Departure(topic, group, version++));
+  }
+
+  /** The logs of the controller's side have yet to adopt whatever keeps more. */
+  List<Directory.Unconfirmed> unconfirmed() {
+    List<Directory.Unconfirmed> all = new ArrayList<>();
+    int retention = Directory.Unconfirmed.RETENTION;
+    for (TopicInfo topic : topics.values()) {
+      if (ours.unconfirmed(topic.id(), retention).isPresent()
+          || topic.settings().keepsMoreThan(ours.topic(topic.id()).orElse(topic).settings())) {
+        all.add(new Directory.Unconfirmed(topic.id(), retention, catalogVersion()));
+      }
+    }
+    for (GroupInfo group : groups) {
+      if (group.id() > ours.lastId() || ours.unconfirmed(group.topic(), group.id()).isPresent()) {
+        all.add(new Directory.Unconfirmed(group.topic(), group.id(), catalogVersion()));
+      }
+    }
+    return all;
+  }
+
+  long catalogVersion() {
+    return isNews() ? version : ours.catalogVersion();
+  }
+}

@@ -1,0 +1,123 @@
+package dev.braid.broker.controller;
+
+import dev.braid.broker.cluster.Directory;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The answers to commands that are committed, and wait for the logs to adopt them. */
+final class HeldAnswers {
+  private static final long HOLD_NANOS = Clock.SECOND;
+
+  /**
+   * An answer that waits until logs have adopted a change.
+   *
+   * @param obstacle the answer if it can wait no longer; empty once they have
+   */
+  private record Held(
+      Supplier<Optional<Result>> obstacle, long until, Result result, Consumer<Result> done) {}
+
+  private final Loop loop;
+  private final Directory directory;
+  private final Adoptions adoptions;
+  private final List<Held> held = new ArrayList<>();
+
+  HeldAnswers(Loop loop, Directory directory, Adoptions adoptions) {
+    this.loop = loop;
+    this.directory = directory;
+    this.adoptions = adoptions;
+  }
+
+  int size() {
+    return held.size();
+  }
+
+  /** Gives the answer now, or holds it. */
+  void answer(Operation operation, Result result, Consumer<Result> done) {
+    Held answer = new Held(obstacleTo(operation, result), loop.nanos() + HOLD_NANOS, result, done);
+    if (!tryToAnswer(answer)) {
+      held.add(answer);
+    }
+  }
+
+  /** What the operation's answer must wait for, be it of this attempt or of an earlier one. */
+  private Supplier<Optional<Result>> obstacleTo(Operation operation, Result result) {
+    if (operation instanceof Operation.DeleteTopic) {
+      // Even if it found no topic, since an earlier delete may still be waiting for a log.
+      long version = directory.catalogVersion();
+      return () -> notDeleted(version);
+    } else if (!(result instanceof Result.Done)) {
+      return Optional::empty;
+    }
+    Optional<Directory.Unconfirmed> change = unconfirmed(operation);
+    return () ->
+        change.flatMap(it -> directory.unconfirmed(it.topic(), it.group())).map(this::notAdopted);
+  }
+
+  private Optional<Directory.Unconfirmed> unconfirmed(Operation operation) {
+    return switch (operation) {
+      case Operation.EnsureGroup ensure -> unconfirmedGroup(ensure.topic(), ensure.group());
+      case Operation.SeekGroup seek -> unconfirmedGroup(seek.topic(), seek.group());
+      case Operation.AlterTopic alter ->
+          directory
+              .topic(alter.topic())
+              .flatMap(topic -> directory.unconfirmed(topic.id(), Directory.Unconfirmed.RETENTION));
+      default -> Optional.empty();
+    };
+  }
+
+  private Optional<Directory.Unconfirmed> unconfirmedGroup(String topic, String name) {
+    return directory
+        .topic(topic)
+        .flatMap(it -> directory.group(it.id(), name))
+        .flatMap(group -> directory.unconfirmed(group.topic(), group.id()));
+  }
+
+  /** This leader has been deposed, and will hear no more. */
+  void releaseAll() {
+    held.forEach(it -> it.done.accept(it.obstacle.get().orElse(it.result)));
+    held.clear();
+  }
+
+  void release() {
+    held.removeIf(this::tryToAnswer);
+  }
+
+  private boolean tryToAnswer(Held it) {
+    Optional<Result> obstacle = it.obstacle.get();
+    boolean due = obstacle.isEmpty() || loop.nanos() >= it.until;
+    if (due) {
+      it.done.accept(obstacle.orElse(it.result));
+    }
+    return due;
+  }
+
+  /** Any log may have a lane of the topic, from a seal that the directory never heard of. */
+  private Optional<Result> notDeleted(long version) {
+    return adoptions.firstLogBehind(version).stream()
+        .<Result>mapToObj(
+            log ->
+                Result.Failed.of(
+                    Problem.Code.UNAVAILABLE,
+                    "the topic is being deleted, but log "
+                        + log
+                        + " has yet to hear of it, and may acknowledge sends to it until it has"))
+        .findFirst();
+  }
+
+  private Result notAdopted(Directory.Unconfirmed change) {
+    OptionalInt log = adoptions.firstLogBehind(change);
+    return Result.Failed.of(
+        Problem.Code.UNAVAILABLE,
+        (log.isPresent() ? "log " + log.getAsInt() : "a log")
+            + " has yet to adopt the change, and may not keep messages for it until it has");
+  }
+}

@@ -1,0 +1,157 @@
+package dev.braid.broker.controller;
+
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.Fork;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Problem;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets back, in one term, what the controller may have lost with two of its disks. After such a
+ * {@linkplain Restarts restart} it gives out no ID of a topic or group until the {@link LogReports}
+ * are complete. A node that knows more offers its directory, at any time, and that is merged in.
+ */
+final class LostChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(LostChanges.class);
+
+  /** By then each log that can elect a leader has had time to contradict an offer. */
+  private static final long REPORT_NANOS = 5 * Clock.SECOND;
+
+  private final NodeContext node;
+  private final Directory directory;
+  private LogReports reports;
+  private long since;
+  private long restarted;
+  private final Set<Integer> strangers = new HashSet<>();
+
+  /** The latest; or null. Each node repeats its own with every heartbeat. */
+  private PeerMessage.Offer offer;
+
+  /** Why each node's offer was last refused. */
+  private final Map<Integer, String> conflicts = new HashMap<>();
+
+  LostChanges(NodeContext node, Directory directory) {
+    this.node = node;
+    this.directory = directory;
+    forgetReports();
+  }
+
+  /** A leader that stalled may lead on, though others have led, and lost what they committed. */
+  private void forgetReports() {
+    reports = new LogReports(directory);
+    since = node.nanos();
+    restarted = directory.lastChanges().restarted();
+  }
+
+  void onApplied() {
+    if (restarted != directory.lastChanges().restarted()) {
+      forgetReports();
+    }
+  }
+
+  /**
+   * From an admitted disk that follows this directory. Until it has saved the restart, it may yet
+   * take a lost directory from another node.
+   */
+  void hear(PeerMessage.Heartbeat heartbeat) {
+    if (heartbeat.savedVersion() >= restarted) {
+      reports.hear(heartbeat);
+    }
+  }
+
+  void onOffer(PeerMessage.Offer latest) {
+    offer = latest;
+  }
+
+  /** Whether a node that has yet to be heard may know that this stranger's disk was admitted. */
+  boolean mayYetAdmit(int stranger) {
+    if (directory.node(stranger).isPresent()) {
+      strangers.add(stranger);
+    }
+    return directory.lastChanges().isInDoubt() && !reports.awaited().allMatch(strangers::contains);
+  }
+
+  /** Refuses a decision that would give out an ID too soon. */
+  Decisions.Decision permit(Decisions.Decision decision) {
+    if (!directory.lastChanges().isInDoubt()
+        || decision.changes().stream().noneMatch(Change::givesId)) {
+      return decision;
+    }
+    List<Integer> awaited = reports.awaited().distinct().sorted().toList();
+    String wayOut =
+        awaited.stream()
+            .filter(conflicts::containsKey)
+            .map(it -> "Node " + it + " is refused: " + conflicts.get(it))
+            .findFirst()
+            .orElse("Start them; or if one is gone for good, 'braid node drain' it");
+    return Decisions.Decision.refuse(
+        Problem.Code.UNAVAILABLE,
+        "the controller has restarted, and nodes "
+            + awaited
+            + " may know of topics or groups that it has lost. "
+            + wayOut);
+  }
+
+  /** What to commit next, before any other change. A refusal is sent only after a commit. */
+  Optional<Change> decide(Consumer<Runnable> afterCommit) {
+    PeerMessage.Offer taken = offer;
+    offer = null;
+    if (taken != null && !isEarly(taken.node())) {
+      try {
+        Optional<Change> recovered = recover(taken);
+        if (recovered.isPresent()) {
+          return recovered;
+        }
+      } catch (ConflictException e) {
+        afterCommit.accept(() -> refuse(taken, e));
+      }
+    }
+    boolean heard = directory.lastChanges().isInDoubt() && reports.awaited().findAny().isEmpty();
+    return heard ? Optional.of(new Change.LogsHeard()) : Optional.empty();
+  }
+
+  /** The node's own logs may be waiting for it. */
+  private boolean isEarly(int from) {
+    return node.nanos() - since < REPORT_NANOS
+        && directory.logsOfLanes().stream()
+            .filter(log -> log.voters().stream().noneMatch(it -> it.node() == from))
+            .anyMatch(log -> !reports.isLed(log.id()));
+  }
+
+  private Optional<Change> recover(PeerMessage.Offer taken) throws ConflictException {
+    Fork fork = new Fork(taken.node(), taken.directory().toDirectory(), directory);
+    if (taken.incarnation() != directory.incarnationOf(taken.node()) || !fork.mayRecover()) {
+      return Optional.empty();
+    }
+    Change.Recovered recovered = new DirectoryMerge(fork, reports).merge();
+    if (Directory.Image.CODEC.encode(recovered.image()).length > ControllerLeader.DECISION_BYTES) {
+      throw new ConflictException("its directory is too large to commit");
+    }
+    LOG.warn("the controller had lost changes, and takes them back from node {}", taken.node());
+    node.marks().hit("controller.changes_recovered");
+    return Optional.of(recovered);
+  }
+
+  private void refuse(PeerMessage.Offer taken, ConflictException conflict) {
+    if (!conflict.getMessage().equals(conflicts.put(taken.node(), conflict.getMessage()))) {
+      LOG.warn(
+          "node {} has another history, and is refused: {}", taken.node(), conflict.getMessage());
+    }
+    node.peers()
+        .send(
+            taken.node(),
+            new PeerMessage.OfferRefused(
+                taken.incarnation(), conflict.getMessage(), conflict.isForGood()));
+  }
+}

@@ -1,0 +1,92 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.History;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.log.LogMessage;
+import dev.braid.protocol.model.Ids;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a catalog out of this node's logs until the node has saved it. The saved directory then
+ * names the history of every adoption on the disk, and has all that is needed to recover it.
+ *
+ * <p>A leader adopts only the {@link #saved} catalog, and names it beside the entries that it
+ * sends. A follower that has yet to save that one holds them.
+ */
+final class CatalogGate {
+  private record Held(int from, PeerMessage.OfLog message) {}
+
+  private final Directory directory;
+
+  /** The latest for each log. Its leader sends again whatever is dropped. */
+  private final Map<Integer, Held> held = new TreeMap<>();
+
+  private Directory.Image saved;
+  private History.Point savedCatalog = History.Point.START;
+
+  /** The directory has given way to another history, and the disk still has the old one. */
+  private boolean forked;
+
+  CatalogGate(Directory directory) {
+    this.directory = directory;
+    this.saved = directory.image();
+  }
+
+  Directory.Image saved() {
+    return saved;
+  }
+
+  long savedVersion() {
+    return forked ? 0 : saved.view().version();
+  }
+
+  /** The catalog that the receiver must have saved before it takes this message. */
+  History.Point neededFor(int log, LogMessage message) {
+    boolean hasState =
+        (message instanceof LogMessage.Append append && !append.frames().isEmpty())
+            || message instanceof LogMessage.CheckpointChunk;
+    return hasState && log != Ids.CONTROLLER_LOG ? savedCatalog : History.Point.START;
+  }
+
+  /** If not, it is held. */
+  boolean admits(int from, PeerMessage.OfLog message) {
+    History.Point needed = message.catalog();
+    if (needed.version() == 0
+        || needed.equals(savedCatalog)
+        || (!forked && needed.version() <= savedCatalog.version() && directory.knows(needed))) {
+      return true;
+    }
+    held.put(message.log(), new Held(from, message));
+    return false;
+  }
+
+  /** The nodes whose messages wait, and which have the directory that they wait for. */
+  Stream<Integer> senders() {
+    return held.values().stream().map(Held::from);
+  }
+
+  void onGaveWay() {
+    forked = true;
+  }
+
+  /** What is held has passed the fence, which has now shut out its sender's disk. */
+  void onDiskReplaced(int node) {
+    held.values().removeIf(it -> it.from == node);
+  }
+
+  /** Hands back all that is held, to be tried again. */
+  void onSaved(
+      Directory.Image image, History.Point catalog, BiConsumer<Integer, PeerMessage.OfLog> retry) {
+    saved = image;
+    savedCatalog = catalog;
+    forked = false;
+    List<Held> waiting = List.copyOf(held.values());
+    held.clear();
+    waiting.forEach(it -> retry.accept(it.from, it.message));
+  }
+}
