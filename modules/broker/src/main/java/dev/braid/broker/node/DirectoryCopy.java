@@ -392,8 +392,7 @@ public final class DirectoryCopy {
   /** A history whose own controller answers has lost nothing. */
   private void offerTo(int leader) {
     if (!isAnswered()) {
-      var whole =
-          PeerMessage.Update.from(directory, PeerMessage.Update.WHOLE, Ids.NO_NODE, List.of());
+      var whole = PeerMessage.Update.from(directory, PeerMessage.Update.WHOLE, Ids.NO_NODE);
       node.peers().send(leader, new PeerMessage.Offer(node.id(), fence.incarnation(), whole));
     }
   }
