@@ -854,6 +854,7 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | Test | Change | Why |
 | --- | --- | --- |
 | `EpochsTest.eachReplicaIsAWitnessToOnlyOneOfTwoDisksWithOneCount` | The replica that a pledge stands in for must keep the epoch that it witnessed. It had to take the controller's | Spin showed that [the old rule loses an entry](bugs/third-clears-two-disks.md) |
+| `KnownStopsTest` | Two mutants plant the same bugs through other members of `Inquiry` | The method and the field that they named are gone |
 | `pledge.pml` | Each claim of an epoch has bits of its own, where each machine had | One machine that was rolled back took the very same epoch twice, which random bits rule out |
 ## Starts by age, and groups by ID
 

@@ -60,7 +60,7 @@ class KnownStopsTest {
 
   @Test
   void aWaitBesideAPledgeThatIsNotUsedIsNot() throws ReflectiveOperationException {
-    Mutant deaf = new Mutant().replace("log.replica.Inquiry", "tryAPledge", Mutant.NO);
+    Mutant deaf = new Mutant().replace("log.replica.Inquiry", "isOfTheLatestProcess", Mutant.NO);
 
     assertThat(play(deaf, "restart late in the outage")).isEqualTo(CAUGHT);
   }
@@ -73,15 +73,18 @@ class KnownStopsTest {
   @Test
   void aWaitForEntriesThatARunningReplicaHasIsNot() throws ReflectiveOperationException {
     ClassDesc inquiry = ClassDesc.of("dev.braid.log.replica.Inquiry");
-    ClassDesc replicaId = ClassDesc.of("dev.braid.protocol.model.ReplicaId");
+    // The mutant borrows a flag to remember that it has used a pledge.
+    Consumer<CodeBuilder> remember =
+        code -> code.aload(0).iconst_1().putfield(inquiry, "warned", CD_boolean);
     Consumer<CodeBuilder> neverOnAPledge =
         code ->
             code.aload(0)
-                .getfield(inquiry, "pledgedFor", replicaId)
-                .ifThen(Opcode.IFNONNULL, then -> then.iconst_0().ireturn());
+                .getfield(inquiry, "warned", CD_boolean)
+                .ifThen(then -> then.iconst_0().ireturn());
     Mutant blaming =
         new Mutant()
             .replace("log.replica.Inquiry", "isAheadOfAllOthers", Mutant.YES)
+            .prepend("log.replica.Inquiry", "isOfTheLatestProcess", remember)
             .prepend("log.replica.Inquiry", "isCoveredBy", neverOnAPledge);
 
     assertThat(play(blaming, "the pledger is level")).isEqualTo(CAUGHT);
