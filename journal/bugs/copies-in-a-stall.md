@@ -1,6 +1,6 @@
 # copies-in-a-stall
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a lead of the second session
 
@@ -16,18 +16,16 @@ A producer goes round a node that has been silent for a second. When the relay w
 
 ## Fix
 
-In part, by a change that was built, run and kept. A node that is unusable is no relay to itself. A send of 50 KB now goes 6 or 7 times in that stall, and one of 900 KB at most 5.
-The starved run is no better for it: the link carried 151 MB, with five elections, after each of which a new leader needs the messages again.
+A link that a send leaves for its silence is marked as stalled, and probed. The probe follows the send, so its answer proves that the connection no longer holds it.
+Until then no copy goes by that link, and a hedge goes only by a link that has been welcomed. A node that is unusable is also no relay to itself.
 
-Since [a link that leaves a question unanswered is probed](question-on-a-cut-link.md), the 50 KB go 5 times, on each of 8 seeds. With five nodes they go 5 or 6 times, and through relays 4 to 7, as before.
-Both changes were built and run.
-
-**Still open:** it goes back to a silent relay whose connection holds a copy already. A producer cannot tell a stalled node from one that is cut off, so each must get one copy. To stop there, an outbox would have to keep a round open on each connection. That was not built.
+A producer cannot tell a stalled node from one that is cut off, so each connection may still get one copy. So may a new connection, in place of one that was given up.
+The starved run of 50 producers was not repeated.
 
 ## Cost
 
-None.
+One probe for each link that is left.
 
 ## Test
 
-`LargeSendCopiesTest.whileEveryNodeIsStalled…`, of which `…NoneIsSentASecondCopy` is marked.
+`LargeSendCopiesTest.whileEveryNodeIsStalled…`, and `inALongStallNoConnectionIsSentASecondCopy`.

@@ -71,9 +71,15 @@ public final class Relays {
     }
   }
 
+  /** Whether a node that this one relays to may be gone. */
+  public boolean isSilent(String principal, int to) {
+    Outlet outlet = outletsOf(principal).get(to);
+    return outlet != null && outlet.isSilent();
+  }
+
   public Reply.Reached reach(String principal, int to) {
     Outlet outlet = outletsOf(principal).get(to);
-    return outlet == null ? new Reply.Reached(to, 0, 0) : outlet.reach();
+    return outlet == null ? new Reply.Reached(to, 0, 0, Long.MAX_VALUE) : outlet.reach();
   }
 
   /** Detours would otherwise leave a relay connected to every node. */

@@ -1,5 +1,6 @@
 package dev.braid.client.core;
 
+import dev.braid.protocol.TokenBucket;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
@@ -34,6 +35,10 @@ public final class Call implements Link.Listener {
   private final long deadline;
   private final Consumer<Result> done;
   private final Set<Address> unreachable = new HashSet<>();
+
+  /** In an outage every client fetches a map, and each attempt is a new connection. */
+  private final TokenBucket refetches = new TokenBucket(Clock.SECOND / 4, 6);
+
   private Link link;
   private Address asked;
   private int welcomedBy;
@@ -177,10 +182,18 @@ public final class Call implements Link.Listener {
             + (refusal.isEmpty() ? "" : "; before that, " + refusal));
   }
 
+  private void retryWithinBudget(String why) {
+    if (operation instanceof Operation.FetchMap && !refetches.take(host.loop().nanos())) {
+      retry(why);
+    } else {
+      askNextSeed();
+    }
+  }
+
   private void retry(String why) {
     redirects = 0;
     if (host.loop().nanos() + PAUSE_NANOS < deadline) {
-      host.loop().schedule(PAUSE_NANOS, this::askNextSeed);
+      host.loop().schedule(PAUSE_NANOS, () -> retryWithinBudget(why));
     } else {
       String end = refusal.isEmpty() ? "timed out: " : "gave up: ";
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, end + why));

@@ -46,6 +46,20 @@ class MapFetcherTest {
     assertThat(results).hasSize(2).endsWith(late);
   }
 
+  @Test
+  void anOutageCostsAboutFourConnectionsASecond() {
+    maps.fetch("t", TIMEOUT, results::add);
+    while (results.isEmpty()) {
+      fake.dialled.get(fake.dialled.size() - 1).onClosed(fake);
+      fake.now += 50 * Loop.MILLISECOND;
+      for (int due = fake.timers.size(); due > 0; due--) {
+        fake.timers.remove().run();
+      }
+    }
+
+    assertThat(fake.dialled).hasSizeBetween(40, 50);
+  }
+
   private Result answer(int connection, String words) {
     Result result = Result.Failed.of(Problem.Code.UNKNOWN_TOPIC, words);
     fake.dialled.get(connection).onFrame(fake, Reply.CODEC.encode(new Reply.Answer(1, result)));

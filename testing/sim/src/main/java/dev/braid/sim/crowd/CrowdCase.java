@@ -5,11 +5,11 @@ import java.util.Locale;
 
 /** The troubles from which a crowded cluster must recover by itself, as {@link CrowdOptions}. */
 enum CrowdCase {
-  COLD_START("--cold=0.5 --seconds=9"),
-  LOSSY_BROKER("--loss=0.3 --fault-at=0 --seconds=12"),
-  SLOW_BROKER("--slow=0.12 --fault-at=0 --seconds=12"),
+  COLD_START("--cold=0.5 --seconds=8"),
+  LOSSY_BROKER("--loss=0.3 --fault-at=0 --seconds=8"),
+  SLOW_BROKER("--slow=0.12 --fault-at=0 --seconds=8"),
   LOST_ZONE("--kill=10 --districts=4 --seconds=9"),
-  DOUBLE_LOAD("--surge=2 --seconds=20"),
+  DOUBLE_LOAD("--surge=2 --seconds=16"),
   UNEQUAL_MACHINES("--latency-ms=0.5 --sync-ms=2 --wander-ms=2.5 --seconds=12"),
   CALM("--seconds=6");
 

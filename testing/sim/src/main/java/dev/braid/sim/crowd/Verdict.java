@@ -38,7 +38,7 @@ record Verdict(CrowdOptions options, List<Second> seconds) {
       failures.add("producers crowded onto one node");
     }
     if (options.hasSickBroker()
-        && closing(Second::relayedByVictim) > closing(it -> it.relayed().median()) / 5) {
+        && closing(Second::relayedByVictim) > closing(it -> it.relayed().median()) / 20) {
       failures.add("the sick node still relays");
     }
     return failures;
@@ -48,8 +48,9 @@ record Verdict(CrowdOptions options, List<Second> seconds) {
     return seconds.subList(Math.max(0, seconds.size() - JUDGED_SECONDS), seconds.size());
   }
 
+  /** The last second before it, if there is one. */
   List<Second> beforeFault() {
-    return seconds.stream().filter(it -> it.number() <= options.faultSecond).toList();
+    return seconds.stream().filter(it -> it.number() == options.faultSecond).toList();
   }
 
   List<Second> surge() {

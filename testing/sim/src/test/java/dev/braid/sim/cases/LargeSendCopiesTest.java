@@ -7,6 +7,8 @@ import dev.braid.knownbugs.KnownBug;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.Trap;
+import dev.braid.sim.world.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -80,7 +82,6 @@ class LargeSendCopiesTest {
   }
 
   @Test
-  @KnownBug("copies-in-a-stall")
   void whileEveryNodeIsStalledNoneIsSentASecondCopy() {
     Shop shop = Shop.byHand(3, 1);
     SimProducer producer = startProducers(shop, 1, 32, 8).getFirst();
@@ -91,6 +92,29 @@ class LargeSendCopiesTest {
     shop.run(2.5);
 
     assertThat(copies.count()).isLessThanOrEqualTo(3);
+  }
+
+  @ParameterizedTest(name = "{0} nodes, {1} connections")
+  @CsvSource({"3, 32", "5, 32", "12, 1", "12, 2", "12, 6"})
+  void inALongStallNoConnectionIsSentASecondCopy(int nodes, int connections) {
+    Shop shop = Shop.byHand(nodes, 1);
+    List<SimProducer> producers = startProducers(shop, 10, connections, 8);
+    List<Machine> machines = producers.stream().map(SimProducer::machine).toList();
+    List<Long> carriers = new ArrayList<>();
+    shop.cluster
+        .aim()
+        .atFrame(it -> machines.contains(it.from()) && it.bytes().length > 50_000)
+        .always()
+        .then(it -> carriers.add(it.connection()));
+
+    List<Sent> sends = producers.stream().map(it -> it.send("merchant", "order", 50_000)).toList();
+    shop.cluster.nodes().forEach(it -> it.machine().pause());
+    shop.run(10);
+    assertThat(carriers).hasSizeGreaterThanOrEqualTo(producers.size()).doesNotHaveDuplicates();
+
+    shop.cluster.nodes().forEach(it -> it.machine().resume());
+    shop.run(5);
+    assertThat(sends).allMatch(Sent::isSaved);
   }
 
   private static List<SimProducer> startProducers(

@@ -3,6 +3,7 @@ package dev.braid.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
@@ -16,14 +17,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A producer with two relays, in a cluster of twelve, asks who leads a log. */
-class NodeRouterTest implements Link.Listener {
+class LocatorTest implements Link.Listener {
   private static final int LOG = 1;
 
   private final FakeHost fake = new FakeHost();
   private final Host host = new Host(fake, (address, link) -> new Socket(link), new Random(1));
   private final Links links = new Links(host, new Contact(Address.parseAll("a:1"), ""), this);
-  private final NodeRouter router = new NodeRouter(host, links, new ProducerBudget(2));
+  private final ProducerBudget budget = new ProducerBudget(2);
+  private final NodeRouter router = new NodeRouter(host, links, budget);
   private final Leaders leaders = new Leaders();
+  private final Locator locator = new Locator(fake, links, router, leaders, budget.locates);
+  private final List<Integer> askedAbout = new ArrayList<>();
   private final List<Socket> asked = new ArrayList<>();
 
   @BeforeEach
@@ -54,9 +58,29 @@ class NodeRouterTest implements Link.Listener {
     assertThat(asked).containsExactly(asked.get(0), asked.get(0));
   }
 
+  @Test
+  void logsWithNoLeaderLeaveQuestionsForAnother() {
+    for (int tick = 0; tick < 100; tick++) {
+      fake.now += Leaders.ASK_NANOS / 3;
+      locator.locate(outboxOf(2));
+      locator.locate(outboxOf(3));
+      if (tick >= 60) {
+        locator.locate(outboxOf(LOG));
+      }
+    }
+
+    assertThat(askedAbout).contains(LOG).hasSizeLessThanOrEqualTo(15);
+  }
+
+  private Outbox outboxOf(int log) {
+    Outbox outbox = new Outbox(Ids.of(1, log), 0);
+    outbox.unansweredSince = fake.now;
+    return outbox;
+  }
+
   private void locate() {
     fake.now += Leaders.ASK_NANOS;
-    router.locate(LOG, leaders);
+    locator.locate(outboxOf(LOG));
   }
 
   @Override
@@ -78,7 +102,8 @@ class NodeRouterTest implements Link.Listener {
 
     @Override
     public void send(byte[] frame) {
-      if (Request.CODEC.decode(frame) instanceof Request.Locate) {
+      if (Request.CODEC.decode(frame) instanceof Request.Locate locate) {
+        askedAbout.add(locate.log());
         asked.add(this);
       }
     }
