@@ -15,7 +15,7 @@
 | Entries past a bad one in the open segment | To leave them: in the check, six bad bytes in each log cut one disk's export from 19,610 messages to 9,898. To write them always: whether each was saved, and at which offset, depends on the lost entry | They are named as missing, and `--salvage` writes them |
 
 **A wrong guess:** that two replicas which show no damage prove a log whole. In `ExportTest`'s random damage, one of them had lost the file of its open segment, which leaves no trace, and the other had stopped earlier. In 2 seeds of 12, saved messages were neither given nor named.
-A replica that ends torn, or ends with a closed segment where no other does, now counts only if all the log's voters were given, and none shows damage. Without that last condition, 4 seeds of 80 still failed.
+A replica that ends torn, or ends with a closed segment where no other does, now counts only if all the log's voters were given, and none shows damage. Without that last condition, 4 seeds of 80 still failed. A tester then showed that a lone replica with a flipped bit in its last entry passed for whole, so one voter must also end soundly.
 
 ## Speed
 

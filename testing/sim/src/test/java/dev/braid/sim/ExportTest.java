@@ -36,6 +36,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -190,6 +191,32 @@ class ExportTest {
         .hasSizeBetween(70, 79)
         .isSorted()
         .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TRUNCATED", "DELETED"})
+  void aLoneReplicaWhoseEndMayHideDamageProvesNothing(Damage damage) {
+    start(World.scripted(), 1, 1, FIXED);
+    send(40);
+    stop();
+    assertThat(lacks(export(nodes(0)))).isEmpty();
+    String folder = laneFolder();
+
+    diskOf(nodes(0).getFirst())
+        .damage(damage, (in, file) -> in.equals(folder) && file.endsWith(".log"));
+
+    assertThat(lacks(export(nodes(0)))).isNotEmpty();
+  }
+
+  @Test
+  void foldersThatWereCopiedWithoutTheirSegmentsProveNothing() {
+    writeAndStop(40);
+    String path = laneFolder() + "0000000001.log";
+    cluster
+        .nodes()
+        .forEach(it -> diskOf(it).damage(Damage.DELETED, (in, file) -> path.equals(in + file)));
+
+    assertThat(lacks(export(cluster.nodes()))).isNotEmpty();
   }
 
   @Test

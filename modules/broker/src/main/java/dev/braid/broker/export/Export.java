@@ -145,8 +145,7 @@ public final class Export {
     if (isCutShort || (lane.seal().isEmpty() && parents.contains(id))) {
       findings.miss(Findings.of(id, end, OPEN, lackOf(id)));
     } else if (mayGoOn) {
-      findings.doubt(
-          Findings.of(id, end, OPEN, "other replicas may have more of " + describeLog(id)));
+      findings.doubt(Findings.of(id, end, OPEN, log.describeDoubt() + describeLog(id)));
     }
   }
 

@@ -69,15 +69,25 @@ final class LogCopies {
     return latest.hasState && latest.views.stream().allMatch(this::meetsEveryMajority);
   }
 
-  /** An end that may hide damage counts only if every voter is here, and none shows any. */
+  /** An end that may hide damage counts only beside all other voters, one of them sound. */
   private boolean meetsEveryMajority(Members view) {
     int voters = Math.max(1, view.voters().size());
-    return votersOf(view, this::isIntact) == voters
-        || 2 * votersOf(view, it -> isIntact(it) && !mayHideDamage(it)) >= voters;
+    long sound = votersOf(view, it -> isIntact(it) && !mayHideDamage(it));
+    return 2 * sound >= voters || (sound > 0 && votersOf(view, this::isIntact) == voters);
+  }
+
+  /** Why it may lack a commit, in an operator's words that the log's name follows. */
+  String describeDoubt() {
+    return latest.torn
+        ? "a power cut or damage has torn the end of "
+        : mayHideDamage(latest)
+            ? "nothing shows whether a later segment is lost from "
+            : "other replicas may have more of ";
   }
 
   private boolean mayHideDamage(StoredReplica replica) {
     return replica.torn
+        || (replica.endsClosed && replica.hasLaterTerm)
         || (replica.endsClosed
             && replicas.stream()
                 .noneMatch(it -> !it.id.equals(replica.id) && it.last.equals(replica.last)));

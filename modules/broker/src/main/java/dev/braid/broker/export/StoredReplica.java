@@ -37,6 +37,7 @@ final class StoredReplica {
   final boolean cutShort;
   final boolean torn;
   final boolean endsClosed;
+  final boolean hasLaterTerm;
   final Command.Adopt catalog;
   final Map<Long, Extent> lanes = new TreeMap<>();
 
@@ -60,6 +61,7 @@ final class StoredReplica {
     this.cutShort = stored.isCutShort();
     this.torn = stored.isTorn();
     this.endsClosed = stored.endsClosed();
+    this.hasLaterTerm = stored.hasLaterTerm();
     this.catalog = state.lanes().catalog();
     this.cached = new SoftReference<>(state);
     for (Lane it : state.lanes().all()) {

@@ -87,6 +87,11 @@ public final class StoredLog {
     return recovery.entries().isEmpty() || recovery.entries().getLast().closes();
   }
 
+  /** Whether it has heard of a term of which it has no entry. Each leader begins with one. */
+  public boolean hasLaterTerm() {
+    return recovery.term() > last().term();
+  }
+
   /** Gives each whole entry of the open segments, with its frame, whatever lies between them. */
   public void scan(Consumer<Entry> each) {
     int first =
