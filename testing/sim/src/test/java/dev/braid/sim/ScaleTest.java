@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class ScaleTest {
   @Test
   void sixtyFourBrokersStayWithinBounds() {
-    Map<String, Double> figures = Survey.of(64).figures();
+    Map<String, Double> figures = Survey.of(64, 64).figures();
 
     assertThat(figures.get("forming, ms")).isLessThan(1_300);
     assertThat(figures.get("a broker's connections to peers, idle")).isLessThan(32);

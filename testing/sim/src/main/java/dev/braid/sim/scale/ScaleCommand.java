@@ -1,5 +1,6 @@
 package dev.braid.sim.scale;
 
+import picocli.CommandLine.Option;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.DoubleStream;
@@ -9,7 +10,7 @@ import picocli.CommandLine.Parameters;
 /** Prints a {@link Survey} of each size as a column of one table. */
 @Command(
     name = "scale",
-    description = "Measures what grows with the size of the cluster. 1000 needs 16 GB and minutes.",
+    description = "Measures what grows with the size of the cluster. 1000 needs over 9 GB, unless it has fewer workers.",
     mixinStandardHelpOptions = true)
 public final class ScaleCommand implements Runnable {
   private static final double NOTABLE_POWER = 1.3;
@@ -18,10 +19,13 @@ public final class ScaleCommand implements Runnable {
   @Parameters(paramLabel = "BROKERS", description = "The sizes. Default: 30 100 300.")
   private List<Integer> sizes = List.of(30, 100, 300);
 
+  @Option(names = "--most-workers", paramLabel = "N", description = "Default: one for each broker.")
+  private int mostWorkers = Integer.MAX_VALUE;
+
   @Override
   public void run() {
-    var _ = Survey.of(30); // So that no size is timed in the interpreter.
-    List<Survey.Findings> all = sizes.stream().map(Survey::of).toList();
+    var _ = Survey.of(30, 30); // So that no size is timed in the interpreter.
+    List<Survey.Findings> all = sizes.stream().map(size -> Survey.of(size, Math.min(size, mostWorkers))).toList();
     for (String name : all.getFirst().figures().keySet()) {
       print(name, all.stream().mapToDouble(it -> it.figures().get(name)));
     }

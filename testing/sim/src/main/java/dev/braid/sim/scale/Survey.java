@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 
 /**
  * Takes a cluster in three zones through its life, and measures each step. It has Tallyway's lanes
- * for each broker, but only one worker and one producer. Times are simulated, but for CPU.
+ * for each broker, but only one producer, and at most one worker. Times are simulated, but for CPU.
  */
 public final class Survey {
   private static final String TOPIC = "payments";
@@ -47,6 +47,7 @@ public final class Survey {
   private final Map<String, Long> bytes = new LinkedHashMap<>();
   private final Traffic traffic;
   private final int size;
+  private final int workers;
   private final SimCluster cluster;
   private final Gauge controller;
   private final Gauge broker;
@@ -54,7 +55,8 @@ public final class Survey {
   private SimGroup group;
   private long began;
 
-  private Survey(int size) {
+  private Survey(int size, int workers) {
+    this.workers = workers;
     this.size = size;
     this.cluster = SimCluster.launch(world, size, ZONES, Tuning.DEFAULT);
     this.traffic =
@@ -75,8 +77,8 @@ public final class Survey {
    */
   public record Findings(Map<String, Double> figures, Map<String, Long> bytes) {}
 
-  public static Findings of(int size) {
-    Survey survey = new Survey(size);
+  public static Findings of(int size, int workers) {
+    Survey survey = new Survey(size, workers);
     survey.figures.put("brokers", (double) size);
     survey.step("forming", survey::form);
     survey.step("creating", survey::createLanes);
@@ -178,7 +180,7 @@ public final class Survey {
     group = cluster.group(TOPIC, "ledger");
     begin();
     worker = new Gauge(world, cluster.worker(group).machine());
-    for (int i = 1; i < size; i++) {
+    for (int i = 1; i < workers; i++) {
       cluster.worker(group);
       world.runFor(MILLISECOND / 50); // A million handshakes in one instant would pass for a loop.
     }
