@@ -1,16 +1,18 @@
 package dev.braid.sim.scale;
 
-import picocli.CommandLine.Option;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.DoubleStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Prints a {@link Survey} of each size as a column of one table. */
 @Command(
     name = "scale",
-    description = "Measures what grows with the size of the cluster. 1000 needs over 9 GB, unless it has fewer workers.",
+    description =
+        "Measures what grows with the size of the cluster. 1000 needs over 9 GB, unless it has"
+            + " fewer workers.",
     mixinStandardHelpOptions = true)
 public final class ScaleCommand implements Runnable {
   private static final double NOTABLE_POWER = 1.3;
@@ -25,7 +27,8 @@ public final class ScaleCommand implements Runnable {
   @Override
   public void run() {
     var _ = Survey.of(30, 30); // So that no size is timed in the interpreter.
-    List<Survey.Findings> all = sizes.stream().map(size -> Survey.of(size, Math.min(size, mostWorkers))).toList();
+    List<Survey.Findings> all =
+        sizes.stream().map(size -> Survey.of(size, Math.min(size, mostWorkers))).toList();
     for (String name : all.getFirst().figures().keySet()) {
       print(name, all.stream().mapToDouble(it -> it.figures().get(name)));
     }
