@@ -23,7 +23,7 @@ On 40 new seeds of the sale, one failed before and none after, which is too few 
 
 ## Cost
 
-A node that is flooded by less than twice a peer's load may hand its log over once. A hand-over must still cross the lossy network, and each further loss doubles TCP's wait.
+A node that is flooded by less than twice a peer's load may hand its log over once. The last cause is left, as [lossy-leader-leaves-late](lossy-leader-leaves-late.md).
 
 ## Test
 

@@ -21,8 +21,12 @@ public final class Probation {
   /** Trouble that returns within this time of the last wait's end is a relapse. */
   private static final long RELAPSE_NANOS = 120 * Clock.SECOND;
 
+  /** The verdict may waver while a hand-over, or an election, crosses a lossy network. */
+  private static final long GIVING_WAY_NANOS = 2 * Clock.SECOND;
+
   private long ledLogs;
-  private Reach last = Reach.CLEAR;
+  private long givingWayUntil = Long.MIN_VALUE;
+  private Reach trouble = Reach.CLEAR;
   private boolean serving;
   private long waitNanos;
   private long until;
@@ -30,8 +34,12 @@ public final class Probation {
 
   /** At each tick. Returns what the node should tell its logs' leaders. */
   public Reach tick(long now, Reach reach, long led, boolean slowerThanPeers) {
-    if (!serving && led < ledLogs && last.givesWay()) {
-      long least = last == Reach.SLOW ? SLOW_NANOS : POOR_NANOS;
+    if (reach.givesWay()) {
+      trouble = reach;
+      givingWayUntil = now + GIVING_WAY_NANOS;
+    }
+    if (!serving && led < ledLogs && now < givingWayUntil) {
+      long least = trouble == Reach.SLOW ? SLOW_NANOS : POOR_NANOS;
       long longer = now < relapsesUntil ? RELAPSE_FACTOR * waitNanos : 0;
       waitNanos = Math.clamp(longer, least, LONGEST_NANOS);
       until = now + waitNanos;
@@ -41,7 +49,6 @@ public final class Probation {
       serving = false;
     }
     ledLogs = led;
-    last = reach;
     return serving && reach == Reach.CLEAR ? Reach.ON_PROBATION : reach;
   }
 }

@@ -3,13 +3,21 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.Tuning;
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.LogMessage;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -33,6 +41,18 @@ class SickNodeTest {
     assertGivesWayWithin(5);
     everyone.ofBytes(16);
     assertStaysAwayFor(15);
+  }
+
+  @Test
+  @Tag("slow")
+  @KnownBug(value = "lossy-leader-leaves-late", sometimes = true)
+  void oneThatLosesManyPacketsGivesWayInTimeOnEverySeed() {
+    for (int seed = 1; seed <= 60; seed++) {
+      open(new Shop(seed, 4, 32, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT));
+      shop.world.network().impair(victim.machine(), 0, 0.3);
+      shop.everyone().at(200);
+      assertGivesWayWithin(5);
+    }
   }
 
   @Test
@@ -115,8 +135,35 @@ class SickNodeTest {
     assertStaysAwayFor(10);
   }
 
+  /** Each attempt holds the log's writes. */
+  @Test
+  void aHandBackThatKeepsFailingIsTriedEverLessOften() {
+    open(4);
+    victim.machine().pause();
+    assertGivesWayWithin(3);
+    shop.cluster.aim().atPeerFrame(frame -> isATakeOver(frame.bytes())).drop().always();
+
+    victim.machine().resume();
+    shop.run(90);
+
+    assertThat(shop.marks("log.hand_over_abandoned")).as("of two logs").isBetween(2L, 24L);
+  }
+
+  private static boolean isATakeOver(byte[] frame) {
+    try {
+      return PeerMessage.CODEC.decode(frame) instanceof PeerMessage.OfLog it
+          && it.message() instanceof LogMessage.TakeOver;
+    } catch (MalformedException _) {
+      return false; // A hello, or a welcome.
+    }
+  }
+
   private void open(int nodes) {
-    shop = new Shop(nodes, 8 * nodes);
+    open(new Shop(nodes, 8 * nodes));
+  }
+
+  private void open(Shop opened) {
+    shop = opened;
     log = shop.startingLanes.getFirst().log();
     victim = shop.cluster.leaderOf(log);
   }
