@@ -43,6 +43,8 @@ All of this ran on one machine, with three or four broker hosts and two load hos
 
 The run then filled its 9 GB while the lost zone's replicas were replaced. Its counts of bytes were read from the process before it was ended.
 
+A second run, of later code and with 30 workers, finished. In it a lost zone's writes took 1,691 ms at both 300 and 1,000 brokers, against 1,041 in the first. The cause has not been looked for.
+
 A product that bytes do not show: at every update, each node's `Replicas.onDirectoryChanged` walks all of the cluster's logs. Two of four stack samples in that last step were there.
 
 Slices also settle more slowly than when this was last measured. At 300 brokers, 42 moved for each 100 lanes between a group's fifth and eighth seconds, against 2.7. The cause has not been looked for.
