@@ -204,6 +204,19 @@ def waiting(s):
             s.resume(*two)
 
 
+@timetable(nodes=5)
+def named(s):
+    """Named producers take part in the sales, and crash and replay, while nodes fail at splits and merges."""
+    for _ in range(2):
+        s.produce("pay", "named", 60)
+    for turn, way in enumerate([s.pause, s.isolate, s.power_off] * 2):
+        kind = ["SPLIT", "MERGE"][turn % 2]
+        s.await_seal(kind)
+        with s.fault(f"{way.__name__} node {turn % 5 + 1} at a {kind.lower()}"):
+            way(turn % 5 + 1)
+            sleep(3)
+
+
 @timetable(nodes=5, stale_producers=60)
 def calm(s):
     """Sales and storms with no fault, and 60 producers with old maps."""

@@ -6,11 +6,14 @@ import dev.braid.client.NamedProducer;
 import dev.braid.client.Producer;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -35,6 +38,13 @@ class ManyNamedProducersIT {
   private static final String UNNAMED = "unnamed";
   private static final String OTHER = "other";
 
+  /** Each name writes to the first and the last of these, so that every child needs it. */
+  private static final List<Message> ENDS =
+      IntStream.range(0, 1_000)
+          .mapToObj(ManyNamedProducersIT::message)
+          .sorted(Comparator.comparingLong(it -> Position.of(it.key(), it.subKey())))
+          .toList();
+
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
   @Test
@@ -43,7 +53,7 @@ class ManyNamedProducersIT {
     cluster.admin.createTopic(NAMED, 1, TopicSettings.DEFAULT);
     cluster.admin.createTopic(UNNAMED, 1, TopicSettings.DEFAULT);
     cluster.admin.createTopic(OTHER, 16, TopicSettings.DEFAULT);
-    assertThat(duplicatesOfOneSendFromEach()).isZero();
+    assertThat(namesWhoseSendsAreDuplicates()).isZero();
 
     try (NamedProducer named = cluster.braid.namedProducer(NAMED, "probe");
         Producer unnamed = cluster.braid.producer(UNNAMED);
@@ -60,16 +70,22 @@ class ManyNamedProducersIT {
       }
     }
 
-    assertThat(duplicatesOfOneSendFromEach()).isEqualTo(PRODUCERS);
+    assertThat(namesWhoseSendsAreDuplicates()).isEqualTo(PRODUCERS);
   }
 
-  private long duplicatesOfOneSendFromEach() {
-    return IntStream.range(0, PRODUCERS).parallel().filter(this::sendOne).count();
+  private long namesWhoseSendsAreDuplicates() {
+    try (ForkJoinPool threads = new ForkJoinPool(16)) {
+      return threads
+          .submit(() -> IntStream.range(0, PRODUCERS).parallel().filter(this::sendTwo).count())
+          .join();
+    }
   }
 
-  private boolean sendOne(int index) {
+  private boolean sendTwo(int index) {
     try (NamedProducer producer = cluster.braid.namedProducer(NAMED, "producer-" + index)) {
-      return producer.send(1_000_000 + index, message(index)).join().isDuplicate();
+      var first = producer.send(1_000_000, ENDS.getFirst());
+      return producer.send(1_000_001, ENDS.getLast()).join().isDuplicate()
+          && first.join().isDuplicate();
     }
   }
 
