@@ -8,6 +8,7 @@ import static dev.braid.sim.cases.NamedCopy.message;
 import static dev.braid.sim.cases.NamedCopy.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.sim.cluster.SimProducer;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.SendException;
 import dev.braid.protocol.codec.Tag;
@@ -166,6 +167,24 @@ class NamedProducerTest {
     List<Object> replay = copy("outbox").sendRows(90, 110);
     assertThat(replay.subList(0, 10)).isSubsetOf(DUPLICATE, PRESUMED_DUPLICATE);
     assertThat(replay.subList(10, 20)).containsOnly(STORED);
+  }
+
+  @Test
+  void aFloodsNamedLaneMatesNeedNoWatermarksAtItsSplitOrItsMerge() {
+    createTopic(TopicSettings.DEFAULT);
+    NamedCopy mates = copy("outbox");
+    mates.sendRows(0, 100);
+    Trap lost = cluster.aim().atPeerFrame(NamedProducerTest::isPage).always().drop();
+    SimProducer seller = cluster.producer(TOPIC);
+    for (int order = 0; order < 100_000 && !lost.hasSprung(); order++) {
+      seller.send("seller", "o" + order);
+      cluster.world().runFor(10_000);
+    }
+
+    assertThat(lost.hasSprung()).as("a child in another log asks for watermarks").isTrue();
+    assertThat(mates.sendRows(100, 200)).containsOnly(STORED);
+    cluster.await("they merge", () -> admin.openLanes(TOPIC).size() == 1);
+    assertThat(mates.sendRows(200, 300)).containsOnly(STORED);
   }
 
   private static boolean isPage(Frame frame) {
