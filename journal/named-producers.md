@@ -93,6 +93,24 @@ A row records the bounds of the positions that its producer has written to, and 
 **Memory.** A seal cannot be refused once it is committed, and the marks of many logs can meet in one. So an import leaves out the rows of a principal that is at its ceiling, and the transfer stays open for that principal alone.
 The first form refused the reservation instead, which let one principal's names stop everyone's splits.
 
+**A seal.** In `ManyNamedProducersIT` each name now writes to both ends of the lane, so every child needs all 20,000. Three nodes and the client shared three cores of a machine whose load was 40 on 32.
+It is one run, on another machine than the first form's. Each figure is the longest wait of a write during one seal, in ms: the median of seven rounds, and the worst. Both worst splits were in the first round.
+
+| | split, unnamed | split, named | merge, unnamed | merge, named |
+| --- | --- | --- | --- | --- |
+| to that lane | 19, 162 | 21, 65 | 40, 76 | 24, 57 |
+| to another topic | 17, 131 | 19, 68 | 39, 108 | 21, 33 |
+
+**Many lanes.** One producer sent 100,000 messages of 100 bytes to one node, three times, on the same cores. With 1,000 lanes in one log a name has up to 1,000 marks, and each append swept them all.
+
+| lanes | unnamed, s | named, sweeping all marks | named, sweeping the neighbours | a replay |
+| --- | --- | --- | --- | --- |
+| 4, less the cold first run | 0.7 to 1.0 | 0.9 to 1.0 | 0.8 to 0.9 | 1.0 to 1.2 |
+| 1,000 | 0.8 to 1.1 | 6.2 to 7.7 | 1.4 to 1.7 | 1.5 to 1.6 |
+
+**The check.** Its timetable `named` ran once, on three crowded cores where it asks for five. Of 128,956 messages, 32,533 of them named, none was lost, repeated or reordered, and no named one waited over 3.4 s.
+But the run failed: 473 sends of the unnamed, relayed producers waited 5 to 6.8 s, while the machine stalled. It has yet to run on quiet cores.
+
 ## What is left
 
 - No command forgets a name.

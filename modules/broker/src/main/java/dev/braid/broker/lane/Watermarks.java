@@ -5,6 +5,8 @@ import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -41,6 +43,7 @@ record Watermarks(
    * @param digest that of record {@code last}
    */
   record Mark(long start, long end, long last, int digest) {
+    private static final Comparator<Mark> BY_END = Comparator.comparingLong(Mark::end);
     private static final Mark BEYOND_ALL = new Mark(Long.MAX_VALUE, Long.MAX_VALUE, -1, 0);
 
     /** The first position after this one at which the mark starts or ends. */
@@ -89,18 +92,28 @@ record Watermarks(
       return true;
     }
     long covered = start;
-    for (Mark mark : marks) {
-      if (mark.start <= covered && covered < mark.end && number <= mark.last) {
-        covered = mark.end;
+    for (int i = firstEndingAfter(start); covered < end; i++) {
+      if (i == marks.size() || marks.get(i).start > covered || marks.get(i).last < number) {
+        return false;
       }
+      covered = marks.get(i).end;
     }
-    return covered >= end;
+    return true;
   }
 
-  long highest() {
-    long highest = floor;
-    for (Mark mark : marks) {
-      highest = Math.max(highest, mark.last);
+  /** The index of that mark, or the number of marks if there is none. */
+  private int firstEndingAfter(long position) {
+    int found = Collections.binarySearch(marks, new Mark(0, position, 0, 0), Mark.BY_END);
+    return found >= 0 ? found + 1 : -found - 1;
+  }
+
+  /** No higher number is known to be stored in this range. */
+  long highestIn(Range range) {
+    long highest = floor - 1;
+    for (int i = firstEndingAfter(range.start());
+        i < marks.size() && marks.get(i).start < range.end();
+        i++) {
+      highest = Math.max(highest, marks.get(i).last);
     }
     return highest;
   }
@@ -130,7 +143,25 @@ record Watermarks(
         Math.min(start, other.start),
         Math.max(end, other.end),
         Math.max(expiresAtMillis, other.expiresAtMillis),
-        maximum(marks, other.marks, newFloor));
+        raisedBy(other.marks, newFloor));
+  }
+
+  /** An append touches one mark of perhaps hundreds, so only its neighbourhood is swept. */
+  private List<Mark> raisedBy(List<Mark> others, long newFloor) {
+    int from = others.isEmpty() ? 0 : firstEndingAfter(others.getFirst().start - 1);
+    int to =
+        others.isEmpty() ? 0 : Math.min(marks.size(), firstEndingAfter(others.getLast().end) + 1);
+    ArrayList<Mark> result = new ArrayList<>(marks);
+    result.subList(from, to).clear();
+    result.addAll(from, maximum(marks.subList(from, to), others, newFloor));
+    if (newFloor > floor) {
+      result.removeIf(mark -> mark.last < newFloor);
+    }
+    if (result.size() == 1) {
+      return List.of(result.getFirst());
+    }
+    result.trimToSize();
+    return result;
   }
 
   /** Sweeps both lists from the lowest position, and keeps the higher mark at each. */

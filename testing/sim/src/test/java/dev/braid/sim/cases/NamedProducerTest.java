@@ -8,7 +8,6 @@ import static dev.braid.sim.cases.NamedCopy.message;
 import static dev.braid.sim.cases.NamedCopy.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.sim.cluster.SimProducer;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.SendException;
 import dev.braid.protocol.codec.Tag;
@@ -18,6 +17,7 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.Trap;
 import dev.braid.sim.world.SimNetwork.Frame;
 import java.util.LinkedHashMap;
