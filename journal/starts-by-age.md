@@ -52,3 +52,8 @@ A first reading has no echo. It counts as it stands, so that a node that starts 
 ## A wrong guess
 
 We expected an age of 20 s to land at most 2 s early with every clock slow. It landed over 4 s early. Each log had dropped to half speed at its own moment, and one time for all must suit the slowest.
+
+## The check
+
+`testing/check/run minority clocks eras` ran once, on three cores of a busy machine, where it asks for five quiet ones. Seeks (152,735 cases), log times (744,868) and health's blame held, as did every promise of safety that was judged.
+The 5 s did not hold in `minority`, where writes already waited over it before the clocks were set, or after the cold start in `eras`. The 50 ms was missed in 9 seconds of `eras`.

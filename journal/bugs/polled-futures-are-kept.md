@@ -20,7 +20,7 @@ Two fixes were thought through, and neither was built.
 - A weak reference would lose a future that is reached only through its dependents, as in `anyOf(worker.stopped(), other)`, which then [waits for ever](stopped-future-never-completes.md).
 - One shared future would let a caller end the others' waits, or would have to ignore `cancel`. Either breaks what `Worker` promises.
 
-A method that only says whether it has stopped would give a health check what it needs.
+`Worker.isStopped` gives a health check what it needs, and keeps nothing.
 
 ## Test
 

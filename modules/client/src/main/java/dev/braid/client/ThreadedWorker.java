@@ -296,6 +296,11 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     return copyOf(stopped);
   }
 
+  @Override
+  public boolean isStopped() {
+    return stopped.isDone();
+  }
+
   private CompletableFuture<Void> copyOf(CompletableFuture<Void> future) {
     CompletableFuture<Void> copy = future.copy();
     if (!copy.isDone()) {

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Each call of {@link #ready} or {@link #stopped} returns a new future. Cancelling or completing
  * one does nothing to the worker. The worker keeps each that it hands out unfinished, so to poll,
- * ask once and keep the future.
+ * use {@link #isStopped}, or ask once and keep the future.
  */
 public interface Worker extends AutoCloseable {
   long id();
@@ -22,6 +22,9 @@ public interface Worker extends AutoCloseable {
    * crash, and this fails with that error.
    */
   CompletableFuture<Void> stopped();
+
+  /** Whether {@link #stopped} is done. It keeps nothing, so a health check may ask for ever. */
+  boolean isStopped();
 
   /** Gives its slices back, and stays connected. */
   void pause();

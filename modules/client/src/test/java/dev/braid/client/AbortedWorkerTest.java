@@ -84,6 +84,9 @@ class AbortedWorkerTest {
     call.run();
 
     assertThat(handled).isEmpty();
+    assertThat(worker.isStopped()).isFalse();
+    loop.runTasks();
+    assertThat(worker.isStopped()).isTrue();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.braid.sim.check;
 
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -17,11 +18,13 @@ import java.util.Set;
  * sent. While one may handle a position of a lane, no other does.
  */
 public final class Leases {
+  private record Granted(long lane, Range range) {}
+
   /** One worker's beliefs. */
   public final class Holder {
     private final String name;
     private final Clock clock;
-    private final Map<Long, Reply.Assign> grants = new HashMap<>();
+    private final Map<Long, Granted> grants = new HashMap<>();
     private final Map<Long, Long> leasedUntil = new HashMap<>();
     private final Map<Long, Long> receivedTo = new HashMap<>();
     private final Set<Long> returned = new HashSet<>();
@@ -33,7 +36,7 @@ public final class Leases {
 
     public void onRead(Reply reply) {
       if (reply instanceof Reply.Assign assign) {
-        grants.put(assign.grant(), assign);
+        grants.put(assign.grant(), new Granted(assign.lane(), assign.range()));
       } else if (reply instanceof Reply.Deliver deliver) {
         receivedTo.merge(deliver.grant(), deliver.page().to(), Math::max);
       } else if (reply instanceof Reply.Lease lease) {
@@ -72,7 +75,7 @@ public final class Leases {
       long now = clock.nanos();
       leasedUntil.values().removeIf(until -> until <= now);
       for (long grant : leasedUntil.keySet()) {
-        Reply.Assign slice = grants.get(grant);
+        Granted slice = grants.get(grant);
         if (slice.lane() == delivery.lane()
             && slice.range().contains(position)
             && receivedTo.getOrDefault(grant, 0L) > delivery.offset()) {
