@@ -34,4 +34,4 @@ The two files differ only between the command and the node's next start. So a re
 - A missed node runs on, alone. It may be the rightful cluster, so nothing tells it to stop.
 - A client that ran on is refused, but does not end: one node's refusal never ends a client.
 - An emptied node joins the cluster of the first seed that answers, which may be the old one.
-- An ID that is used for two restores does not keep those two apart.
+- An ID that is used for two restores does not keep those two apart. So it is if the command is run on the backup itself, which then looks like a run that was cut short.

@@ -1,6 +1,6 @@
 # wrong-id-renames-the-mark
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of the replicas, in the fourth session
 
@@ -11,11 +11,15 @@ No harm was seen. The folder counts as having run, so a backup that is then copi
 
 ## Cause
 
-It came with the fix of [restore-over-a-folder](restore-over-a-folder.md). `DataFolder.lock` marks the start, and the broker reads the folder's ID later.
+It came with the fix of [restore-over-a-folder](restore-over-a-folder.md). `DataFolder.lock` marked the start, and the broker read the folder's ID later.
 
-## Why it is open
+## Fix
 
-The mark could wait for the first change to the folder, in whichever queue makes it. That was not tried: the mark guards against a worse bug, and no time was left to check such a change.
+The folder's ID is read between the lock and the mark.
+
+## Cost
+
+A start reads the saved directory twice.
 
 ## Test
 

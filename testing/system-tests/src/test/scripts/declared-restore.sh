@@ -57,4 +57,11 @@ sleep 3
 ! grep -q '^1....$' "$work/old" || broken "the old worker was served"
 ask consume payments --group ledger --idle 5s >"$work/new"
 sort -nu "$work/new" | cmp - <(seq 1 1000 && seq 10001 11000) || broken "the group got other messages"
+
+# A later restore, in which one folder never started under the first one's ID.
+stop 1 KILL
+new_id --id "$id" "$work/backup/2" >/dev/null
+refuses 'has run under' --id "$id" "$work/1"
+next=$(new_id "$work/1" "$work/backup/2") || broken "no second ID"
+[[ $next != "$id" ]] || broken "the second restore kept the ID"
 say "the group got the backup's messages and the new ones, and no others"

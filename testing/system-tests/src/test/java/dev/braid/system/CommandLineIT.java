@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.server.local.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -176,7 +175,6 @@ class CommandLineIT {
   }
 
   @Test
-  @KnownBug("wrong-id-renames-the-mark")
   void aNodeOfAnotherIdRenamesNothing() throws Exception {
     String address = "127.0.0.1:" + Ports.reserve();
     Path data = braid.folder.resolve("node-1");

@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Fork;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Problem;
 import java.util.HashMap;
@@ -27,6 +28,9 @@ final class LostChanges {
 
   /** By then each log that can elect a leader has had time to contradict an offer. */
   private static final long REPORT_NANOS = 5 * Clock.SECOND;
+
+  /** A restart is committed along with the term that it begins. */
+  private static final int RESTART_CHANGES = 2;
 
   private final NodeContext node;
   private final Directory directory;
@@ -57,6 +61,11 @@ final class LostChanges {
   void onApplied() {
     if (restarted != directory.lastChanges().restarted()) {
       forgetReports();
+      // Each node would otherwise learn of this leader, and report, only at its next heartbeat.
+      node.peers()
+          .sendToAll(
+              directory.nodes().stream().map(NodeStatus::id).toList(),
+              PeerMessage.Update.from(directory, restarted - RESTART_CHANGES, node.id()));
     }
   }
 

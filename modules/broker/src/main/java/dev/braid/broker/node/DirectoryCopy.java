@@ -112,10 +112,7 @@ public final class DirectoryCopy {
   }
 
   private void load(SavedDirectory saved) {
-    if (saved.owner() != node.id()) {
-      throw new WrongFolderException(
-          "the data folder belongs to node " + saved.owner() + ", not to node " + node.id());
-    }
+    saved.requireOwner(node.id());
     fence.keepClusterId(saved.image().view().clusterId());
     directory.restore(saved.image(), saved.terms(), saved.arbitrations(), saved.lastChanges());
     incarnation = saved.incarnation();

@@ -1,5 +1,6 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Directory;
 import dev.braid.broker.cluster.Fork;
@@ -33,7 +34,7 @@ public record SavedDirectory(
   /** Within a data folder. */
   public static final String FOLDER = "node";
 
-  static final String FILE = "directory";
+  public static final String FILE = "directory";
   private static final Codec<SavedDirectory> CODEC = Codec.of(SavedDirectory.class);
 
   /** Empty if it is missing or damaged. */
@@ -47,6 +48,18 @@ public record SavedDirectory(
 
   void write(Folder folder) {
     SmallFile.replace(folder, FILE, DirectoryFile.encode(CODEC, this));
+  }
+
+  /** Throws if these bytes of the file are sound, and are another node's. */
+  public static void requireOwner(byte[] bytes, int id) {
+    DirectoryFile.decode(CODEC, bytes).ifPresent(it -> it.value().requireOwner(id));
+  }
+
+  void requireOwner(int id) {
+    if (owner() != id) {
+      throw new WrongFolderException(
+          "the data folder belongs to node " + owner() + ", not to node " + id);
+    }
   }
 
   /** The ID of the node whose folder this is. */

@@ -4,6 +4,8 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.braid.broker.node.SavedDirectory;
+import dev.braid.protocol.model.Ids;
 import dev.braid.server.memory.Kernel;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -48,18 +50,33 @@ final class DataFolder implements AutoCloseable {
     this.path = Files.isDirectory(held) ? held : name;
   }
 
-  /** Creates it if need be. */
-  static DataFolder lock(Path folder) throws IOException {
+  /** Creates it if need be. Another node's is refused unchanged, unless {@code node} is none. */
+  static DataFolder lock(Path folder, int node) throws IOException {
     Path name = folder.toAbsolutePath().normalize();
     Folders.createDurably(name);
     DataFolder data = new DataFolder(name);
     try {
       data.takeLock();
+      data.requireOwner(node);
       data.markStart();
       return data;
     } catch (IOException e) {
       data.close();
       throw data.named(e);
+    } catch (RuntimeException e) {
+      data.close();
+      throw e;
+    }
+  }
+
+  private void requireOwner(int node) {
+    try {
+      if (node != Ids.NO_NODE) {
+        SavedDirectory.requireOwner(
+            Files.readAllBytes(path.resolve(SavedDirectory.FOLDER, SavedDirectory.FILE)), node);
+      }
+    } catch (IOException missingOrDamaged) {
+      // The node recovers that file from its peers.
     }
   }
 

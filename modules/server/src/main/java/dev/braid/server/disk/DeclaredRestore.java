@@ -41,6 +41,12 @@ public record DeclaredRestore(List<Integer> nodes, long formerId, long id) {
     if (id != founding && !RestoredIds.isOf(founding, id)) {
       throw new IllegalArgumentException("the ID " + id + " is mistyped, or is of another cluster");
     }
+    if (all.stream().anyMatch(it -> it.hasRunAs(id) && !it.isPending())) {
+      throw new IllegalArgumentException(
+          "a folder has run under the ID "
+              + id
+              + " already, so that would shut nobody out. For a new restore, leave out --id");
+    }
     for (RestoredFolder folder : folders) {
       folder.declare(id);
     }
@@ -48,12 +54,13 @@ public record DeclaredRestore(List<Integer> nodes, long formerId, long id) {
     return new DeclaredRestore(nodes, all.getFirst().running(), id);
   }
 
-  /** The ID of an earlier run, which may have been cut short. */
+  /** The ID of an earlier run, which may have been cut short. One that is in use is not it. */
   private static Optional<Long> pending(List<RestoredFolder.Identity> all) {
     List<Long> ids =
         all.stream()
             .filter(RestoredFolder.Identity::isPending)
             .map(RestoredFolder.Identity::declared)
+            .filter(id -> all.stream().noneMatch(it -> it.hasRunAs(id)))
             .distinct()
             .toList();
     if (ids.size() > 1) {

@@ -28,6 +28,10 @@ final class RestoredFolder implements AutoCloseable {
    * @param declared the ID under which it will next start, or 0 if no restore has been declared
    */
   record Identity(int node, long founding, long running, long declared) {
+    boolean hasRunAs(long id) {
+      return running == id;
+    }
+
     /** Whether a restore has been declared, and the node has not started since. */
     boolean isPending() {
       return declared != 0 && declared != running;
