@@ -41,7 +41,7 @@ A stopped log does not block the controller for good. If its nodes run, they spe
 | Admissions | The later disk |
 
 A directory that has seen a restart of its own since the fork is never merged. Two disks that go back past a restart count as lost and open nothing, so that was a restore, and the node is refused as before.
-Nor is the directory of a disk that the controller has not admitted.
+Nor is the directory of a disk that the controller has not admitted, unless a log waits for that very node.
 
 ## What it made needless
 
@@ -52,4 +52,4 @@ The controller's leader no longer stops when a node has a newer directory. It st
 - At first a node counted as heard with its first heartbeat. It could then crash, and take the lost directory from a peer. Writing the model showed that.
 - Reports were kept for a leader's whole term. A frozen leader wakes in the same term, with reports from before the loss.
 - A node was refused if any one of its logs had reopened without it. That stopped all its other logs whenever the controller's third node had been down for 30 s.
-- A node whose admission was lost was told to move its folder aside, before the nodes that knew of that admission had started.
+- A node whose admission was lost was told to move its folder aside, before the nodes that knew of that admission had started. A tester then showed that it may be the only one to know, with 2,330 messages.

@@ -13,6 +13,7 @@ public final class RolledBackException extends IllegalStateException {
             + log
             + " is older than the rest of the cluster: "
             + evidence
-            + ". Restore every node from copies that were taken while all were stopped");
+            + ". If you meant a restore, use copies that were taken while all nodes were stopped."
+            + " If not, keep every folder: 'braid node export' reads them");
   }
 }

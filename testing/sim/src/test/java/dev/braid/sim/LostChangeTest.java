@@ -52,6 +52,7 @@ class LostChangeTest {
   private final List<Sent> sends = new ArrayList<>();
   private final List<Throwable> panics = new ArrayList<>();
   private List<SimDisk.Backup> snapshots;
+  private SimNode replaced;
 
   enum Lost {
     TOPIC,
@@ -143,10 +144,26 @@ class LostChangeTest {
                 .orElseThrow();
         node.machine().kill();
         node.machine().disk().wipe();
+        replaced = node;
         node.start();
         cluster.await("it has caught up", node::isReady);
       }
     }
+  }
+
+  @Test
+  void aNodeBringsBackItsOwnAdmission() {
+    make(Lost.ADMISSION);
+    send("orders");
+    rollBack(Others.START_LATE);
+
+    replaced.start();
+    world.runFor(5 * SECOND);
+
+    assertThat(cluster.marks())
+        .containsKeys("controller.changes_recovered", "node.directory_given_up");
+    startTheOthers(Others.START_LATE);
+    assertThatAllIsWell();
   }
 
   /** Node 3's replicas have all been replaced, that of the controller among them. */

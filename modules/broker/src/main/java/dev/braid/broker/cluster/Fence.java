@@ -238,6 +238,7 @@ public final class Fence {
     } else if (isStranger(sender)) {
       // To a folder from before a restore, the restored controller may be a stranger too.
       return message instanceof PeerMessage.OtherHistory
+          || message instanceof PeerMessage.Offer
           || (controllerLost
               && (message instanceof PeerMessage.Introduce
                   || (message instanceof PeerMessage.Update it

@@ -72,8 +72,9 @@ final class CatalogMerge {
         throw new ConflictException(
             "it has deleted topic "
                 + topic.name()
-                + ", which is in use again. Delete that topic once more; or if you meant a restore,"
-                + " empty the node's folder",
+                + ", which is in use again. Stop its producers, let its groups read what it has"
+                + " taken since, and delete it once more; or if you meant a restore, empty the"
+                + " node's folder",
             false);
       }
     }

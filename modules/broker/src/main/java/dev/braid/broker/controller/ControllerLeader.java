@@ -179,7 +179,10 @@ final class ControllerLeader {
 
   private void refuse(PeerMessage.Introduce stranger) {
     NodeInfo it = stranger.node();
-    if (directory.lacks(stranger.point()) && !lostChanges.mayYetAdmit(it.id())) {
+    if (lostChanges.awaitsLaterDisk(it.id(), stranger.incarnation())) {
+      var whole = PeerMessage.Update.from(directory, PeerMessage.Update.WHOLE, node.id());
+      node.peers().sendToAddress(it.address(), whole); // It offers its own, or stops.
+    } else if (directory.lacks(stranger.point()) && !lostChanges.mayYetAdmit(it.id())) {
       var notice = new PeerMessage.OtherHistory(it.id(), stranger.incarnation());
       node.peers().sendToAddress(it.address(), notice);
     }

@@ -83,6 +83,13 @@ final class LostChanges {
     offer = latest;
   }
 
+  /** Whether a log waits for that node, and this disk's admission may be among the lost changes. */
+  boolean awaitsLaterDisk(int id, long incarnation) {
+    return directory.lastChanges().isInDoubt()
+        && incarnation > directory.incarnationOf(id)
+        && reports.awaited().anyMatch(it -> it == id);
+  }
+
   /** Whether a node that has yet to be heard may know that this stranger's disk was admitted. */
   boolean mayYetAdmit(int stranger) {
     if (directory.node(stranger).isPresent()) {
@@ -140,7 +147,9 @@ final class LostChanges {
 
   private Optional<Change> recover(PeerMessage.Offer taken) throws ConflictException {
     Fork fork = new Fork(taken.node(), taken.directory().toDirectory(), directory);
-    if (taken.incarnation() != directory.incarnationOf(taken.node()) || !fork.mayRecover()) {
+    Directory admitting =
+        awaitsLaterDisk(taken.node(), taken.incarnation()) ? fork.ofNode() : directory;
+    if (taken.incarnation() != admitting.incarnationOf(taken.node()) || !fork.mayRecover()) {
       return Optional.empty();
     }
     Change.Recovered recovered = new DirectoryMerge(fork, reports).merge();
