@@ -43,6 +43,19 @@ A stopped log does not block the controller for good. If its nodes run, they spe
 A directory that has seen a restart of its own since the fork is never merged. Two disks that go back past a restart count as lost and open nothing, so that was a restore, and the node is refused as before.
 Nor is the directory of a disk that the controller has not admitted, unless a log waits for that very node.
 
+## What it costs
+
+Simulated milliseconds on six nodes: the median of seeds 1 to 15, and the worst. Nothing was timed on real disks, where a save is slower.
+
+| | 5e4459dc | Now |
+| --- | --- | --- |
+| From a restart of every node to a new topic | 53, 310 | 53, 205 |
+| From the kill of the controller's leader to a new topic | 155, 262 | 155, 260 |
+| A topic's delete, which waits for every log | 13.9, 15.4 | 14.4, 16.8 |
+| The slowest write while ten topics are created | 3.2, 3.9 | 3.3, 5.4 |
+
+The first was 207 and 467, until the controller told every node of its restart at once.
+
 ## What it made needless
 
 The controller's leader no longer stops when a node has a newer directory. It still stops for a log with a newer catalog, which only a folder of an earlier release can have.

@@ -27,4 +27,4 @@ None yet.
 ## Test
 
 `AheadPeerTest`, which was that run on dcdac2de. Its mark accepts a pass, since any change to a core moves it. `SlowNetworkTest.relayingThroughItStallsNobody` stays strict.
-The slow disk is a marked case of `NodesTest.aFailedLeaderGivesWay…`, whose mark accepts a pass too.
+The slow disk is a marked case, which may pass too, of `NodesTest.aFailedLeaderGivesWay…`, whose mark accepts a pass too.
