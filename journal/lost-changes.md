@@ -33,7 +33,7 @@ A stopped log does not block the controller for good. If its nodes run, they spe
 
 | Part | Rule |
 | --- | --- |
-| Topics and groups | Those that either side created. If both gave out IDs, the node is refused: only a false drain leads there, or IDs that no log committed |
+| Topics and groups | Those that either side created. If both gave out IDs, the node is refused: a false drain leads there, as do IDs that no log committed and [logs that the controller has lost whole](bugs/nodes-lost-with-the-controller.md) |
 | A lost delete of a topic | It waits until an operator repeats it, if a log may have served the topic since. A restore that was not declared may have been meant to undo it |
 | Settings | The later ones, but never a shorter retention. A group that started at the end starts at the beginning, in a log that never adopted it |
 | Lanes and seals | Those of both sides. If a log says that it lacks one, [the node is refused](bugs/seal-lost-with-the-controller.md) |

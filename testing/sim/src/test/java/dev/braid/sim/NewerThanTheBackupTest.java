@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.WrongFolderException;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -141,6 +142,22 @@ class NewerThanTheBackupTest {
     assertThat(founders).allMatch(SimNode::isReady);
     assertThat(cluster.admin().view().topics()).isEmpty();
     assertThat(added.isRunning()).isFalse();
+  }
+
+  @Test
+  @KnownBug("nodes-lost-with-the-controller")
+  void nodesWhoseAdmissionsWereLostByAccidentGoOn() {
+    cluster.world().runFor(2 * SECOND);
+    founders.getLast().machine().kill();
+    var snapshots = founders.stream().map(it -> it.machine().disk().backUp()).toList();
+    founders.forEach(_ -> cluster.addNode().machine().onPanic(panics::add));
+    cluster.world().runFor(5 * SECOND);
+
+    restore(snapshots);
+    founders.forEach(SimNode::start);
+    cluster.world().runFor(15 * SECOND);
+
+    assertThat(panics).isEmpty();
   }
 
   /** The restored nodes have the others among their seeds. */

@@ -436,7 +436,8 @@ public final class DirectoryCopy {
     if (notice.equals(new PeerMessage.OtherHistory(node.id(), fence.incarnation()))) {
       throw new WrongFolderException(
           "this folder is newer than the backup that the cluster was restored from:"
-              + " move it aside, and start the node on an empty one");
+              + " move it aside, and start the node on an empty one. If you meant no restore,"
+              + " it may have the only copy of some messages: 'braid node export' reads them");
     }
   }
 
