@@ -101,6 +101,8 @@ It is one run, on another machine than the first form's. Each figure is the long
 | to that lane | 19, 162 | 21, 65 | 40, 76 | 24, 57 |
 | to another topic | 17, 131 | 19, 68 | 39, 108 | 21, 33 |
 
+A run with six nodes, at a load of 90, failed before it timed any named seal. The unnamed topic's lanes were shed for slow commits, and two had not got home after 90 s.
+
 **Many lanes.** One producer sent 100,000 messages of 100 bytes to one node, three times, on the same cores. With 1,000 lanes in one log a name has up to 1,000 marks, and each append swept them all.
 
 | lanes | unnamed, s | named, sweeping all marks | named, sweeping the neighbours | a replay |
