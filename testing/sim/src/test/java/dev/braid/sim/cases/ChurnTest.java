@@ -1,12 +1,17 @@
 package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -72,13 +77,31 @@ class ChurnTest {
     shop.run(3);
     killTheController();
     shop.cluster.nodes().forEach(it -> it.machine().disk().syncTime(60 * MILLISECOND));
-    shop.run(5);
-    assertThat(attempts).as("they tried").isPositive();
+    Map<Machine, List<Long>> begun = new HashMap<>();
+    shop.world.watch(
+        (node, line) -> {
+          if (line.contains("sealing: ")) {
+            begun.computeIfAbsent(node, _ -> new ArrayList<>()).add(shop.world.now());
+          }
+        });
 
-    attempts = 0;
-    shop.run(10);
+    shop.run(15);
 
-    assertThat(attempts).as("by 5 nodes").isLessThanOrEqualTo(5 * 6);
+    assertThat(begun.values()).isNotEmpty().allSatisfy(ChurnTest::assertOneRoundAndThenTrials);
+  }
+
+  /** Only after a long rest may a node begin many seals at once again. */
+  private static void assertOneRoundAndThenTrials(List<Long> times) {
+    List<Long> rounds = times.stream().distinct().toList();
+    for (int i = 1; i < rounds.size(); i++) {
+      if (rounds.get(i) - rounds.get(i - 1) < 6 * SECOND) {
+        assertThat(times).containsOnlyOnce(rounds.get(i));
+      }
+      long end = rounds.get(i) + 10 * SECOND;
+      assertThat(rounds.subList(i, rounds.size()))
+          .filteredOn(at -> at < end)
+          .hasSizeLessThanOrEqualTo(6);
+    }
   }
 
   /** The controller's last news is that every log is quick. */
