@@ -3,6 +3,7 @@ package dev.braid.system;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,5 +32,10 @@ class LostNewsIT {
   void noPledgeComesBackIfTheThirdNeverRestarted(String which, @TempDir Path folder)
       throws Exception {
     Script.passes("pledge-returns-unnoticed", which, folder);
+  }
+
+  @Test
+  void aReplicaThatWasSetAsideCanBeExported(@TempDir Path folder) throws Exception {
+    Script.passes("set-aside-replica", "trigger", folder);
   }
 }
