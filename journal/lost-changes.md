@@ -37,7 +37,7 @@ A stopped log does not block the controller for good. If its nodes run, they spe
 | A lost delete of a topic | It waits until an operator repeats it, if a log may have served the topic since. A restore that was not declared may have been meant to undo it |
 | Settings | The later ones, but never a shorter retention. A group that started at the end starts at the beginning, in a log that never adopted it |
 | Lanes and seals | Those of both sides. If a log says that it lacks one, [the node is refused](bugs/seal-lost-with-the-controller.md) |
-| Members | The later ones, unless the log has a leader, which reports its own. A replica that its log has reopened without is closed, and its folder is kept |
+| Members | The later ones, unless the log has a leader, which reports its own. If a log of lanes has reopened without the node, the node is refused. Such a replica of the controller is closed, and its folder is kept |
 | Admissions | The later disk |
 
 A directory that has seen a restart of its own since the fork is never merged. Two disks that go back past a restart count as lost and open nothing, so that was a restore, and the node is refused as before.
@@ -64,5 +64,5 @@ The controller's leader no longer stops when a node has a newer directory. It st
 
 - At first a node counted as heard with its first heartbeat. It could then crash, and take the lost directory from a peer. Writing the model showed that.
 - Reports were kept for a leader's whole term. A frozen leader wakes in the same term, with reports from before the loss.
-- A node was refused if any one of its logs had reopened without it. That stopped all its other logs whenever the controller's third node had been down for 30 s.
+- A replica that its log had reopened without was set aside, so that the node's other logs could go on. A tester then lost 6,651 messages from a cluster that called itself healthy.
 - A node whose admission was lost was told to move its folder aside, before the nodes that knew of that admission had started. A tester then showed that it may be the only one to know, with 2,330 messages.

@@ -13,6 +13,8 @@ Every node that knows of the seal is refused, so logs that lost no disk stop too
 
 That log has lost two disks as well, and with them the seal. Its parent takes the keys again while the child exists, so no directory is true of both logs. The same goes for a log that has lost a child's birth.
 
+So it does if a log has moved, and the two snapshots reopen it with its earlier members. Its later members are then refused, though they may be a majority of it.
+
 ## Fix
 
 None was built. The log would have to commit the lost seal again, which orders what it has taken since before the child's older messages.
@@ -25,4 +27,4 @@ None.
 
 ## Test
 
-`LostChangeTest.andTheirOtherLogsGoOn`, marked.
+`LostChangeTest.andTheirOtherLogsGoOn`, and the late cases of `soDoPlacements`, marked.

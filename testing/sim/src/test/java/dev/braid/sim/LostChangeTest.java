@@ -169,6 +169,9 @@ class LostChangeTest {
   /** Node 3's replicas have all been replaced, that of the controller among them. */
   @ParameterizedTest
   @EnumSource
+  @KnownBug(
+      value = "seal-lost-with-the-controller",
+      cases = {"START_LATE", "START_IN_TURN", "START_LATE_UNDER_THE_OLD_LEADER"})
   void soDoPlacements(Others others) {
     world.runFor(50 * SECOND);
     send("orders");
@@ -177,6 +180,18 @@ class LostChangeTest {
     startTheOthers(others);
 
     assertThatAllIsWell();
+  }
+
+  @Test
+  void aLogThatReopensWithItsEarlierMembersDoesNotGoUnnoticed() {
+    world.runFor(50 * SECOND);
+    rollBack(Others.START_LATE);
+
+    others().forEach(it -> it.machine().onPanic(panics::add));
+    startTheOthers(Others.START_LATE);
+    world.runFor(10 * SECOND);
+
+    assertThat(panics).isNotEmpty().allMatch(it -> it.getMessage().contains("braid node export"));
   }
 
   /** Meanwhile the controller gives up on those nodes, and serves every other command. */

@@ -18,7 +18,15 @@ public record Fork(int node, Directory ofNode, Directory ofController) {
    * histories only one gives way.
    */
   public boolean mayGiveWay() {
-    return isRecovered() && !ofNode.hasPassed(ofController.lastingPoint()) && !hasACopyRun();
+    return isRecovered()
+        && !ofNode.hasPassed(ofController.lastingPoint())
+        && !hasACopyRun()
+        && ofNode.logsOfLanes().stream().noneMatch(this::hasReopenedWithoutTheNode);
+  }
+
+  /** To go on would hide that the log has lost the messages which this node holds. */
+  private boolean hasReopenedWithoutTheNode(LogInfo log) {
+    return log.voters().stream().anyMatch(it -> it.node() == node && strands(log.id(), it));
   }
 
   /** Whether the controller knows every lasting change that the node does. */
