@@ -25,6 +25,8 @@ final class BacklogReader {
    */
   private static final long NEARLY_LIVE_MILLIS = 500;
 
+  private static final int MOST_READ_BYTES = 2 * Stretch.BYTES;
+
   private record Read(PeerMessage.ReadFor message, List<Flow> flows, int node, long askedAt) {}
 
   private final Term term;
@@ -112,7 +114,8 @@ final class BacklogReader {
       List<Flow> flows = inRangeOrder(pack);
       long to = Math.min(owedFrom, limit);
       flows.forEach(flow -> flow.onAsked(to, 0));
-      begin(message(flows, from, to, PageRequest.SKIP_ALL), flows, term.node().id(), 0);
+      var skip = message(flows, from, to, PageRequest.SKIP_ALL, MOST_READ_BYTES);
+      begin(skip, flows, term.node().id(), 0);
       return true;
     }
     Stretch stretch = runs().stretchAt(from).orElse(null);
@@ -129,10 +132,17 @@ final class BacklogReader {
             .min()
             .orElseThrow();
     long offsets = Math.min(stretch.end(), limit) - from;
-    long to = from + Math.clamp((long) offsetsInPage, 1, offsets);
+    // A dropped page is sent again whole. A part of it would take the room kept for all of it.
+    long dropped =
+        pack.stream().mapToLong(it -> it.resendTimer.droppedTo()).max().orElseThrow() - from;
+    long to = from + Math.clamp(Math.max((long) offsetsInPage, dropped), 1, offsets);
+    int bytes =
+        dropped > offsetsInPage
+            ? Math.min(MOST_READ_BYTES, pack.size() * PageRequest.PAGE_BYTES)
+            : MOST_READ_BYTES;
     List<Flow> flows = inRangeOrder(pack);
     flows.forEach(flow -> flow.onAsked(to, flow.share.bytesPerOffset(stretch)));
-    begin(message(flows, from, to, feed.sinceMillis), flows, node, stretch.runBytes());
+    begin(message(flows, from, to, feed.sinceMillis, bytes), flows, node, stretch.runBytes());
     return true;
   }
 
@@ -150,7 +160,8 @@ final class BacklogReader {
     }
   }
 
-  private PeerMessage.ReadFor message(List<Flow> flows, long from, long to, long sinceMillis) {
+  private PeerMessage.ReadFor message(
+      List<Flow> flows, long from, long to, long sinceMillis, int bytes) {
     return new PeerMessage.ReadFor(
         term.node().host().random().nextLong(), // Not a count, which another term would repeat.
         feed.group,
@@ -161,7 +172,7 @@ final class BacklogReader {
             from,
             to,
             sinceMillis,
-            2 * Stretch.BYTES));
+            bytes));
   }
 
   /** A follower's page must not overtake the news of its slice: the worker would drop it. */

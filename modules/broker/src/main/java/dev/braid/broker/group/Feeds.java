@@ -260,7 +260,7 @@ public final class Feeds {
       flow.onProgress(progress.handled(), progress.consumed(), progress.received());
       flow.feed.failures.onProgress(flow);
       if (progress.received() == Request.Progress.SEND_AGAIN) {
-        flow.resendTimer.onAskedFor();
+        flow.resendTimer.onAskedFor(flow.credit.endOfFirstInFlight());
       }
       proceed(flow);
     }

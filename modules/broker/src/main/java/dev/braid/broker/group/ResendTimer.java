@@ -10,6 +10,7 @@ final class ResendTimer {
   private long startedAt;
   private int doublings;
   private boolean askedFor;
+  private long droppedTo;
 
   void restart(long now) {
     startedAt = now;
@@ -17,12 +18,19 @@ final class ResendTimer {
 
   void onArrived(long now) {
     doublings = 0;
+    droppedTo = 0;
     restart(now);
   }
 
-  /** The worker dropped a page for want of room, and has room now. */
-  void onAskedFor() {
+  /** The worker dropped the page that ends at an offset, for want of room, and has room now. */
+  void onAskedFor(long to) {
     askedFor = true;
+    droppedTo = to;
+  }
+
+  /** Where the page ends for which the worker is keeping room; or 0. */
+  long droppedTo() {
+    return droppedTo;
   }
 
   boolean isAskedFor() {
@@ -40,6 +48,7 @@ final class ResendTimer {
       return false;
     }
     doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
+    droppedTo = 0;
     return true;
   }
 }
