@@ -70,7 +70,6 @@ class RestartTest {
     assertNobodyLeadsUntilTheOldLeaderReturns();
   }
 
-  /** The leader sent an entry, was acknowledged, and testifies while its own sync is under way. */
   /** The leader's last entry reached one follower, and not its own disk. */
   @Test
   void aReplicaNamesTheLostWitnessThatAloneHadAnEntry() {
@@ -97,6 +96,7 @@ class RestartTest {
     log.write(1);
   }
 
+  /** The leader sent an entry, was acknowledged, and testifies while its own sync is under way. */
   @Test
   void aTestimonyCoversWhatIsStillBeingSynced() {
     SimDisk.Backup old = forgetful.disk.backUp();

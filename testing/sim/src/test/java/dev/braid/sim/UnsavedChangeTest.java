@@ -53,7 +53,7 @@ class UnsavedChangeTest {
             .filter(this::isOnNode4)
             .map(key -> producer.send(key, ""))
             .toList();
-    world.runUntil(() -> sends.stream().anyMatch(Sent::isSaved), SECOND);
+    assertThat(world.runUntil(() -> sends.stream().anyMatch(Sent::isSaved), SECOND)).isTrue();
     world.runFor(millis * MILLISECOND);
     producer.crash();
     nodes.forEach(it -> it.machine().kill());

@@ -40,12 +40,22 @@ class BlamedClocksTest {
     SimNode congested = shop.cluster.nodes().getLast();
     Set<Integer> blamed = new TreeSet<>();
     Trap inbound = shop.cluster.aim().atFrame(it -> it.to() == congested.machine()).always();
-    for (int millis = 100; millis <= 1_600; millis += 50) {
+    for (int millis = 100; millis <= 3_000; millis += 50) {
       inbound.hold(millis * MILLISECOND);
       blamed.addAll(blamedDuring(shop, 1));
     }
 
     assertThat(blamed).isEmpty();
+  }
+
+  @Test
+  void norIsCongestionBothWays() {
+    Shop shop = Shop.byHand(3, 3);
+    SimNode congested = shop.cluster.nodes().getLast();
+    for (int millis = 100; millis <= 3_000; millis += 100) {
+      shop.world.network().impair(congested.machine(), millis * MILLISECOND, 0);
+      assertThat(blamedDuring(shop, 1)).isEmpty();
+    }
   }
 
   private static Set<Integer> blamedDuring(Shop shop, int seconds) {

@@ -106,6 +106,9 @@ class ClocksGoBackTest {
     for (LaneInfo lane : shop.openLanes()) {
       assertThat(shop.admin.read(lane.id()).stream().map(Delivery::logTimeMillis).toList())
           .isSorted();
+      if (daysAhead < 30) {
+        assertThat(shop.admin.read(lane.id())).map(Delivery::timeMillis).isSorted();
+      }
     }
   }
 
@@ -175,6 +178,27 @@ class ClocksGoBackTest {
     send();
 
     assertThat(readFrom(shop.world.wallMillis() + aheadMillis)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "by a seek: {0}")
+  @ValueSource(booleans = {false, true})
+  void soDoesTheLatestStartOfAll(boolean seeks) {
+    setClocks(YEARS);
+    setClocks(0);
+    send();
+    if (seeks) {
+      shop.admin.call(
+          new Operation.EnsureGroup(Shop.TOPIC, "ledger", GroupSettings.DEFAULT),
+          Result.Done.class);
+      shop.admin.call(
+          new Operation.SeekGroup(Shop.TOPIC, "ledger", Long.MAX_VALUE), Result.Done.class);
+    }
+    Crew crew = shop.crew("ledger", new GroupSettings(Long.MAX_VALUE, true));
+    crew.hire(2, 20_000);
+
+    List<Sent> later = send();
+
+    assertThat(crew.group.handled()).containsExactlyInAnyOrderElementsOf(later);
   }
 
   @Test
