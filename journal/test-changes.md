@@ -882,3 +882,24 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | `NodesTest.aFailedLeaderGivesWay…`, a controller's slow disk | Its mark accepts a pass | It passed on seeds 1 to 3, though [its bug](bugs/peer-ahead-is-ignored.md) is not fixed |
 | `InboundLoadTest.aJamByChance…`, `GuardsTest.itKeepsItOnEverySeed`, `ReliefTest.theChildrenOfSuchAKey…` | **Stricter:** their marks are gone | Their bugs are fixed |
 | `ChurnTest.aNodeWhoseSealsAreCalledOff…` | The limit of six attempts in 10 s holds for each node, in any 10 s after its first round. It was 30 for five nodes, from second 5. The load and the faults are the same | It counted 31 when the traces moved: one node's first round, of 12, came in second 6. The breaker allows that round |
+
+## A second reader of all changes since 5e4459dc
+
+The reader wrote none of them, and read the diffs, not the tables above. That includes tests that were added since and then changed. It did not run Spin.
+
+| Test | Verdict | Done about it |
+| --- | --- | --- |
+| `ClocksGoBackTest.aLogsTimeNeverGoesBack`, and the check's G1.11 | **Weaker.** Nothing judged `timeMillis` any more, which still must not go back for a step of under 30 days | The test asserts that again |
+| `ClocksGoBackTest.aStartInTheFutureMeansTheEnd` | **Weaker.** It had dropped `Long.MAX_VALUE`, which could overflow, and every seek | `soDoesTheLatestStartOfAll` has both, and asks for later messages too |
+| `BlamedClocksTest.congestionIsNoWrongClock` | **Changed with no row,** in 8722886d: from 3 s both ways to 1.6 s one way | Both forms now run, to 3 s |
+| `UnsavedChangeTest` | Stricter, but it passed if nothing was saved in time | It asserts that something was |
+| `StartByAgeTest`, three cases with slow clocks | **Eased with no row,** in 96b08d5e: a start may land 8 s early, where it was about 2.2 s. With 2.2 s all three fail. "Never late" is asked as before | Left. [The guarantee](../docs/guarantees.md#1-saved) allows for logs whose timestamps disagree, but the test does not measure by how much they do |
+| `DownAtTheBackupTest`, `NewerThanTheBackupTest`, the cases that lost their marks | They pass only because they now declare their restore. Without the command, the old failures remain. `andTheyReopen` no longer runs its failing case undeclared | Left: the runbook has the command |
+| `NodesTest.aFailedLeaderGivesWay…` | Its marked case now passes whatever happens. It guarded nothing before either | Left |
+| The seeds' workload (`Shoppers`) | **Changed with no row.** In half of the seeds, named producers take 20%, 50% or 90% of the shoppers' messages. So a campaign has 27% fewer ordinary sends. `WriteProbes` is the same, and times no named send | Left. A campaign needs 1.4 times the seeds for as many ordinary sends |
+| `CrowdCase`, `Verdict` | **Changed with no row,** in 88570cf8. Four cases end 1 to 4 s sooner, so they must recover sooner, and would miss a later relapse. A sick node may relay a quarter as much. Packets under overload are compared with the last calm second, and not with all of them | Left |
+| `ChurnTest.aNodeWhoseSealsAreCalledOff…` | Stricter, in that it judges each node. Weaker, in that a node may begin any number at once after 6 s of rest, which is the documented rule | Left |
+| The bench's checker | As strict for a run that ends. Every new excuse needs a stopped run, which is never called safe | |
+| `StartTimesTest`, `FailedSendsOrderTest`'s cut sub-key | Rightly gone, with what they tested | |
+| `EpochsTest`, `KnownStopsTest`, `PastBug`, `LostNewsTest`, `gives-way-with-a-lost-topic.sh`, `GroupStartTest`, `LateCommandTest`, `OldReleaseTest`, `OtherFormatTest`, `StoreTest`, `DiskFuzzTest`, `OversizedEntryTest`, `SpreadTest`, `ScaleTest`, `LocatorTest`, `ExportTest`, `ManyNamedProducersIT`, `Leases`, `World`, `pledge.pml`, the rest of the check | As strict, or stricter | |
+| `workloads/` | No file has changed | |
