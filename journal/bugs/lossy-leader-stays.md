@@ -17,7 +17,7 @@ A leader lost a tenth of its packets, and had not given way after 5 s. In a sale
 
 ## Fix
 
-A surge begins only once much has arrived in three ticks running, and ends 5 s after its last sign. It excuses nothing if a peer is coping with over half as many appends.
+A surge begins only once much has arrived in three ticks running, or in one large batch of entries, and ends 5 s after its last sign. It excuses nothing if a peer is coping with over half as many appends.
 
 On 40 new seeds of the sale, one failed before and none after, which is too few to prove much. The two tests below failed before the fix.
 

@@ -2,6 +2,7 @@ package dev.braid.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A sale has just begun, and echoes are late. The figures are kilobytes in each tick. */
@@ -26,6 +27,14 @@ class InboundLoadTest {
   @Test
   void aSteadyFloodIs() {
     receive(300, 300, 300);
+
+    assertThat(load.isSwamping()).isTrue();
+  }
+
+  @Test
+  void soAreTheLargeEntriesOfAFloodedLog() {
+    receive(400, 0, 0, 400);
+    load.onEntries(List.of(new byte[400_000]));
 
     assertThat(load.isSwamping()).isTrue();
   }
