@@ -115,6 +115,23 @@ class ConsumeIT {
     assertThat(consume(1, "--idle 60s | grep -qx 1999").err()).contains("group seek");
   }
 
+  @Test
+  void theSeekThatADeadReaderIsToldOfSkipsNothing() throws IOException {
+    aRejectedMessageIsDeadLetteredAndASignalLosesNothing();
+    try (Producer producer = cluster.braid.producer("pay")) {
+      producer.send(Message.of("shop", "new", ("" + MESSAGES).getBytes(UTF_8))).join();
+    }
+
+    // The parked messages are older than the only line that this reader is given.
+    String advice = consume(1, "--idle 60s | head -1").err();
+    String start = advice.replaceFirst("(?s).*?--to (\\S+).*", "$1");
+    String seek = "./braid group seek pay fraud --timeout 90s --seeds %s --to %s";
+    assertThat(release.shell(seek.formatted(cluster.seeds(), start)).status()).isZero();
+
+    assertThat(consume(0, "--idle 20s --count " + (MESSAGES + 1)).out().lines().distinct().count())
+        .isEqualTo(MESSAGES + 1);
+  }
+
   private Release.Ended consume(int status, String rest) {
     Release.Ended ended =
         release.shell(

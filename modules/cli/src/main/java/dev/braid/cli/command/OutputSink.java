@@ -67,12 +67,14 @@ final class OutputSink implements Sink {
         .map(why -> "cannot write to standard output: " + why);
   }
 
+  /** A seek moves the whole group, so one to the oldest line here could skip another lane's. */
   private String readerHasGone() {
     return earliestMillis == Long.MAX_VALUE
         ? "its reader has gone"
         : "its reader has gone. What was left in the pipe will be delivered again, but not what the"
-            + " reader had buffered: 'group seek' --to "
+            + " reader had buffered: 'group seek' --to beginning brings that back, and --exec"
+            + " avoids it. Its oldest line was saved at "
             + Instant.ofEpochMilli(earliestMillis)
-            + " brings that back, and --exec avoids it";
+            + ", but a seek to then skips any older message that is unread or parked";
   }
 }

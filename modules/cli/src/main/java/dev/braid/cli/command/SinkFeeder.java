@@ -66,7 +66,7 @@ final class SinkFeeder {
         batch -> {
           CompletableFuture<Void> done = call(batch);
           if (options.concurrency() == 1) {
-            done.join();
+            done.exceptionally(_ -> null).join();
           }
           if (remaining.get() < reserve) {
             atReserve = true;
