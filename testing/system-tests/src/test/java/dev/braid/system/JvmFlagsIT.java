@@ -29,12 +29,27 @@ class JvmFlagsIT {
     "-XX:MaxRAM=16g -XX:MaxRAMPercentage=50, MaxHeapSize, 8589934592",
     "-XX:MaxDirectMemorySize=1g, MaxDirectMemorySize, 1073741824",
     "-XX:MaxRAM=2560m, MaxHeapSize, 1610612736",
+    "-XX:MaxRAM=2560m -XX:SoftMaxHeapSize=500m, MaxHeapSize, 1610612736",
     "-XX:MaxRAM=64g, MaxHeapSize, 4294967296",
     "-XX:ActiveProcessorCount=2, ParallelGCThreads, 2"
   })
   void javaOptsWinAndTheMachineGivesTheRest(String options, String flag, String value)
       throws Exception {
     assertThat(flagsWith(options)).containsPattern(" " + flag + " += " + value + " ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-XX:MaxRAMPercentage=75, true",
+    "-Xms500m, true",
+    "-Xmx1g, false",
+    "-XX:MaxHeapSize=1g, false"
+  })
+  void aHeapCountsAsAutomaticUnlessItsLimitIsGiven(String options, boolean isAutomatic)
+      throws Exception {
+    String said = flagsWith(options + " -XshowSettings:properties");
+
+    assertThat(said.contains("braid.heap.automatic = true")).isEqualTo(isAutomatic);
   }
 
   @Test
