@@ -147,6 +147,35 @@ class OversizedEntryTest {
     }
   }
 
+  /** The group is at the end of such a child from the start, but has not finished it. */
+  @Test
+  @Tag("slow")
+  void releasesLeadOutOfAChildThatIsSealedEmpty() {
+    parksRealOrders = true;
+    parkInParentsOfAMerge(21);
+    shop.run(10);
+    assertThat(shop.cursorOf(merged).waitingFor()).hasSize(1);
+    shop.admin.split(merged.id(), 2);
+    Sent later = shop.producers.getFirst().send("merchant", "later");
+    List<Delivery> got = new ArrayList<>();
+    shop.cluster
+        .worker(shop.cluster.expectGroup(Shop.TOPIC, "g", GroupSettings.DEFAULT))
+        .observedBy(got::add);
+    shop.run(5);
+    assertThat(got).isEmpty();
+
+    var cursor = shop.cursorOf(merged);
+    for (int i = 0; i < PARKED && !shop.cursorOf(merged).waitingFor().isEmpty(); i++) {
+      long parked = cursor.parked().get(i).id();
+      shop.admin.call(
+          new Operation.ReleaseSubKey(merged.id(), cursor.group(), parked, 0), Result.Done.class);
+      shop.run(0.5);
+    }
+    shop.run(10);
+
+    assertThat(got).map(Delivery::id).contains(later.id());
+  }
+
   /** The real orders that it lists, and so many others. */
   private void releaseInTheChild(int others) {
     var cursor = shop.cursorOf(merged);
