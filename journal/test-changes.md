@@ -903,3 +903,8 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | `StartTimesTest`, `FailedSendsOrderTest`'s cut sub-key | Rightly gone, with what they tested | |
 | `EpochsTest`, `KnownStopsTest`, `PastBug`, `LostNewsTest`, `gives-way-with-a-lost-topic.sh`, `GroupStartTest`, `LateCommandTest`, `OldReleaseTest`, `OtherFormatTest`, `StoreTest`, `DiskFuzzTest`, `OversizedEntryTest`, `SpreadTest`, `ScaleTest`, `LocatorTest`, `ExportTest`, `ManyNamedProducersIT`, `Leases`, `World`, `pledge.pml`, the rest of the check | As strict, or stricter | |
 | `workloads/` | No file has changed | |
+## The seeds' judge
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `WriteProbes` | It reads the directory before the faults begin. Its limit and its excuses are the same | In seed 931689 at 6c6729fb, all three volumes were unmounted before the first write. The judge then knew of no log, so it found none without a majority, and timed a write to a cluster with no disks |

@@ -81,6 +81,7 @@ final class WriteProbes {
     if (cluster.nodes().size() > 3) {
       probers.add(ofSingleLogs());
     }
+    majorities.view(); // Every node may lose its directory before the first write.
     long end = world.now() + nanos;
     long gapNanos = stretch > 3 ? Math.min(SECOND, stretch * GAP_NANOS) : GAP_NANOS;
     for (Prober prober : probers) {

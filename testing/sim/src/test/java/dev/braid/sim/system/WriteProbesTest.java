@@ -65,6 +65,23 @@ class WriteProbesTest {
     assertThat(it.nemesis.hasSoundDisk(a)).isTrue();
   }
 
+  @Test
+  void theLogsAreKnownThoughEveryDirectoryIsGoneBeforeTheFirstWrite() {
+    probes.sendFor(SECOND, 1);
+    for (SimNode node : it.cluster.nodes()) {
+      node.machine().kill();
+      node.machine().disk().wipe();
+      node.start();
+    }
+    two.forEach(Machine::pause);
+
+    world.runFor(7 * SECOND);
+
+    assertThat(probes.isIdle())
+        .as("the last writes are judged before a majority is back")
+        .isFalse();
+  }
+
   private void stallEveryDisk(long nanos) {
     it.cluster.nodes().forEach(node -> node.machine().disk().stall(nanos));
   }
