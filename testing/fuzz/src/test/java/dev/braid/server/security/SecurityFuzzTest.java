@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.ArgumentsSource;
 
 class SecurityFuzzTest {
@@ -31,11 +32,17 @@ class SecurityFuzzTest {
     try {
       rules = Rules.parse(lines);
     } catch (IllegalArgumentException refused) {
-      assertThat(refused).hasMessageMatching("line \\d+ is not one of .* or repeats a token");
+      assertThat(refused)
+          .hasMessageMatching("line \\d+ (is not one of .*|names a node, .*|repeats a token)");
       return;
     }
     List<List<String>> words =
-        lines.stream().map(line -> List.of(line.split("#", -1)[0].strip().split("\\s+"))).toList();
+        lines.stream()
+            .map(line -> line.split("#", -1)[0].replaceAll("\\h", " ").strip().split("\\s+"))
+            .map(
+                line ->
+                    Stream.of(line).map(word -> word.replaceAll("^([\"'])(.+)\\1$", "$2")).toList())
+            .toList();
     for (Action action : List.of(Action.PRODUCE, Action.CONSUME, Action.ADMINISTER)) {
       List<String> start = List.of("allow", "bob", action.name().toLowerCase(Locale.ROOT));
       boolean isSpelt =
