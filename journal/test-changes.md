@@ -879,7 +879,7 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 
 | Test | Change | Why |
 | --- | --- | --- |
-| `NodesTest.aFailedLeaderGivesWay…`, a controller's slow disk | Its mark accepts a pass | It passed on seeds 1 to 3, though [its bug](bugs/peer-ahead-is-ignored.md) is not fixed |
+| `NodesTest.aFailedLeaderGivesWay…`, a controller's slow disk | **Stricter:** its mark is gone, so it must pass | It passed on seeds 1 to 3, though [its bug](bugs/peer-ahead-is-ignored.md) is not fixed |
 | `InboundLoadTest.aJamByChance…`, `GuardsTest.itKeepsItOnEverySeed`, `ReliefTest.theChildrenOfSuchAKey…` | **Stricter:** their marks are gone | Their bugs are fixed |
 | `ChurnTest.aNodeWhoseSealsAreCalledOff…` | The limit of six attempts in 10 s holds for each node, in any 10 s after its first round. It was 30 for five nodes, from second 5. The load and the faults are the same | It counted 31 when the traces moved: one node's first round, of 12, came in second 6. The breaker allows that round |
 

@@ -6,7 +6,6 @@ import static dev.braid.sim.cases.Shop.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -77,7 +76,6 @@ class NodesTest {
   /** Every node leads one log and follows two, so this is the loss of a follower too. */
   @ParameterizedTest(name = "{0}; it leads the controller: {1}")
   @MethodSource("faults")
-  @KnownBug(value = "peer-ahead-is-ignored", cases = "SLOW_DISK, true", sometimes = true)
   void aFailedLeaderGivesWayWithinOneAndAHalfSecondsAndNobodyElseNotices(
       Fault fault, boolean controller) {
     startTraffic(shop.producers);
@@ -86,7 +84,6 @@ class NodesTest {
         fault, controller ? governor : shop.cluster.nodes().get(governor.id() % NODES));
   }
 
-  /** What the marked case above must keep all the same. */
   @Test
   void aControllerWithASlowDiskGivesWayInTime() {
     startTraffic(shop.producers);
