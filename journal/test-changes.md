@@ -908,3 +908,10 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | Test | Change | Why |
 | --- | --- | --- |
 | `WriteProbes` | It reads the directory before the faults begin. Its limit and its excuses are the same | In seed 931689 at 6c6729fb, all three volumes were unmounted before the first write. The judge then knew of no log, so it found none without a majority, and timed a write to a cluster with no disks |
+
+## Budgets for a producer
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `LargeSendCopiesTest.whileEveryNodeIsStalledNone…` | **Stricter:** its mark is gone | Its bug is fixed |
+| `NodeRouterTest` | It is now `LocatorTest`, with the same two assertions | The code that it tests has moved |

@@ -6,15 +6,15 @@
 
 ## How it showed
 
-In the one run at full size, 1.2% of sends timed out.
+In the first run at full size, 1.2% of sends timed out. In a later one, 5e4459dc fell behind in its first second, and other keys' p99 reached a minute.
 
 ## Cause
 
-See [the earlier record](../scale.md).
+See [the earlier record](../scale.md), and [the collapse](../collapse.md).
 
 ## Fix
 
-None yet.
+Budgets end the collapse in the simulator. They have not run at full size.
 
 ## Cost
 

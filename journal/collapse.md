@@ -1,0 +1,126 @@
+# Being late must add no load
+
+## The problem
+On 300 brokers with 20,000 producers, 5e4459dc fell behind in its first second, 55 s before any sale, and never caught up. Other keys' p99 was 58 s.
+It sent 7.1 packets a message, where a skeleton with only the packets and fsyncs sent 3.6. One broker had 11,397 open files.
+
+`sim crowd` reproduces that on 30 brokers, by giving each machine a budget of packets. In its collapse a message cost 6.7 frames of `Locate`, 2.2 of `Reach` and probes,
+and 0.7 retries. At full size nearly every send has an outbox to itself. Each late one asked its own questions, and those made other sends late.
+Small runs hide this, since their sends share outboxes.
+
+So a simulated producer is eleven cores that share one `ProducerBudget`. That gives it the connections of the full size, and the same rate on each.
+The machines' budgets and the cold start were chosen by trial. **The cure has not run on many real machines.**
+
+## The first trial
+These are closing p99s in ms, on one seed unless three are shown. ✗ is a backlog that was still growing.
+
+| change to 5e4459dc | cold start | colder | a broker loses 30% |
+| --- | --- | --- | --- |
+| none | ✗ ✗ ✗ | ✗ | ✗ |
+| no `Locate` | 67 | | |
+| no `Reach` or hedges | 61 | ✗ | |
+| timeouts follow the median delay | 73 | ✗ | ✗ |
+| a relay tick of 5 ms, and `Taken` after 20 ms | 60 | | ✗ |
+| a budget for `Locate` alone; for `Reach` alone | 678; ✗ | | ✗; ✗ |
+| a budget for each kind of question | 71 | 74 | 207 |
+| that, borrowed homes, and shedding only above the peers' median | 75, 63, 126 | 67, 68, 110 | 135 |
+
+The cold start still collapsed with no shedding, no hand-overs, no probes, a tenth of the statuses, or a third fewer connections.
+
+## What that trial left wrong
+- **It broke promise 5.** On 90 nodes, a producer sends 300 messages as a zone is lost, and then nothing, so it earns little. The table has the longest write in ms.
+  Two things mended it. A question that helps earns more. And a producer asks the relay that last saved a send: the one that had last spoken was often cut off, and full of old news.
+
+  | the zone; connections; the producer's distance | 5e4459dc | the trial | now |
+  | --- | --- | --- | --- |
+  | loses power; 32; near | 966 | 1,037 | 945 |
+  | loses power; 14; 60 ms | 1,123 | 3,487 | 1,244 |
+  | is cut from clients; 14; 60 ms | 1,929 | 2,413 | 1,283 |
+  | is cut from other nodes; 32; near | 2,018 | 2,015 | 1,050 |
+  | the same; 14; 60 ms | 1,450 | **6,179** | 1,558 |
+  | the same; 2; near | 1,160 | **6,116** | 1,610 |
+
+- **One log with no leader took every `Locate`,** so another log's new leader was never found. Random seeds showed it. Logs now take turns.
+- Resends, retries, dials, tunnels and map fetches had no budget. [The manual](../docs/load-control.md#being-late-adds-no-load) lists them.
+- A lossy broker kept relaying, and drew 2,509 connections. Seven seconds after a zone was lost, p99 was still 208 ms. Double load made a write wait 4.5 s.
+
+## What each change gains
+Each row takes one change away, on seed 1. The rows are of different builds, all from before brokers judged themselves against their peers.
+
+| change | case | without | with |
+| --- | --- | --- | --- |
+| the budgets | `cold-start` | collapse, at 57 packets a save | p99 75 ms, 6.8 packets |
+| a relay that is overtaken is replaced | `lossy-broker` | it still relays 439 requests in second 8 | 11 |
+| a relay names the new leader unasked | `lost-zone` | closing p99 205 ms | 69 |
+| coalescing in the producer | `double-load` | closing p99 196 ms, longest write 1,362, 5.22 packets | 62, 656, 5.12 |
+| pacing in the relay, and excusing silence by the queue | `double-load`, where brokers fill first | longest write 5,603 ms, 5.77 packets | 3,133, 5.61 |
+| both of the last two | `cold-start` | longest write 2,021 ms, 6.96 packets | 1,600, 6.81 |
+
+Neither of the last two prevents the collapse without the budgets. The budgets for resends, retries, dials, tunnels and map fetches were not measured one by one.
+Workers' statuses needed none: they were 1,300 a second when calm, 1,500 in a run of double load, and 2,000 in a cold start with 29 seals.
+
+## What failed, and wrong guesses
+- **Dialling the leader when no relay has answered for 1 s, or 2 s.** A producer with no token for a question cannot tell a slow leader from one that relays cannot reach, so all dialled: 1,780 connections.
+  Waiting for two relays to fail in a row still gave 2,393, on a seed with a long stall. `Reached` now says when the relay last heard from the node, and a node that answers relays is not dialled.
+- **Never dialling a follower for a send that is merely late.** A leader across a partition looks the same, and `RelayTest` failed.
+- **Judging a queue against the quickest trip of the last minutes.** A way that had grown 200 ms longer was then coalesced for minutes, and `OverloadTest` failed. The base is now that of 4 to 8 s.
+- **A budget for replacing dead relays, alone.** Sends queued on a connection that was still being dialled, for 1.3 s. A home that was lost is now avoided until it is welcomed.
+- **Less waste at a flooded leader deposed its followers' own logs.** They took their large entries for a faulty network. The trial's code did so in 2 runs of 8, and this code in 3 of 4, until `InboundLoad` allowed for such entries.
+- **Making the simulation much cheaper.** Its profile is flat, and no method takes over 7%. The event queue took about a tenth, and now keeps its keys in one array; that was not timed by itself.
+  A fifth of the load costs half as much, since Raft's work and the compiler's stay.
+
+## Every run on fresh seeds
+These are of 88570cf8, and the verdict's limits were fixed before them. Times are ms. Packets are for each message saved: in the whole run, or before a surge and then in it.
+
+| case | seed | closing p99 | longest write | packets | most connections | seals | elections | redirected | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `cold-start` | 101 | 66 | 1,224 | 6.34 | 929 | 4 | 4 | 4.7% | recovered |
+| `cold-start` | 102 | 68 | 1,146 | 6.42 | 934 | 4 | 6 | 4.8% | recovered |
+| `cold-start` | 103 | 63 | 1,013 | 6.44 | 918 | 9 | 2 | 9.6% | recovered |
+| `cold-start` | 104 | 82 | 1,429 | 6.34 | 965 | 2 | 6 | 2.4% | recovered |
+| `cold-start` | 105 | 66 | 949 | 6.21 | 963 | 2 | 4 | 2.0% | recovered |
+| `cold-start` | 106 | 65 | 972 | 6.23 | 961 | 4 | 2 | 5.2% | recovered |
+| `cold-start` | 107 | 74 | 1,395 | 6.67 | 963 | 5 | 10 | 5.4% | recovered |
+| `cold-start` | 108 | 80 | 1,357 | 6.41 | 931 | 7 | 6 | 4.5% | recovered |
+| `cold-start` | 109 | 71 | 1,215 | 6.18 | 943 | 2 | 4 | 2.2% | recovered |
+| `cold-start` | 110 | 74 | 2,116 | 6.10 | 916 | 1 | 2 | 1.8% | recovered |
+| `lossy-broker` | 101 | 66 | 4,897 | 6.76 | 1,544 | 2 | 1 | 2.1% | recovered |
+| `lossy-broker` | 102 | 59 | 2,827 | 6.23 | 1,203 | 3 | 2 | 0.3% | recovered |
+| `lossy-broker` | 103 | 57 | 4,139 | 6.45 | 1,374 | 0 | 1 | 0.0% | recovered |
+| `lossy-broker` | 104 | 76 | 1,876 | 5.94 | 1,005 | 3 | 1 | 1.3% | recovered |
+| `lossy-broker` | 105 | 60 | 2,982 | 6.17 | 1,130 | 0 | 1 | 0.0% | recovered |
+| `lossy-broker` | 106 | 63 | 2,820 | 6.18 | 1,125 | 3 | 1 | 1.0% | recovered |
+| `lossy-broker` | 107 | 63 | 2,947 | 6.25 | 1,132 | 3 | 1 | 0.8% | recovered |
+| `lossy-broker` | 108 | 96 | 5,400 | 6.92 | 1,483 | 3 | 2 | 2.0% | **failed**: a write waited over 5 s |
+| `lossy-broker` | 109 | 66 | 2,284 | 6.12 | 1,112 | 3 | 1 | 1.0% | recovered |
+| `lossy-broker` | 110 | 74 | 1,819 | 6.00 | 965 | 3 | 1 | 1.6% | recovered |
+| `lost-zone` | 101 | 83 | 1,990 | 6.29 | 1,298 | 0 | 11 | 0.0% | recovered |
+| `lost-zone` | 102 | 67 | 1,545 | 6.04 | 1,276 | 0 | 10 | 0.0% | recovered |
+| `lost-zone` | 103 | 72 | 2,672 | 6.42 | 1,259 | 0 | 13 | 0.0% | recovered |
+| `lost-zone` | 104 | 142 | 2,023 | 6.53 | 1,287 | 0 | 13 | 0.0% | recovered |
+| `lost-zone` | 105 | 69 | 2,126 | 6.07 | 1,260 | 0 | 10 | 0.0% | recovered |
+| `lost-zone` | 106 | 74 | 1,763 | 6.12 | 1,270 | 0 | 10 | 0.0% | recovered |
+| `lost-zone` | 107 | 77 | 2,300 | 6.18 | 1,273 | 0 | 10 | 0.0% | recovered |
+| `lost-zone` | 108 | 88 | 2,456 | 6.36 | 1,264 | 0 | 12 | 0.0% | recovered |
+| `lost-zone` | 109 | 95 | 1,695 | 6.18 | 1,302 | 2 | 10 | 1.4% | recovered |
+| `lost-zone` | 110 | 88 | 2,084 | 6.22 | 1,251 | 0 | 11 | 0.0% | recovered |
+| `double-load` | 101 | 59 | 664 | 5.84, then 5.01 | 934 | 7 | 2 | 3.2% | recovered |
+| `double-load` | 102 | 54 | 570 | 5.62, then 4.98 | 940 | 4 | 0 | 2.1% | recovered |
+| `double-load` | 103 | 56 | 598 | 5.65, then 5.03 | 921 | 10 | 0 | 3.6% | recovered |
+| `double-load` | 104 | 66 | 712 | 5.66, then 4.97 | 980 | 1 | 4 | 0.6% | recovered |
+| `double-load` | 105 | 57 | 557 | 5.65, then 4.94 | 937 | 1 | 1 | 0.6% | recovered |
+| `double-load` | 106 | 58 | 418 | 5.64, then 4.89 | 973 | 1 | 0 | 0.6% | recovered |
+| `double-load` | 107 | 62 | 639 | 5.65, then 5.05 | 997 | 3 | 4 | 1.0% | recovered |
+| `double-load` | 108 | 61 | 707 | 5.67, then 4.89 | 941 | 5 | 0 | 2.0% | recovered |
+| `double-load` | 109 | 61 | 747 | 5.63, then 5.02 | 954 | 5 | 1 | 2.4% | recovered |
+| `double-load` | 110 | 66 | 1,069 | 5.64, then 4.94 | 919 | 6 | 1 | 2.6% | recovered |
+| `slow-broker` | 101 | 99 | 5,892 | 6.71 | 1,650 | 3 | 1 | 2.2% | **failed**: a write waited over 5 s |
+| `unequal-machines` | 101 | 84 | 286 | 5.78 | 953 | 2 | 0 | 1.2% | recovered |
+| `double-load --load-packets=80000 --broker-packets=13000` | 101 | 5763 | 9,631 | 6.03, then 6.42 | 1,201 | 9 | 42 | 3.2% | **failed**: a backlog is left; p99 is over 150 ms; overload added packets to each message |
+
+## What is left
+- **A sick leader can keep its log for over 5 s.** On seed 108 it began to give way at 2.45 s, tried again at 3.70, and had a successor at 5.05: see [lossy-leader-leaves-late](bugs/lossy-leader-leaves-late.md).
+  The slow broker's run was not traced. Such a leader also gains connections for as long as it stalls.
+- Packets for each message rise in the first second of an overload, while producers spend their savings. Where brokers fill first, they fall little afterwards.
+- The budget is a producer's. A process with many producers has that many budgets.
+- The simulation has no cost of CPU, so it cannot show what TLS handshakes cost when producers change relays.
