@@ -72,7 +72,7 @@ public final class ProducerBudget {
 
   /** Likewise for the sends that its relays held. */
   void onHedgeWon() {
-    firstDoubts.earn(1);
+    firstDoubts.earn(2);
     laterDoubts.earn(1);
   }
 }
