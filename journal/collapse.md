@@ -41,6 +41,8 @@ The cold start still collapsed with no shedding, no hand-overs, no probes, a ten
   | the same; 2; near | 1,160 | **6,116** | 1,610 |
 
 - **One log with no leader took every `Locate`,** so another log's new leader was never found. Random seeds showed it. Logs now take turns.
+- **On slow disks nothing was earned,** and a burst waited 16.6 s on real processes (12.6 s in `BurstOnSlowDisksTest`). The leader's own time no longer counts against an answer, a hedge that wins always earns,
+  and one answer from a relay that is cut off moves every outbox. This came after the runs below.
 - Resends, retries, dials, tunnels and map fetches had no budget. [The manual](../docs/load-control.md#being-late-adds-no-load) lists them.
 - A lossy broker kept relaying, and drew 2,509 connections. Seven seconds after a zone was lost, p99 was still 208 ms. Double load made a write wait 4.5 s.
 
@@ -121,6 +123,7 @@ These are of 88570cf8, and the verdict's limits were fixed before them. Times ar
 ## What is left
 - **A sick leader can keep its log for over 5 s.** On seed 108 it began to give way at 2.45 s, tried again at 3.70, and had a successor at 5.05: see [lossy-leader-leaves-late](bugs/lossy-leader-leaves-late.md).
   The slow broker's run was not traced. Such a leader also gains connections for as long as it stalls.
-- Packets for each message rise in the first second of an overload, while producers spend their savings. Where brokers fill first, they fall little afterwards.
+- **Double load where brokers fill first.** Seed 1 passed narrowly, with no election, before slow machines handed their logs over. Seed 101 has since failed, with 42 changes of leader. That was not traced.
+- Packets for each message rise in the first second of an overload, while producers spend their savings.
 - The budget is a producer's. A process with many producers has that many budgets.
 - The simulation has no cost of CPU, so it cannot show what TLS handshakes cost when producers change relays.

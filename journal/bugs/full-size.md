@@ -14,7 +14,7 @@ See [the earlier record](../scale.md), and [the collapse](../collapse.md).
 
 ## Fix
 
-Budgets end the collapse in the simulator. They have not run at full size.
+Budgets end the collapse in the simulator. They have not run at full size. A double load that fills every broker has still failed there.
 
 ## Cost
 

@@ -7,6 +7,7 @@
 ## How it showed
 
 A leader lost 30% of its packets. Over 150 seeds, another node led after 3.0 s at the median, 5.0 s at the 95th percentile, and 6.0 s at most.
+In `sim crowd lossy-broker --seed 108` at 88570cf8, a write waited 5.4 s.
 
 ## Cause
 
