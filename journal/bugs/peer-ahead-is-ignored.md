@@ -27,4 +27,4 @@ None yet.
 ## Test
 
 `AheadPeerTest`, which was that run on dcdac2de. Its mark accepts a pass, since any change to a core moves it. `SlowNetworkTest.relayingThroughItStallsNobody` stays strict.
-The slow disk is a marked case, which may pass too, of `NodesTest.aFailedLeaderGivesWay…`, whose mark accepts a pass too.
+So does `NodesTest.aFailedLeaderGivesWay…`. Its case of a controller's slow disk failed on 1 of 60 seeds, with a wait of 181 ms, so a change to a core may bring this bug to it.

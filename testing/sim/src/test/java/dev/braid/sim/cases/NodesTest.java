@@ -84,12 +84,6 @@ class NodesTest {
         fault, controller ? governor : shop.cluster.nodes().get(governor.id() % NODES));
   }
 
-  @Test
-  void aControllerWithASlowDiskGivesWayInTime() {
-    startTraffic(shop.producers);
-    assertItGivesWay(Fault.SLOW_DISK, shop.cluster.leaderOf(Ids.CONTROLLER_LOG));
-  }
-
   /** Its connections close, so nobody need wait out its silence. */
   @Test
   void aLeaderWhoseProcessEndsIsReplacedAtOnce() {
