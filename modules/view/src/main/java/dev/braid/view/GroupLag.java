@@ -92,7 +92,10 @@ public record GroupLag(
       unanswered += known ? 0 : 1;
       for (OfCursor cursor : lane.map(OfLane::cursors).orElse(List.of())) {
         boolean finished =
-            lane.get().sealed() && cursor.lagMessages() == 0 && cursor.waitingFor().isEmpty();
+            lane.get().sealed()
+                && cursor.lagMessages() == 0
+                && cursor.lagMillis() == 0
+                && cursor.waitingFor().isEmpty();
         if (cursor.group() == group.id() && !finished) {
           lanes.add(inLane(lane.get(), cursor));
           slices.addAll(cursor.slices());

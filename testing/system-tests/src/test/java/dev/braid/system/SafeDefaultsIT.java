@@ -2,12 +2,21 @@ package dev.braid.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.client.Producer;
+import dev.braid.client.Worker;
+import dev.braid.client.WorkerOptions;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.Ports;
+import dev.braid.view.GroupLag;
+import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -50,6 +59,52 @@ class SafeDefaultsIT {
     braid.text("group delete pay audit --force" + seeds);
     braid.text("topic delete pay" + seeds);
     assertThat(braid.fail(1, "topic delete pay" + seeds, "")).contains("no topic");
+  }
+
+  /** In a lane of many slices the lag is an estimate, which rounds one new message to none. */
+  @Test
+  void theLastMessageOfASlicedLaneIsNotDeleted() {
+    start(1);
+    cluster.admin.createTopic("sale", 1, TopicSettings.DEFAULT.withSplitting(false));
+    CountDownLatch mayFinish = new CountDownLatch(1);
+    List<Worker> workers = new ArrayList<>();
+    try (Producer producer = cluster.braid.producer("sale")) {
+      for (int i = 0; i < 6; i++) {
+        workers.add(workerThatHoldsTheLast(mayFinish));
+        workers.getLast().ready().join();
+      }
+      for (int i = 0; i < 4_000; i++) {
+        var _ = producer.send(Message.of("shop", "order-" + i % 500, new byte[0]));
+      }
+      producer.flush();
+      Wait.until(() -> assertThat(lag().group().lagMessages()).isZero());
+      assertThat(lag().lanes()).anyMatch(it -> it.slices() > 2);
+      producer.send(Message.of("shop", "last", new byte[0])).join();
+
+      assertThat(braid.fail(1, "topic delete sale" + seeds, "")).contains("unread");
+    } finally {
+      mayFinish.countDown();
+      workers.forEach(Worker::close);
+    }
+    braid.text("topic delete sale" + seeds);
+  }
+
+  private Worker workerThatHoldsTheLast(CountDownLatch mayFinish) {
+    return cluster.braid.worker(
+        "sale",
+        "ledger",
+        WorkerOptions.DEFAULT,
+        delivery -> {
+          Thread.sleep(10);
+          if (delivery.message().subKey().equals("last")) {
+            mayFinish.await();
+          }
+        });
+  }
+
+  private GroupLag lag() {
+    Snapshot now = cluster.snapshot();
+    return GroupLag.of(now, now.topic("sale"), now.group("sale", "ledger"));
   }
 
   @Test

@@ -104,6 +104,8 @@ final class DeleteGuard {
       return Objection.unread(has + Units.count(lag.parked().size(), "parked sub-key"));
     } else if (group.isOvertaken()) {
       return Objection.unread(has + "been overtaken by retention, with messages unread");
+    } else if (lag.group().lagSeconds() > 0) { // In a sliced lane, the count is only an estimate.
+      return Objection.unknown(has + "not reached the end of every lane");
     }
     return lag.group().unansweredLanes() > 0
         ? Objection.unknown(Snapshot.UNREPORTED)
