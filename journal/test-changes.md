@@ -919,3 +919,7 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | --- | --- | --- |
 | `LargeSendCopiesTest.whileEveryNodeIsStalledNone…` | **Stricter:** its mark is gone | Its bug is fixed |
 | `NodeRouterTest` | It is now `LocatorTest`, with the same two assertions | The code that it tests has moved |
+## The export of a replica that was set aside
+
+`set-aside-replica.sh` showed that such a replica could be exported. A node is now [refused instead](lost-changes.md), so that state cannot arise, and the export's code for it is gone.
+`log-reopens-without-a-node.sh` takes its place. It has the same rollback, and still requires every saved message once. It also requires that the node stops, and names the export.

@@ -35,7 +35,7 @@ class LostNewsIT {
   }
 
   @Test
-  void aReplicaThatWasSetAsideCanBeExported(@TempDir Path folder) throws Exception {
-    Script.passes("set-aside-replica", "trigger", folder);
+  void aLogThatReopensWithoutANodeCanBeExportedWhole(@TempDir Path folder) throws Exception {
+    Script.passes("log-reopens-without-a-node", "trigger", folder);
   }
 }

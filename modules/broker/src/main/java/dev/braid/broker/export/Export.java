@@ -69,7 +69,6 @@ public final class Export {
         .sorted(Comparator.comparingInt(LaneInfo::epoch).thenComparingInt(LaneInfo::log))
         .forEach(export::give);
     export.checkCoverage();
-    export.checkSetAside();
     return export.findings;
   }
 
@@ -200,12 +199,6 @@ public final class Export {
       covered = Math.max(covered, range.end());
     }
     missPositions(covered, Range.ALL.end());
-  }
-
-  private void checkSetAside() {
-    holdings
-        .setAsideWith(topic)
-        .forEach(it -> findings.miss(it + " was set aside, and is left out: export it by itself"));
   }
 
   private void missPositions(long from, long to) {

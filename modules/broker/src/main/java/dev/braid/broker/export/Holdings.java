@@ -19,10 +19,7 @@ import java.util.stream.Stream;
 final class Holdings {
   final List<StoredReplica> replicas = new ArrayList<>();
 
-  /** The replicas that their logs have reopened without, by path. Each is of another history. */
-  private final Map<String, StoredReplica> setAside = new LinkedHashMap<>();
-
-  /** The latest directory; or an empty one. */
+  /** The latest of them; or an empty one. */
   final Directory directory;
 
   private final Map<String, Directory> directories = new LinkedHashMap<>();
@@ -39,7 +36,7 @@ final class Holdings {
               findings.note(
                   folder.name()
                       + " has no readable directory, so its node and its cluster are unknown"));
-      addReplicas(folder, saved);
+      addReplicas(folder, saved.map(SavedDirectory::owner).orElse(Ids.NO_NODE));
     }
     directory =
         directories.values().stream()
@@ -64,19 +61,13 @@ final class Holdings {
     directories.put(folder, added);
   }
 
-  private void addReplicas(StoppedFolder folder, Optional<SavedDirectory> saved) {
-    int node = saved.map(SavedDirectory::owner).orElse(Ids.NO_NODE);
+  private void addReplicas(StoppedFolder folder, int node) {
     for (var each : folder.folders().entrySet()) {
       Matcher name = Replicas.FOLDER.matcher(each.getKey());
       int log = name.matches() ? Integer.parseInt(name.group(1)) : Ids.CONTROLLER_LOG;
       if (log != Ids.CONTROLLER_LOG) {
         ReplicaId id = new ReplicaId(node, Long.parseLong(name.group(2)));
-        StoredReplica replica = new StoredReplica(folder.name(), log, id, each.getValue());
-        if (saved.filter(it -> it.setAside().contains(each.getKey())).isPresent()) {
-          setAside.put(folder.name() + "/" + each.getKey(), replica);
-        } else {
-          replicas.add(replica);
-        }
+        replicas.add(new StoredReplica(folder.name(), log, id, each.getValue()));
       }
     }
   }
@@ -103,11 +94,6 @@ final class Holdings {
   private Stream<TopicInfo> topics() {
     return Stream.concat(
         directory.topics().stream(), replicas.stream().flatMap(it -> it.catalog.topics().stream()));
-  }
-
-  /** The paths of the replicas that were set aside, and may have messages of the topic. */
-  Stream<String> setAsideWith(TopicInfo topic) {
-    return setAside.keySet().stream().filter(path -> setAside.get(path).mayHold(topic.id()));
   }
 
   boolean isDeleted(TopicInfo topic) {

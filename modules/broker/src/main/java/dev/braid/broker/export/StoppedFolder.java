@@ -4,7 +4,7 @@ import dev.braid.log.disk.Files;
 import java.util.SortedMap;
 
 /**
- * The data folder of a node that is not running, or just one replica's folder from it.
+ * The data folder of a node that is not running.
  *
  * @param name as the operator knows it
  * @param folders those within it, by name

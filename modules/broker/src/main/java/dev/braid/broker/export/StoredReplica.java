@@ -79,11 +79,6 @@ final class StoredReplica {
     return topic <= catalog.lastId() && catalog.topic(topic).isEmpty();
   }
 
-  boolean mayHold(int topic) {
-    return cutShort
-        || lanes.values().stream().anyMatch(it -> it.info.topic() == topic && it.start < it.end);
-  }
-
   boolean hasRetired(long lane) {
     return state().lanes().isGone(lane);
   }

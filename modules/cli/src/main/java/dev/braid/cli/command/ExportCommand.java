@@ -40,7 +40,7 @@ final class ExportCommand implements Callable<Integer> {
       index = "1..*",
       arity = "1..*",
       paramLabel = "FOLDER",
-      description = "A node's data folder, one replica's folder within it, or a copy of either.")
+      description = "A node's data folder, or a copy of one.")
   List<Path> folders;
 
   // It gains the rest of a damaged open segment: up to an hour of a log. It is off since it may

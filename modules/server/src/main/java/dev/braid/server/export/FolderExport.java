@@ -63,10 +63,6 @@ public final class FolderExport {
         .list().stream()
             .filter(Replicas.FOLDER.asMatchPredicate().or(SavedDirectory.FOLDER::equals))
             .forEach(name -> folder.folders().put(name, new ReadOnlyFiles(path.resolve(name))));
-    String own = String.valueOf(path.toAbsolutePath().normalize().getFileName());
-    if (folder.folders().isEmpty() && Replicas.FOLDER.matcher(own).matches()) {
-      folder.folders().put(own, new ReadOnlyFiles(path));
-    }
     if (folder.folders().isEmpty()) {
       throw new IllegalArgumentException(
           path + " is not a node's data folder, which holds 'node' and folders such as 'log-1-12'");

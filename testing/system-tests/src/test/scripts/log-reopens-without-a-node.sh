@@ -1,0 +1,42 @@
+#!/usr/bin/env bash
+# Node 4 takes the place of node 3 in a log, whose other two disks then go back and reopen it with node 3.
+#
+#   log-reopens-without-a-node.sh CHECKOUT
+#
+# Ends with 0 if node 4 stops and names the export, and the two histories' exports together have every
+# message once; 1 if not; and 2 if it could not tell. It uses 4 ports after PORT (26760).
+# shellcheck disable=SC2034,SC2154 source=/dev/null
+first_port=26760
+source "$(dirname "$0")/cluster.bash"
+export JAVA_OPTS='-Xmx600m -XX:TieredStopAtLevel=1'
+
+broken() { say "BROKEN: $1" && exit 1; }
+
+for n in 1 2 3 4; do start $n --format 4; done
+ask topic create payments --lanes 8 --splitting off --timeout 60s >/dev/null || give_up "no topic"
+healthy || give_up "no cluster"
+stop 3 KILL
+mkdir "$work/old"
+for n in 1 2; do kill -STOP "${pid[n]}" && cp -a "$work/$n" "$work/old" && kill -CONT "${pid[n]}"; done
+ask node drain 3 --wait 2m >/dev/null || give_up "node 3 was not replaced"
+send 1 200 >/dev/null || give_up "no messages"
+
+for n in 1 2 4; do stop $n KILL; done
+rm -r "${work:?}"/[12] && mv "$work"/old/* "$work"
+for n in 1 2 3; do start $n; done
+for _ in {1..40}; do ! ask cluster health | grep -qE '^1 +[123] +1,2,3 ' || break; sleep 1; done
+send 201 400 --timeout 5s >"$work/later"
+start 4
+for _ in {1..60}; do kill -0 "${pid[4]}" 2>/dev/null || break; sleep 1; done
+grep -q 'braid node export' "$work/4.log" || broken "node 4 hides the loss: $(tail -n 1 "$work/4.log")"
+for n in 1 2 3; do stop $n KILL; done
+
+! "$braid" node export payments "$work"/[1234] >/dev/null 2>&1 || broken "two histories were mixed"
+{
+  "$braid" node export payments "$work/4"
+  "$braid" node export payments "$work"/[123]
+} 2>"$work/said" | grep -oP '"value":"\K\d+' | sort -n >"$work/values"
+head -n 200 "$work/values" | cmp - <(seq 200) || broken "earlier messages differ: $(<"$work/said")"
+later=$(grep -oP '"saved":\K[1-9]\d*' "$work/later") || give_up "no later messages"
+[[ $(wc -l <"$work/values") == $((200 + later)) && -z $(uniq -d "$work/values") ]] || broken "later ones differ"
+say "the two exports have every message"
