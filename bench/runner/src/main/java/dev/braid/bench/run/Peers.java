@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -43,6 +44,7 @@ final class Peers implements AutoCloseable {
   private final List<String> addresses;
   private final int share;
   private final Map<String, Supplier<byte[]>> posted = new ConcurrentHashMap<>();
+  private final Set<Integer> failedPeers = ConcurrentHashMap.newKeySet();
   private volatile byte[] failure;
   private HttpServer server;
   private HttpClient client;
@@ -91,7 +93,19 @@ final class Peers implements AutoCloseable {
   void fail(Exception cause) {
     failure =
         ("share " + share + " failed: " + cause.getMessage()).getBytes(StandardCharsets.UTF_8);
+    if (!leads() && !failedPeers.contains(0)) {
+      awaitLeadersFailure();
+    }
     linger();
+  }
+
+  /** The leader may be busy for longer than this lingers, and would then miss a last word. */
+  private void awaitLeadersFailure() {
+    try {
+      fetch(0, "failure");
+    } catch (IllegalStateException expected) {
+      // Nothing is posted under that name, so the wait ends only so.
+    }
   }
 
   boolean leads() {
@@ -169,11 +183,13 @@ final class Peers implements AutoCloseable {
         if (response.statusCode() == HttpURLConnection.HTTP_OK) {
           return response.body();
         } else if (response.statusCode() == HttpURLConnection.HTTP_GONE) {
+          failedPeers.add(peer);
           throw new IllegalStateException(new String(response.body(), StandardCharsets.UTF_8));
         }
         heard = System.nanoTime();
       } catch (IOException | InterruptedException e) {
         if (System.nanoTime() - heard > PATIENCE) {
+          failedPeers.add(peer);
           throw new IllegalStateException(
               "share " + peer + " at " + addresses.get(peer) + " does not answer", e);
         }
