@@ -895,7 +895,7 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | `UnsavedChangeTest` | Stricter, but it passed if nothing was saved in time | It asserts that something was |
 | `StartByAgeTest`, three cases with slow clocks | **Eased with no row,** in 96b08d5e: a start may land 8 s early, where it was about 2.2 s. With 2.2 s all three fail. "Never late" is asked as before | Left. [The guarantee](../docs/guarantees.md#1-saved) allows for logs whose timestamps disagree, but the test does not measure by how much they do |
 | `DownAtTheBackupTest`, `NewerThanTheBackupTest`, the cases that lost their marks | They pass only because they now declare their restore. Without the command, the old failures remain. `andTheyReopen` no longer runs its failing case undeclared | Left: the runbook has the command |
-| `NodesTest.aFailedLeaderGivesWay…` | **Weaker.** Its marked case passed whatever happened | The mark is gone, and the case must pass, as it does on 59 of 60 seeds. So is the test that repeated half of its assertions |
+| `NodesTest.aFailedLeaderGivesWay…` | **Weaker.** Its marked case passed whatever happened | The mark is gone, and the case must pass, as it does on 59 of 60 seeds. The test that repeated half of its assertions is deleted |
 | The seeds' workload (`Shoppers`) | **Changed with no row.** In half of the seeds, named producers take 20%, 50% or 90% of the shoppers' messages. So a campaign has 27% fewer ordinary sends. `WriteProbes` is the same, and times no named send | Left. A campaign needs 1.4 times the seeds for as many ordinary sends |
 | `CrowdCase`, `Verdict` | **Changed with no row,** in 88570cf8. Four cases end 1 to 4 s sooner, so they must recover sooner, and would miss a later relapse. A sick node may relay a quarter as much. Packets under overload are compared with the last calm second, and not with all of them | Left |
 | `ChurnTest.aNodeWhoseSealsAreCalledOff…` | Stricter, in that it judges each node. Weaker, in that a node may begin any number at once after 6 s of rest, which is the documented rule | Left |
@@ -905,6 +905,7 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | `LostChangeTest.soDoPlacements` | **Weaker, with no row,** in f6c3040a: three cases that passed are now marked. Their nodes are now refused, since letting them in could hide a loss. A new test requires that refusal | Left, as [an open bug](bugs/seal-lost-with-the-controller.md) |
 | `WriteProbes` | The judge was wrong. It now excuses only what it always meant to: a log with no majority | |
 | `WaitingSendTest`, `CommandLineIT`, `SeedsTest` | Stricter: two marks are gone, and the seeds must reach three more paths | |
+| `SecurityFuzzTest.rules` | As strict. Its oracle now knows the quotes and spaces that a file of rules may have, and one more error | |
 | `workloads/` | No file has changed | |
 
 ## The seeds' judge
