@@ -906,6 +906,7 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | `WriteProbes` | The judge was wrong. It now excuses only what it always meant to: a log with no majority | |
 | `WaitingSendTest`, `CommandLineIT`, `SeedsTest` | Stricter: two marks are gone, and the seeds must reach three more paths | |
 | `SecurityFuzzTest.rules` | As strict. Its oracle now knows the quotes and spaces that a file of rules may have, and one more error | |
+| `log-reopens-without-a-node.sh` | Stricter about the node, which must name the export. As strict for the 200 earlier messages. **Weaker** for the later ones: it counts those that were saved, where it asked for all 200 by value | Left |
 | `workloads/` | No file has changed | |
 
 ## The seeds' judge
