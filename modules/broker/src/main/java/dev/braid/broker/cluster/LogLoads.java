@@ -9,29 +9,38 @@ import java.util.function.ToDoubleFunction;
  * What the controller has heard of the cluster's logs, so that a leader can judge its own against
  * them. It may be a second old, and older while there is no controller.
  *
- * @param quietest the logs that could best take lanes
+ * @param ranked the quietest logs, in order
  * @param logs how many the medians are of
  */
 public record LogLoads(
-    List<Load> quietest, int logs, double medianMessagesPerSecond, int medianDelayMillis) {
+    List<Rounded> ranked, int logs, long medianMessagesPerSecond, int medianDelayMillis) {
   public static final LogLoads UNKNOWN = new LogLoads(List.of(), 0, 0, 0);
 
   private static final int QUIETEST_LOGS = 64;
   private static final int MANY_LOGS = 10;
+
+  /** A {@link Load} in whole messages. Every node is sent many, and a fraction takes eight bytes. */
+  public record Rounded(int log, long messagesPerSecond, int delayMillis) {}
 
   public static LogLoads of(List<Load> all) {
     return new LogLoads(
         all.stream()
             .sorted(Comparator.comparingDouble(Load::messagesPerSecond))
             .limit(QUIETEST_LOGS)
+            .map(it -> new Rounded(it.log(), Math.round(it.messagesPerSecond()), it.delayMillis()))
             .toList(),
         all.size(),
-        median(all, Load::messagesPerSecond),
+        Math.round(median(all, Load::messagesPerSecond)),
         (int) median(all, Load::delayMillis));
   }
 
   private static double median(List<Load> all, ToDoubleFunction<Load> figure) {
     return all.stream().mapToDouble(figure).sorted().skip(all.size() / 2).findFirst().orElse(0);
+  }
+
+  /** The logs that could best take lanes. */
+  public List<Load> quietest() {
+    return ranked.stream().map(it -> new Load(it.log, it.messagesPerSecond, it.delayMillis)).toList();
   }
 
   /**
@@ -41,7 +50,7 @@ public record LogLoads(
   public LogLoads given(int quickestPeerMillis) {
     return quickestPeerMillis <= 2 * medianDelayMillis
         ? this
-        : new LogLoads(quietest, logs, medianMessagesPerSecond, 2 * quickestPeerMillis);
+        : new LogLoads(ranked, logs, medianMessagesPerSecond, 2 * quickestPeerMillis);
   }
 
   /** Among fewer logs, one node's trouble moves the medians, since it has replicas of most. */
