@@ -22,6 +22,16 @@ No log had under half of that, so every move was called off, and the next try ca
 It stays open, since the first cause is not gone: the slowest of those seeds began its moves after 1.0 s, and sealed them after 1.7 s. The first run can no longer be repeated, as the traces have moved.
 Two more changes were built, and not kept. Waiting longer for the takers' answers changed nothing in the seed that failed. Halving the interval for a log that is far behind, as well, gained 0.2 s of 2.8 in the one seed that was run, and would shed for shorter stalls.
 
+`ReliefTest.lanesThatFallQuietTogether…`, with three brokers, failed on 4 seeds of 24. It showed two more causes, which are fixed:
+
+- When a first round was called off, the circuit breaker cut the next to one lane. That counted as relief, so the rest waited 0.8 s more, and by then the takers were slow too. Now only a whole round counts. Seeds 5 and 13 shed 17 lanes of 20, not 9.
+- A new leader reports no load at first, and does not know what was too much for the last. Each lent lane judged by itself that its home had room, so all 17 went back and overloaded it again. Now the lanes that leave a log together are counted together. On seeds 4 and 23, 4 and 5 go back. Several lenders still do not count each other's.
+
+Two causes that it showed are left:
+
+- A taker's latest commit is compared with the shedder's standing delay, which lags: 47 ms against 61, when sends took 165. So moves are called off. On earlier traces, 3 seeds of 24 shed only 8 to 10 lanes, which was enough to catch up, but fails that test.
+- On 8 seeds of 24 the overloaded leader also gave way. The slowest of them needed 9 s to clear its backlog. Why it gave way is not traced.
+
 ## Cost
 
 A log that is far behind may shed after two slow periods in 400 ms, where it needed four.

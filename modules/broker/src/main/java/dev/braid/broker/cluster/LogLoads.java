@@ -19,7 +19,9 @@ public record LogLoads(
   private static final int QUIETEST_LOGS = 64;
   private static final int MANY_LOGS = 10;
 
-  /** A {@link Load} in whole messages. Every node is sent many, and a fraction takes eight bytes. */
+  /**
+   * A {@link Load} in whole messages. Every node is sent many, and a fraction takes eight bytes.
+   */
   public record Rounded(int log, long messagesPerSecond, int delayMillis) {}
 
   public static LogLoads of(List<Load> all) {
@@ -40,7 +42,9 @@ public record LogLoads(
 
   /** The logs that could best take lanes. */
   public List<Load> quietest() {
-    return ranked.stream().map(it -> new Load(it.log, it.messagesPerSecond, it.delayMillis)).toList();
+    return ranked.stream()
+        .map(it -> new Load(it.log, it.messagesPerSecond, it.delayMillis))
+        .toList();
   }
 
   /**

@@ -85,6 +85,7 @@ final class Merges {
     List<Plan> plans = new ArrayList<>();
     List<QuietLane> here = new ArrayList<>();
     Map<Integer, List<QuietLane>> byHome = new TreeMap<>();
+    Map<Integer, Double> leaving = new HashMap<>();
     for (Lane lane : fragments) {
       Calm calm = calms.get(lane.id());
       int home = lane.info().origin().homeLog();
@@ -94,7 +95,10 @@ final class Merges {
         here.add(describe(lane));
       } else if (lane.info().range().isWithinOneKey()) {
         byHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(describe(lane));
-      } else if (term.nanos() >= calm.moveAt && shouldGoHome(lane, calm, load) && budget.take()) {
+      } else if (term.nanos() >= calm.moveAt
+          && shouldGoHome(lane, calm, load, leaving.getOrDefault(home, 0.0))
+          && budget.take()) {
+        leaving.merge(home, meters.messagesPerSecond(lane), Double::sum);
         calm.moveAt = term.nanos() + (retryNanos() << Math.min(calm.moves++, MAX_DOUBLINGS));
         plans.add(move(lane, home, "quiet, so going home to merge"));
       }
@@ -123,12 +127,14 @@ final class Merges {
    * A part of a starting lane goes home to merge. A whole one has nothing to merge with, so it goes
    * only if that redirects nobody, or if its home would still have under a quarter of this log's
    * load. (A log that has shed once has half.)
+   *
+   * @param leaving the load of the lanes that are going there with it
    */
-  private boolean shouldGoHome(Lane lane, Calm calm, double load) {
+  private boolean shouldGoHome(Lane lane, Calm calm, double load, double leaving) {
     if (!isWhole(lane)) {
       return isReady(lane, calm.idleSince) || isLeftOver(lane);
     }
-    double most = load / 4 - meters.messagesPerSecond(lane);
+    double most = load / 4 - leaving - meters.messagesPerSecond(lane);
     int home = lane.info().origin().homeLog();
     return isReady(lane, calm.usedAt)
         || (isReady(lane, calm.idleSince)

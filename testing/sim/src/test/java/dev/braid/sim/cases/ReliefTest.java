@@ -132,6 +132,20 @@ class ReliefTest {
   void lanesThatFallQuietTogetherAreNotAllLetHome() {
     start(
         new Shop(3, 3 * 20, TopicSettings.DEFAULT, LogSettings.DEFAULT, Shop.mergingAfter(3)), 100);
+    assertMostLanesStayAway();
+  }
+
+  /** On these seeds the home log changes leader, and the new one has yet to measure its load. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {4, 23})
+  void norDoTheyAllGoHomeToANewLeader(long seed) {
+    start(
+        new Shop(seed, 3, 3 * 20, TopicSettings.DEFAULT, LogSettings.DEFAULT, Shop.mergingAfter(3)),
+        100);
+    assertMostLanesStayAway();
+  }
+
+  private void assertMostLanesStayAway() {
     int home = shop.startingLaneOf("hot").log();
     from(shop.merchants(aKeyForEachLaneOfOneLog())).at(3_000);
     shop.run(9);
