@@ -8,6 +8,7 @@
 
 The controller's leader lost packets, and gave way. A log that it had not led then saved nothing for 87 ms. That is 1 seed of the first 24.
 When the controller's leader had a slow disk instead, another log waited 413 ms. With the rule below taken out, that run passed.
+At 3755f9d6 the loss case of `SlowNetworkTest.itsLeaderGivesWay…` fails on seed 2 of 1 to 5, with a wait of 83 ms. It too passes without that rule.
 
 ## Cause
 
