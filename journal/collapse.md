@@ -120,10 +120,45 @@ These are of 88570cf8, and the verdict's limits were fixed before them. Times ar
 | `unequal-machines` | 101 | 84 | 286 | 5.78 | 953 | 2 | 0 | 1.2% | recovered |
 | `double-load --load-packets=80000 --broker-packets=13000` | 101 | 5763 | 9,631 | 6.03, then 6.42 | 1,201 | 9 | 42 | 3.2% | **failed**: a backlog is left; p99 is over 150 ms; overload added packets to each message |
 
+## Where every broker is full
+**Hand-overs start this collapse.** The case is `double-load --load-packets 80000 --broker-packets 13000`. A slightly weaker machine fills first, and its echoes take 150 ms while its peers report 6 to 50.
+A surge used to excuse that. Since 5088bbcf it does not, if any peer that is not yet swamped has over half as many appends (`NetworkProbe.isFloodedByItsLogs`).
+So on seed 101, seven nodes called their networks poor within 0.9 s of the surge. A follower that took a log then led two, and six of those called themselves poor in turn. All 21 attempts to give way were for a poor network.
+Questions and refusals took the packets, and no log began to shed after the surge's first second. With giving way switched off, shedding carries the load.
+
+**[The patch](trials/filling-with-its-peers.patch) is only part of a cure, and has not landed.** A swamped node gives way neither as poor nor as slow while any peer's own echoes queue: that is, take over 10 ms, and twice the quickest trip to that peer.
+
+These runs are of 2c0f4591. The patch was tuned on seed 101 alone. Times are ms.
+
+| code | seed | closing p99 | longest write | packets | elections | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| unchanged | 101 | | | 6.03, then 13.3 in second 7 | 21 | stopped there, with 200,000 sends waiting |
+| unchanged, `--size 0.2` | 101 | | | 8.59, then 29.1 in second 11 | 51 | stopped there, with 67,000 |
+| unchanged, `--seconds 7` | 301 | | 4,544 | 5.65, then 9.66 | 19 | ended in the surge; 144,000 were waiting by second 6 |
+| nobody gives way (a control) | 101 | 64 | 1,214 | 6.03, then 5.73 | 0 | recovered |
+| the same | 302 | 59 | 2,451 | 5.66, then 5.80 | 0 | caught up, but **failed** on packets |
+| **the patch** | 101 | 116 | 2,119 | 6.03, then 5.79 | 5 | recovered |
+| the patch | 301 | 89 | 3,239 | 5.65, then 5.76 | 6 | caught up, but **failed** on packets |
+| the patch | 302 | 4,678 | 8,890 | 5.66, then 6.18 | 5 | **failed**: 68,000 waiting, and growing |
+| not poor while a peer's echoes take over 10 ms | 101 | 3,524 | 6,042 | 6.03, then 5.84 | 11 | **failed**: nodes gave way as slow instead |
+| the same | 201 | | | | 1 | stopped in second 7, with 19,000 waiting |
+| that, but only while no echo is prompt | 101 | | 6,342 | | 14 in 11 s | stopped in second 13, with 40,000 |
+
+Sick brokers gave the same results with the patch as without. `lossy-broker` recovered on seeds 101 and 301, with longest writes of 2,809 and 2,103 (and on 101 with the fixed 10 ms too). `slow-broker` failed on seed 101, with 5,904 and a p99 of 189.
+`lossy-broker` ran on seed 302 only with the patch, and recovered, with 2,461.
+
+- **Seed 302 still collapses.** Two nodes gave way in the surge's first second all the same. From second 10, four nodes of one zone had queues of 190 to 780 ms, and three of them led only one log.
+  They shed nothing, and the requests that they relayed about doubled. Why was not traced. Not tried: refusing a hand-over at a follower that has a surge of its own.
+- **A fixed 10 ms was wrong for distant zones.** With round trips of 12 ms, a node that lost 10% from the start of a full load still led after 10 s, on 4 seeds of 4. Unchanged code leaves in 2.6 to 4.0 s, and so does the patch.
+  **The patch has that fault too if the trips grew to 12 ms after the node started** (4 of 4), since it never forgets the quickest. No test covers either case.
+- **Tests on the patch.** `SickNodeTest`, `InboundLoadTest`, `SlowNetworkTest`, `ChurnTest`, `PeerTrafficTest`, `SlowLeaderTest`, `AheadPeerTest`, `OverloadTest` and `CollapseTest` passed.
+  One case of `ReliefTest` failed, as it did without the patch before 3755f9d6. With the patch on that commit, the case passes.
+  No other test, no random seed and no real process ran on it. It has no test of its own.
+
 ## What is left
 - **A sick leader can keep its log for over 5 s.** On seed 108 it began to give way at 2.45 s, tried again at 3.70, and had a successor at 5.05: see [lossy-leader-leaves-late](bugs/lossy-leader-leaves-late.md).
   The slow broker's run was not traced. Such a leader also gains connections for as long as it stalls.
-- **Double load where brokers fill first.** Seed 1 passed narrowly, with no election, before slow machines handed their logs over. Seed 101 has since failed, with 42 changes of leader. That was not traced.
+- **Double load where brokers fill first.** Seed 1 passed narrowly, with no election, before slow machines handed their logs over. Seed 101 has since failed, with 42 changes of leader: [see above](#where-every-broker-is-full).
 - Packets for each message rise in the first second of an overload, while producers spend their savings.
 - The budget is a producer's. A process with many producers has that many budgets.
 - The simulation has no cost of CPU, so it cannot show what TLS handshakes cost when producers change relays.
