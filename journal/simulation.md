@@ -90,3 +90,8 @@ Every failing seed that the journal names by number is now a scripted test, whic
 - An upgrade, since there is only one version; and frames that
   are repeated or reordered within a connection, which TCP rules out.
 - CI plants a bug for every check in `Promise` but `INTACT`. With checksums turned off a seed did break that one, but too slowly for CI.
+
+## A crash of the JVM
+
+One run of `PastBugsTest` ended with a segmentation fault in Temurin 25.0.3's C2 compiler, in `PhiNode::Ideal`, while it compiled MicroRaft's `RaftLog.appendEntry`. The same code had passed just before.
+The simulator's tests now leave that method to the interpreter. The crash was seen once and not reproduced, so that is a precaution, and no proven cure. Nodes still compile the method, and none is known to have crashed so.
