@@ -10,9 +10,9 @@ Other keys' worst second, in ms, as the median and the worst of 8 or 12 seeds:
 | turned off | ten general loads | a load for its purpose | scripted tests |
 | --- | --- | --- | --- |
 | a takeover cancels the debt (`Sample`) | no change | `cliff-after-a-lull`: 14 / 26 became **71 / 214** | pass |
-| the spans of 10, 30 and 50 ms (`Heat`) | not apart from the next row | `two-keys-at-once`: 26 / 27 became **51 / 68**; with only the middle span, 51 / 57 | pass |
+| the spans of 10, 30 and 50 ms (`HotLaneDetector`) | not apart from the next row | `two-keys-at-once`: 26 / 27 became **51 / 68**; with only the middle span, 51 / 57 | pass |
 | those and the cliff rule | `cliff-fast-workers`: 9 / 16 became 18 / 24 | | not run |
-| the trend (`Heat.rising`) | the flash sale splits at 333 ms, not 131, into twice the lanes | | not run |
+| the trend (`HotLaneDetector.rising`) | the flash sale splits at 333 ms, not 131, into twice the lanes | | not run |
 | the debt (`Series`) | no change | none: simulated bursts fit in one step, and real ones do not | not run |
 | the fallen-load rule (`Series`) | no change | no change for one key, which the takeover rule covers; several were not tried | pass |
 | the slower trend, the limit on a young lane's children, a split's 10 ms deadline | no change | none written | a test needs the first |

@@ -276,7 +276,7 @@ The one node whose figures survive had 2% of its CPU stolen.
 ### After the relay's fix: a crash
 
 The relaying producer's stall was reproduced and fixed (356e072), so the audit was repeated. That stall was gone. But 19 s after node 4 was destroyed, in a sale,
-**node 2 stopped itself**: a sort in `Feeds.tick` threw "Comparison method violates its general contract". Its key is computed at each comparison, from a cost that is
+**node 2 stopped itself**: a sort in `DeliveryManager.tick` threw "Comparison method violates its general contract". Its key is computed at each comparison, from a cost that is
 refreshed by the clock. The simulator's clock stands still during a task, so no seed could find that. The sort dates from the broker's first commit.
 
 Two logs had now lost two replicas, and had no leader. 22,495 sends waited over 5 s, most of them to their 60 s deadline. The driver could not read those logs, so the checker reported `RECOVERS`,

@@ -35,5 +35,5 @@ It takes a lock and reads the clock at each end of a call, where it used to take
 
 - **That refusing any page that does not fit was a harmless way to bound memory.** With 1 MB messages and a small buffer it moved one message a second. The buffer may now overrun by one page.
 - **That renewing the lease during a recall was the whole fix.** The same bug had three more forms. The controller let a sought group start one lease after the old one was dropped.
-  A new leader knew nothing of dropped slices. And a node that had itself stalled took its workers for silent. The first two are closed by workers saying which group they still work for, the last by `Flow.watchWorker`.
+  A new leader knew nothing of dropped slices. And a node that had itself stalled took its workers for silent. The first two are closed by workers saying which group they still work for, the last by `SliceSender.watchWorker`.
 - **That the gate would have to open early.** It was not too slow in any workload, so it and its model are unchanged. A hung call in a parent holds back the children.

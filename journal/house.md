@@ -13,7 +13,7 @@ simulator, so they have only their own tests. No format changed, and a message g
 | class | what left it |
 | --- | --- |
 | `Lanes` | `LaneIds` (numbers and reservations), `Grants` (first cursors) |
-| `Directory` | `Lineage` (lanes and seals), `Routing` (what clients are told) |
+| `ClusterMetadata` | `Lineage` (lanes and seals), `Routing` (what clients are told) |
 | `Raft` | `Followers` (sending entries), `Outgoing` (what waits for a sync) |
 | `Replica` | `Directive` (what the directory says, and whether it is too old), `Shelf` (its folder) |
 | `ProducerCore` | `Hedges` (when to try another relay) |
@@ -26,7 +26,7 @@ simulator, so they have only their own tests. No format changed, and a message g
 
 | was | is | because |
 | --- | --- | --- |
-| `node.Follower` | `DirectoryCopy` | a follower is Raft's |
+| `node.Follower` | `MetadataCache` | a follower is Raft's |
 | `raft.Member` | `Endpoint` | a member is a group's worker |
 | `controller.Catalog` | `Decisions` | the catalog is the topics and groups |
 | `disk.Directory` | `FolderLife` | the directory is the controller's state |
@@ -53,7 +53,7 @@ Tuning by many hands left classes named for a picture in their author's mind. A 
 | `net` | Ferry `LoopInbox`, Hoards `SlowClients`, Lobby `TlsAcceptor`, Usher `HandshakeThread`, Turnstile `HandshakeLimiter`, Stranger `HelloGate`, Places `ConnectionSlots`, Shortcut `DirectWriter`, Threads `ClientThreads` |
 | `server` | Given `GivenSettings`, Linking `ClassLinker` |
 
-Three classes were parted. Steward became `Leadership`, over `FollowerProgress`, `HandOver` and `Membership`. `UnansweredSends` left `BufferedProducer`, and `Folders` left `FolderLife`.
+Three classes were parted. Steward became `Leadership`, over `FollowerProgress`, `LeadershipTransfer` and `Membership`. `UnansweredSends` left `BufferedProducer`, and `Folders` left `FolderLife`.
 
 The reading also found [bugs](bugs.md), all in code that the simulator does not run, or runs only at small sizes. The worst was in the list that
 `UnansweredSends` replaced: it was unlinked only from its head, so one stuck send kept every later one in memory.

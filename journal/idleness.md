@@ -20,7 +20,7 @@ Clusters of three, side by side on one crowded VM, a minute after their start; t
 Two were not built. Logs that sleep would cost almost nothing, but their dead leader would be found only by the next write. One pulse for each pair of nodes
 would halve the packets of three nodes, and save none where each log has other followers.
 
-Followers that checked their leader in step could also stand in step, and split the vote. So one that has missed a heartbeat takes a random phase (`Timekeeper`).
+Followers that checked their leader in step could also stand in step, and split the vote. So one that has missed a heartbeat takes a random phase (`RaftScheduler`).
 Over 100 simulated losses of an idle leader, a write made at that moment waited 697 ms on average and 870 at most before; and 688 and 758 after. `IdleTest` holds 20 such runs to 1.5 s.
 
 **What is left** is the heartbeats themselves: a quarter of the loop's time is in the kernel, and no method stands out. For the first minutes the compiler adds up to 1%.

@@ -12,7 +12,7 @@ No ID of a topic or group that a log has committed is ever given another meaning
 
 1. **Saved first** (`CatalogGate`). No replica holds a catalog that its node has not saved.
 2. **Doubt** (`LostChanges`, `LogReports`). After such a restart the controller gives out no such ID until, for each log, all its voters or its leader and a majority have saved the restart.
-3. **Merge** (`DirectoryMerge`). A node that knows more offers its directory. The controller commits one that has both sides' changes, at a version above both. The node then gives way to that.
+3. **Merge** (`MetadataMerge`). A node that knows more offers its directory. The controller commits one that has both sides' changes, at a version above both. The node then gives way to that.
 
 ## Options
 

@@ -34,7 +34,7 @@ last entry, in the term in which it wrote it and before any voter has it, is wha
 
 The directory used to guess which replicas might be voters. Now it holds only what leaders report, with the index of that membership, and the
 replica decides (`Replica.mayBeDeleted`). That is sound because a learner has its promotion before anyone counts on it. If the node is chosen again
-meanwhile, the new replica waits, and the next report puts the voter in its place (`Directory.reconcile`).
+meanwhile, the new replica waits, and the next report puts the voter in its place (`ClusterMetadata.reconcile`).
 
 A leader reports nothing while it has four voters, so the directory, and the audit that reads it, never list four.
 

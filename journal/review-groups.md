@@ -47,7 +47,7 @@ These are the sentences that the code does not keep, or keeps with a condition.
 By reading, and with no new test:
 
 - `Return.overtaken` moves only pieces without the failing position, and only over what was handled.
-- A `ReplayFlow` is never cut, joined, or sent live pages. A merge waits for it through the gate.
+- A `ReplaySender` is never cut, joined, or sent live pages. A merge waits for it through the gate.
 - Dead letters keep their numbers under retries, a change of leader, and a split of their topic. A clash of digests costs a retry.
 - A release that races the end of a sealed lane is refused. `Frontier` wakes a feed whenever its cursor changes.
 

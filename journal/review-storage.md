@@ -19,7 +19,7 @@ takes a missing segment for a trimmed one. The peer's checkpoint is a committed 
 ## What held, by reading only
 
 - A checkpoint that omits trimmed segments: a missing file or row always throws, so a read fails and never skips. No replica can lead without the trim.
-- `Archive.replace` compares with the latest list, so the loser of a race between a rewrite and a repair discards its files. `Refill.combined` reads that list in the same step as the install.
+- `Archive.replace` compares with the latest list, so the loser of a race between a rewrite and a repair discards its files. `SnapshotFetcher.combined` reads that list in the same step as the install.
 - The order of writes in a rewrite: drafts, renames, checkpoint, deletes. Recovery removes whatever the checkpoint does not name.
 - A peer's list of segments is bounded by its durable checkpoint, and names damaged files too, so an absence there follows from a commit.
 - `Adoptions.firstLogBehind`, for splits and for merges across logs: a child that the controller has not heard of carries the version of the log that sealed.

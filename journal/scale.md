@@ -15,7 +15,7 @@ The figures are in [docs/scale.md](../docs/scale.md). This is how they came abou
 
 Every node also sent every worker the list of nodes at each change. Now about 16 of them do.
 
-**Wrong suspects.** The scans of the whole directory in `Housekeeper`, `Replicas` and `DirectoryCopy`, those of all workers in `Team`,
+**Wrong suspects.** The scans of the whole directory in `Housekeeper`, `Replicas` and `MetadataCache`, those of all workers in `GroupMembers`,
 and a producer's whole map each grow with one thing, and are small at 1,000. They stay.
 
 ## Relays: districts, not two homes

@@ -39,7 +39,7 @@ the hot key's p99 in `cliff-fast-workers` (149 ms, from 28), and the worst secon
 
 **`slow-ledger` still fails.** It was safe, and peaked at 234 lanes. But other keys' worst second was 1,638 ms, and the hot key never recovered. Acknowledgements were late too (29 ms at the median for lane-mates, against 9),
 so the delay is in the brokers or the machine, which the simulator does not charge for. A message cost 82 µs of broker CPU and 122 µs of client CPU, two and three times the usual: with 400 workers, nearly
-every message is a packet and a wake-up of its own. In a smaller run, a third of the broker's loop went on `Flow.pump`, which scans a lane's index once for each slice.
+every message is a packet and a wake-up of its own. In a smaller run, a third of the broker's loop went on `SliceSender.pump`, which scans a lane's index once for each slice.
 
 ## Wrong guesses
 

@@ -184,7 +184,7 @@ Each row's last cell is the test that plants a violation.
 | `SystemScenario.isTimed` | All waits but under one fault of one node | `WriteProbes` times every seed but those with small disks. A write has 5 s if its logs have a majority; where faults overlap, from the last to strike or heal. A key that may be sealed needs every log, and a way between them. Outages, partitions and slow networks now also come singly, so each seed has new traces. The time for which [restart-beside-an-outage](bugs/restart-beside-an-outage.md) leaves one of its logs with no majority is taken off its wait, as `Restarts` says (next row) | `PlantedBugsTest.aFailoverThatTakesSevenSeconds` |
 | `KnownStops`, `WriteProbes` | Any stop beside a destroyed node; a whole write, for one look at a waiting replica | `Restarts` matches a replica only if its process has restarted, has not had its peers in reach for 2 s on end since, and waits for one that is out of reach now. So is a peer whose disk is slow or full, or is lost while no controller can admit its successor (seed 3478). Every stopped log must match, but for one that waits for a stopped controller to found it (seed 1382). Only the matched nodes are vouched for | `PlantedBugsTest.aReplicaThatInquiresAgain…`. The old rules passed its late write (seed 49329). They fail its stop too, since it returns after a vouch; one that does not, planted by hand, passed the old rules and failed these (seeds 9641 and 17616) |
 | `Majorities.view` | Nothing: it failed seed 61 wrongly. With every volume unmounted it knew of no log, and so of none without a majority | It keeps the newest directory | |
-| The seeds | They judge neither promise 6 nor 9 | `BystanderSeedsTest` does, on 12 seeds each (100 passed once): random sales and merges, and eight kinds of nuisance by other clients. It has **no fault of a node**, and computing is free. The campaign of faults still judges neither, since its disks and networks alone can take 50 ms | By hand: with no quick alarm in `Heat` or `FloodDetector`, 4 seeds of 12 fail; with no catch of a malformed frame, 6 |
+| The seeds | They judge neither promise 6 nor 9 | `BystanderSeedsTest` does, on 12 seeds each (100 passed once): random sales and merges, and eight kinds of nuisance by other clients. It has **no fault of a node**, and computing is free. The campaign of faults still judges neither, since its disks and networks alone can take 50 ms | By hand: with no quick alarm in `HotLaneDetector` or `FloodDetector`, 4 seeds of 12 fail; with no catch of a malformed frame, 6 |
 | The check's G2.1 | A gap before any message that was acknowledged after a failure, if its producer calls `resume` | Only if it was also sent within 0.25 s of that failure or later, and not delivered before it. A tester read the first half of this | `selftest.py` |
 | `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |
 | `SimWorker.watchContactWith` | Overlapping calls, if any node missed the worker for 1.6 s | Only if the leader of either call's lane did, for 1.8 s. A worker that is heard only through a tunnel still counts as missed | `OverlappingCallsTest` |
@@ -258,7 +258,7 @@ A sixth run of the first ended with 2 before any fault: it could not create its 
 
 | Commit | Change | What was lost | Mended by |
 | --- | --- | --- | --- |
-| bc54ab4 | MicroRaft's `TransferLeadershipTask` logger was turned off, after its error failed a fault test | The test no longer saw that error, and its cause stayed | `Timekeeper` drops the stale retry, and the logger is on again. Any error from MicroRaft now also fails a simulated run |
+| bc54ab4 | MicroRaft's `TransferLeadershipTask` logger was turned off, after its error failed a fault test | The test no longer saw that error, and its cause stayed | `RaftScheduler` drops the stale retry, and the logger is on again. Any error from MicroRaft now also fails a simulated run |
 
 ## Weaker, mended too little, and mended again
 
@@ -417,7 +417,7 @@ or in `ThrottleTest` and `ReliefTest`: when those two failed, the system was men
 | `FaultyNetwork` no longer wraps clients' connections | As strict. It never cut them, and peers are cut as before. Figures of CPU from before and after it differ by the wrapper's cost |
 | `BraidControl.retry`, `BraidTarget`'s flags, `Summary` | The same limit, flags and verdicts |
 | `World.repeatUntil` for three copies in the scenarios | The same draws from the same dice, in the same order |
-| `CliffHeatTest` and `HeldUpHeatTest` pass no backlog to `Heat.alarm` | The same inputs and assertions. Neither reaches the new argument |
+| `CliffHeatTest` and `HeldUpHeatTest` pass no backlog to `HotLaneDetector.alarm` | The same inputs and assertions. Neither reaches the new argument |
 | `BufferedProducerTest`'s case shares its steps with a new one | The same steps and assertions |
 | `MisuseTest` lost one of two deadlines | It was new, is no fault test, and passed with or without the fix |
 | `GuardsTest`, `StoreTest`, `KernelTest` and `ScaleTest` gained cases or a bound | Stricter |
@@ -427,7 +427,7 @@ or in `ThrottleTest` and `ReliefTest`: when those two failed, the system was men
 The second case's draft allowed 500 ms from the send, and took 502: it counted the 300 ms or more for which it holds the reply itself. It now allows 275 ms from the end of that fault, so more in all.
 A second reader agrees: the draft timed the fault and not the system, and the bound is still far below the 2 s of silence that the test is there to catch.
 
-In 8d91de9 `CliffHeatTest` and `HeldUpHeatTest` lost `Heat.alarm`'s argument `settled`. A reader who wrote none of it finds both as strict: their inputs and assertions are the same, the first asks at step 100, where the argument was never read, and the second passed `true`, which is now the only behaviour.
+In 8d91de9 `CliffHeatTest` and `HeldUpHeatTest` lost `HotLaneDetector.alarm`'s argument `settled`. A reader who wrote none of it finds both as strict: their inputs and assertions are the same, the first asks at step 100, where the argument was never read, and the second passed `true`, which is now the only behaviour.
 
 When an entry's header grew by 24 bytes ([holes.md](holes.md)), the log's tests kept their frames at 100 bytes, so their bodies shrank from 62 to 38. Segments close at the same entries as before,
 which `retentionDropsWholeSegments…` spells out, and the bound in `microRaftsEntriesHoldNoBytes` fell with the body. The fuzzer's inputs were converted to the new format, and `RefoundingTest`'s first case shares its steps with a new one. [Checked below](#a-fourth-reading).
@@ -854,7 +854,7 @@ The `Operator` repeats only a vouch that it has made, and an unmarked test keeps
 | Test | Change | Why |
 | --- | --- | --- |
 | `EpochsTest.eachReplicaIsAWitnessToOnlyOneOfTwoDisksWithOneCount` | The replica that a pledge stands in for must keep the epoch that it witnessed. It had to take the controller's | Spin showed that [the old rule loses an entry](bugs/third-clears-two-disks.md) |
-| `KnownStopsTest` | Two mutants plant the same bugs through other members of `Inquiry` | The method and the field that they named are gone |
+| `KnownStopsTest` | Two mutants plant the same bugs through other members of `RestartCheck` | The method and the field that they named are gone |
 | `pledge.pml` | Each claim of an epoch has bits of its own, where each machine had | One machine that was rolled back took the very same epoch twice, which random bits rule out |
 ## Starts by age, and groups by ID
 

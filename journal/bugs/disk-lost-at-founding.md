@@ -16,7 +16,7 @@ The second round of the inquiry ([readmitted-disk](readmitted-disk.md)) has made
 
 Letting the seeds lose disks during the founding showed two more forms:
 
-- The controller's log holds its first election without waiting for a late founder (`Inquiry.awaitsFounders`), which then passes for wiped. If one disk is lost before that founder has the log, two count as lost, and the log never opens.
+- The controller's log holds its first election without waiting for a late founder (`RestartCheck.awaitsFounders`), which then passes for wiped. If one disk is lost before that founder has the log, two count as lost, and the log never opens.
 - A founder that is replaced under its own ID at another address, before the others have heard from it, is not taken for that founder, since the seeds name the old one. This has no test.
 
 ## Fix

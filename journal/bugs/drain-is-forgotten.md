@@ -14,7 +14,7 @@ A node that has been down for `replace-after-millis` and holds nothing is remove
 
 ## Fix
 
-The directory keeps a drained node's admission when it removes the node. If that disk returns, it is listed as drained (`Directory.isRetired`). A new disk with the same ID is a new node.
+The directory keeps a drained node's admission when it removes the node. If that disk returns, it is listed as drained (`ClusterMetadata.isRetired`). A new disk with the same ID is a new node.
 
 ## Cost
 

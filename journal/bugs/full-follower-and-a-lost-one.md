@@ -14,7 +14,7 @@ A follower could acknowledge a new entry only once it had room for every segment
 
 ## Fix
 
-In part. Once a leader has been unable to commit for 3 s, it says so with its checkpoint. A voter whose refill does not fit then installs that checkpoint without the segments of which it never had an entry (`Refill.defer`). It may use five eighths of its reserve for the segment that it had open, and for the leader's open one.
+In part. Once a leader has been unable to commit for 3 s, it says so with its checkpoint. A voter whose refill does not fit then installs that checkpoint without the segments of which it never had an entry (`SnapshotFetcher.defer`). It may use five eighths of its reserve for the segment that it had open, and for the leader's open one.
 
 No copy is lost: each deferred entry was committed by the two other replicas, and neither can defer it. A replica that has lost data never defers, and nor does a learner, so a replacement is always whole. The checkpoint still names the deferred files, so health reports them and the scrubber fetches them once there is room outside the reserve. Until then the replica declines the lead, and hands it over.
 

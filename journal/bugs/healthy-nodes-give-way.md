@@ -12,7 +12,7 @@ There were 59 changes of leader, and 165 of 6,601 writes waited over 1 s. Before
 
 ## Cause
 
-`NetworkProbe.missesLargePackets` blames its own node once large echoes from two of its three probed peers are missing, even while the third's arrive. Those two are often of one zone. The faulty nodes do receive large echoes, so they alone stay willing to lead, and `HandOver` picks them.
+`NetworkProbe.missesLargePackets` blames its own node once large echoes from two of its three probed peers are missing, even while the third's arrive. Those two are often of one zone. The faulty nodes do receive large echoes, so they alone stay willing to lead, and `LeadershipTransfer` picks them.
 
 An older fault adds to it: a node that cannot send large packets is handed its own logs back about every 5 s, and each time stalls them until an election.
 

@@ -12,7 +12,7 @@ Trigger: the calls come in bursts, over 24 connections, which read their replies
 
 ## Cause
 
-`Operations.perform` only queues a `FetchMap` in `LinearizableReads`, which costs its principal nothing. `LinearizableReads.onReply` then builds, encodes and sends every waiting map in one task of the loop, as a peer's message. So `PrincipalQueues` does not charge for them, and the test of `isWritable` in `CheckedPass.judgeCall` has passed before any reply exists.
+`Operations.perform` only queues a `FetchMap` in `LinearizableReads`, which costs its principal nothing. `LinearizableReads.onReply` then builds, encodes and sends every waiting map in one task of the loop, as a peer's message. So `PrincipalQueues` does not charge for them, and the test of `isWritable` in `RuleAuthorizer.judgeCall` has passed before any reply exists.
 
 ## Fix
 

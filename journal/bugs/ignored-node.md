@@ -12,7 +12,7 @@ A node with a live one's ID makes the seeds send the whole directory at every ti
 
 A second node is started with a live one's ID, in a cluster with 20,000 lanes. The guarantees say that it is ignored.
 
-With no directory, it sends a heartbeat to each seed at every tick (`DirectoryCopy.tick`). Each seed encodes the whole directory for each heartbeat, and sends it to the live node of that ID (`DirectoryCopy.onHeartbeat`, `ControllerLeader.onHeartbeat`), on the connection that carries its logs. That never ends.
+With no directory, it sends a heartbeat to each seed at every tick (`MetadataCache.tick`). Each seed encodes the whole directory for each heartbeat, and sends it to the live node of that ID (`MetadataCache.onHeartbeat`, `ControllerLeader.onHeartbeat`), on the connection that carries its logs. That never ends.
 
 ## Fix
 

@@ -10,7 +10,7 @@ A leader that gets only small packets seems well and keeps its log, so writes wa
 
 ## Cause
 
-Welcomes, probes and followers' answers are small, so the leader seems well. A relay's `Outlet` takes the same path. The controller's `Liveness` takes its own deafness for the other nodes' failure.
+Welcomes, probes and followers' answers are small, so the leader seems well. A relay's `RelaySender` takes the same path. The controller's `Liveness` takes its own deafness for the other nodes' failure.
 
 ## Fix
 

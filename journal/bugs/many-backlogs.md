@@ -12,7 +12,7 @@ After a pause of 2 s, at 3,000 messages a second and on slow disks, it was 39,11
 
 ## Cause
 
-A slice's window (`Credit`) decays while it waits for its turn at the disk, so each read is of 32 KB. And `Flow.pump` sends nothing from memory until its reads have ended, by when the cached tail has moved on.
+A slice's window (`Credit`) decays while it waits for its turn at the disk, so each read is of 32 KB. And `SliceSender.pump` sends nothing from memory until its reads have ended, by when the cached tail has moved on.
 
 ## Fix
 

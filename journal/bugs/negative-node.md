@@ -12,7 +12,7 @@ Trigger: a hello with node -1. The connection then speaks the nodes' protocol, a
 
 ## Cause
 
-`CheckedPass.greet` compares the name with `Identities.ofNode(hello.node())` for any node but 0, while `Identities.isNode`, which everything else uses, knows only positive numbers.
+`RuleAuthorizer.greet` compares the name with `Identities.ofNode(hello.node())` for any node but 0, while `Identities.isNode`, which everything else uses, knows only positive numbers.
 
 ## Fix
 

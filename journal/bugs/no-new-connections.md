@@ -10,11 +10,11 @@ If a leader takes no new connections, a new producer waits for the whole fault, 
 
 ## Cause
 
-The detour needs a new connection too: `Outlet.dial` opens its own on demand, and closes it when idle. Raft's old connections keep the node in the lead.
+The detour needs a new connection too: `RelaySender.dial` opens its own on demand, and closes it when idle. Raft's old connections keep the node in the lead.
 
 ## Fix
 
-Once its dial has failed, or gone unanswered for 300 ms, an `Outlet` sends its window by the connection that the two nodes have already, as a follower and its leader always do. The answers come back the same way. It goes on dialling, and returns to a connection of its own when one is welcomed.
+Once its dial has failed, or gone unanswered for 300 ms, an `RelaySender` sends its window by the connection that the two nodes have already, as a follower and its leader always do. The answers come back the same way. It goes on dialling, and returns to a connection of its own when one is welcomed.
 
 A first fix kept a spare connection open to each leader. It was undone because two cases of `SplittingTest` then failed. This one sends nothing until a dial has failed.
 

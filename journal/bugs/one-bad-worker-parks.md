@@ -12,7 +12,7 @@ A worker with old code parked 49, after the sound one beside it had lost its dat
 
 ## Cause
 
-One worker was believed whenever `Team.live` had no other, and that leaves out a worker that has lately been failing. A worker that restarted also counted as a second one.
+One worker was believed whenever `GroupMembers.live` had no other, and that leaves out a worker that has lately been failing. A worker that restarted also counted as a second one.
 
 ## Fix
 

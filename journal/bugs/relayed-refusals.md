@@ -10,7 +10,7 @@
 
 ## Cause
 
-`Intake.refuseEnded` answers with the topic's whole map unless the client is not writable, and the `Client` that `Inlet.onRelayed` makes is always writable. A relay's connection is also in no principal's queue, so the leader's time is charged to nobody.
+`Intake.refuseEnded` answers with the topic's whole map unless the client is not writable, and the `Client` that `RelayReceiver.onRelayed` makes is always writable. A relay's connection is also in no principal's queue, so the leader's time is charged to nobody.
 
 ## Fix
 

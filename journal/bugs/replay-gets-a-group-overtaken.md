@@ -14,7 +14,7 @@ A replaying slice kept its offset in the lane still, so every later run of the l
 
 ## Fix
 
-In a group with a limit, the leader scans the lane for the slice's range once a second, and the slice passes offsets that hold nothing for it (`ReplayFlow.passEmptyOffsets`). A live message that waits behind a replay is still owed, and counts towards the limit, as the guarantees say.
+In a group with a limit, the leader scans the lane for the slice's range once a second, and the slice passes offsets that hold nothing for it (`ReplaySender.passEmptyOffsets`). A live message that waits behind a replay is still owed, and counts towards the limit, as the guarantees say.
 
 ## Cost
 

@@ -10,7 +10,7 @@ A restart while another replica is down stops the log until that one returns, or
 
 ## Cause
 
-Replica A restarts while C is down, and B runs on. A's disk may be an old copy, which has forgotten what only C saw, so A waits for C (`Inquiry.missing`). The log stops although two intact disks are running.
+Replica A restarts while C is down, and B runs on. A's disk may be an old copy, which has forgotten what only C saw, so A waits for C (`RestartCheck.missing`). The log stops although two intact disks are running.
 
 ## Fix
 

@@ -12,11 +12,11 @@ Trigger: it held a slice when its `consume` rule was deleted, and it has any oth
 
 ## Cause
 
-`CheckedPass.judge` allows `Progress`, `Return` and `Failed` once `joined` is set, whatever group the grant is in. `judgeStatus` sets `joined` for an unknown topic with no right at all. `Feeds.onProgress` checks only the worker's ID.
+`RuleAuthorizer.judge` allows `Progress`, `Return` and `Failed` once `joined` is set, whatever group the grant is in. `judgeStatus` sets `joined` for an unknown topic with no right at all. `DeliveryManager.onProgress` checks only the worker's ID.
 
 ## Fix
 
-A connection speaks for one worker in one group: its first status names them, and one that names another closes it. `Feeds` takes progress, returns and failures only for that group's slices, so the right that was checked is the right that is used, also through a tunnel. `CheckedPass` allows them only once it has found that right under the present rules, which it cannot for a topic that its node has yet to hear of.
+A connection speaks for one worker in one group: its first status names them, and one that names another closes it. `DeliveryManager` takes progress, returns and failures only for that group's slices, so the right that was checked is the right that is used, also through a tunnel. `RuleAuthorizer` allows them only once it has found that right under the present rules, which it cannot for a topic that its node has yet to hear of.
 
 ## Cost
 

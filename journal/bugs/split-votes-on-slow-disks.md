@@ -24,7 +24,7 @@ The real nodes took 80 ms to save a vote, so they match the third row.
 ## Cause
 
 A candidate asks for votes only once its own is saved. If the other follower stands meanwhile, each has voted for itself, and the term is lost.
-`Timekeeper` spreads their next attempts over only a quarter of the timeout, which is 50 ms at first. So they meet again, and each failure doubles the wait.
+`RaftScheduler` spreads their next attempts over only a quarter of the timeout, which is 50 ms at first. So they meet again, and each failure doubles the wait.
 
 ## Fix
 

@@ -10,7 +10,7 @@ A topic's owner splits it until nodes run out of heap, again at every restart.
 
 ## Cause
 
-`Decisions` limits only starting lanes, and `Splits.isAllowed` only automatic splits. `ManualSeals.planFor` and `Splits.byHand` check neither. A leader keeps a `Meter` of about 20 KB for each open lane.
+`Decisions` limits only starting lanes, and `SplitPolicy.isAllowed` only automatic splits. `ManualSeals.planFor` and `SplitPolicy.byHand` check neither. A leader keeps a `Meter` of about 20 KB for each open lane.
 
 ## Fix
 

@@ -14,7 +14,7 @@ The report named the group's limit, and not the retention that it was judged by.
 
 ## Fix
 
-It names the topic's settings too, and is void if the topic keeps more by the time that it is applied (`Directory.isCurrent`).
+It names the topic's settings too, and is void if the topic keeps more by the time that it is applied (`ClusterMetadata.isCurrent`).
 
 ## Cost
 

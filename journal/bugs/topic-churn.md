@@ -12,7 +12,7 @@ Creating and deleting a large topic runs nodes out of heap, and a node that miss
 
 One topic is created and deleted again and again, within every limit and with no message.
 
-`Directory.recent` keeps the last 4,096 changes, whatever their size, and a topic's creation lists all its lanes. So every node keeps the lanes of deleted topics on its heap. And `Update.from` sends a node that is behind all those changes in one frame, which the receiver refuses past 32 MiB. It asks again at each heartbeat, and never gets the directory.
+`ClusterMetadata.recent` keeps the last 4,096 changes, whatever their size, and a topic's creation lists all its lanes. So every node keeps the lanes of deleted topics on its heap. And `Update.from` sends a node that is behind all those changes in one frame, which the receiver refuses past 32 MiB. It asks again at each heartbeat, and never gets the directory.
 
 ## Fix
 

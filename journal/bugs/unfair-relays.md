@@ -14,7 +14,7 @@ A relay had one queue and one connection for each other node, and the leader ser
 
 ## Fix
 
-A relay keeps an `Outlet` for each principal and node. So a flood fills only its own principal's queue and window there, and at the leader its connection is charged to that principal like a client's.
+A relay keeps an `RelaySender` for each principal and node. So a flood fills only its own principal's queue and window there, and at the leader its connection is charged to that principal like a client's.
 
 What remains for all frames, relayed or not, once 32 MiB are waiting, is [full-queues-are-unfair](full-queues-are-unfair.md).
 

@@ -14,7 +14,7 @@ A leader's last entry had reached one follower, and not its own disk. It restart
 
 ## Fix
 
-Any voter that has no leader, and lacks what only one silent witness has, names that witness (`Inquiry.describeCatchingUp`). The stop itself remains: the disk cannot tell that it never synced the entry.
+Any voter that has no leader, and lacks what only one silent witness has, names that witness (`RestartCheck.describeCatchingUp`). The stop itself remains: the disk cannot tell that it never synced the entry.
 
 ## Cost
 

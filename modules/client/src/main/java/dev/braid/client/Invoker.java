@@ -1,6 +1,6 @@
 package dev.braid.client;
 
-import dev.braid.client.core.HandlerCall;
+import dev.braid.client.core.worker.HandlerCall;
 import dev.braid.protocol.model.Delivery;
 import java.util.List;
 import java.util.Objects;

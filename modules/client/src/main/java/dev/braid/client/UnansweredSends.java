@@ -1,6 +1,6 @@
 package dev.braid.client;
 
-import dev.braid.client.core.Send;
+import dev.braid.client.core.producer.Send;
 import dev.braid.protocol.model.SubKey;
 import java.util.ArrayDeque;
 import java.util.HashMap;

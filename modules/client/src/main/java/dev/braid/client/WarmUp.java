@@ -1,6 +1,6 @@
 package dev.braid.client;
 
-import dev.braid.client.core.SealRehearsal;
+import dev.braid.client.core.producer.SealRehearsal;
 import dev.braid.net.Preload;
 import dev.braid.protocol.Invariant;
 import java.util.concurrent.atomic.AtomicBoolean;

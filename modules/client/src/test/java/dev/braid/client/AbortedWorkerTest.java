@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
-import dev.braid.client.core.HandlerLimits;
-import dev.braid.client.core.WorkerCore;
+import dev.braid.client.core.worker.HandlerLimits;
+import dev.braid.client.core.worker.WorkerCore;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.GroupSettings;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
-import dev.braid.client.core.MapFetcher;
+import dev.braid.client.core.producer.MapFetcher;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Request;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
-import dev.braid.client.core.MapFetcher;
+import dev.braid.client.core.producer.MapFetcher;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.model.Message;

@@ -3,8 +3,8 @@ package dev.braid.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.HandlerLimits;
-import dev.braid.client.core.WorkerCore;
+import dev.braid.client.core.worker.HandlerLimits;
+import dev.braid.client.core.worker.WorkerCore;
 import dev.braid.net.ClientThreads;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.GroupSettings;

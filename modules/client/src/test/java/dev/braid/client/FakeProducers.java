@@ -2,7 +2,7 @@ package dev.braid.client;
 
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
-import dev.braid.client.core.MapFetcher;
+import dev.braid.client.core.producer.MapFetcher;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;

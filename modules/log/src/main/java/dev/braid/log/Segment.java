@@ -1,6 +1,6 @@
 package dev.braid.log;
 
-import dev.braid.log.disk.Files;
+import dev.braid.protocol.port.Files;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;

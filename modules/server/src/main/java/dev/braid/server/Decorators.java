@@ -1,7 +1,7 @@
 package dev.braid.server;
 
-import dev.braid.log.disk.Disk;
 import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.port.Network;
 

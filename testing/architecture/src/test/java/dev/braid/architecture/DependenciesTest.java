@@ -25,7 +25,7 @@ class DependenciesTest {
           console,   protocol net client view
           server,    protocol net log broker client console sim.world
           cli,       protocol client view server
-          sim.world, protocol log.disk
+          sim.world, protocol
           sim,       protocol log broker client
           bench,     protocol log client server
           audit,     protocol.model client

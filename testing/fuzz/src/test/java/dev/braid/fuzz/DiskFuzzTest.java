@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.log.Segment;
 import dev.braid.log.store.Checkpoint;
@@ -91,7 +91,7 @@ class DiskFuzzTest {
   @ArgumentsSource(Corpus.class)
   @FuzzTest(maxDuration = Decoders.DURATION)
   void directory(byte[] bytes) {
-    Decoders.refusesOrRoundTrips(Directory.Image.CODEC, bytes);
+    Decoders.refusesOrRoundTrips(ClusterMetadata.Image.CODEC, bytes);
     Decoders.refusesOrRoundTrips(CHANGE, bytes);
   }
 

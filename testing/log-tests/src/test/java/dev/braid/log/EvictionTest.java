@@ -2,9 +2,9 @@ package dev.braid.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.log.disk.Folder;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
+import dev.braid.protocol.port.Folder;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;

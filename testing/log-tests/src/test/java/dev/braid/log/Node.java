@@ -3,8 +3,6 @@ package dev.braid.log;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.Archive;
@@ -13,6 +11,8 @@ import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
 import dev.braid.protocol.port.Host;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimDisk;

@@ -8,13 +8,13 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.braid.log.disk.Files;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Recovery;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.protocol.port.Files;
 import dev.braid.sim.world.SimDisk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

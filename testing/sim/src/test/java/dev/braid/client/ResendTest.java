@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.braid.client.SendException.Outcome;
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.MapFetcher;
+import dev.braid.client.core.producer.MapFetcher;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.MapFetcher;
+import dev.braid.client.core.producer.MapFetcher;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.MapFetcher;
+import dev.braid.client.core.producer.MapFetcher;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.LaneInfo;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.ProducerBudget;
-import dev.braid.client.core.ProducerCore;
-import dev.braid.client.core.Send;
+import dev.braid.client.core.producer.ProducerBudget;
+import dev.braid.client.core.producer.ProducerCore;
+import dev.braid.client.core.producer.Send;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
@@ -43,7 +43,7 @@ class ClonedProducerTest {
   void withoutTheDigestAClonesSendPassesForADuplicate() throws ReflectiveOperationException {
     Runnable scenario =
         new Mutant()
-            .replace("client.core.Outbox", "matches", code -> code.iconst_1().ireturn())
+            .replace("client.core.producer.Outbox", "matches", code -> code.iconst_1().ireturn())
             .create(Scenario.class);
 
     assertThatThrownBy(scenario::run).hasMessageContaining("acknowledged to the second");

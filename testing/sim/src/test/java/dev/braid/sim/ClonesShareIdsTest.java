@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.ProducerBudget;
-import dev.braid.client.core.ProducerCore;
-import dev.braid.client.core.Send;
+import dev.braid.client.core.producer.ProducerBudget;
+import dev.braid.client.core.producer.ProducerCore;
+import dev.braid.client.core.producer.Send;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;

@@ -4,9 +4,9 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.broker.node.SavedDirectory;
-import dev.braid.log.disk.Files;
+import dev.braid.broker.node.SavedMetadata;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Files;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
@@ -118,7 +118,7 @@ class ControllerInDoubtTest {
 
     assertThat(sent.isSaved()).isTrue();
     assertThat(followers)
-        .map(it -> SavedDirectory.read((Files) it.machine().disk().open(SavedDirectory.FOLDER)))
+        .map(it -> SavedMetadata.read((Files) it.machine().disk().open(SavedMetadata.FOLDER)))
         .allMatch(saved -> saved.orElseThrow().image().view().topic("new").isPresent());
   }
 

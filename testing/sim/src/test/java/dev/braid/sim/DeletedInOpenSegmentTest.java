@@ -4,8 +4,8 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.log.disk.Files;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Files;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Marker;

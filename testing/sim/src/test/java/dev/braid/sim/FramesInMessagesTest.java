@@ -5,7 +5,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.client.core.Send;
+import dev.braid.client.core.producer.Send;
 import dev.braid.log.LogSettings;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.ByteWriter;

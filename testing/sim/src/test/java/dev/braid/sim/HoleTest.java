@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
-import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.SmallFile;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
 import dev.braid.sim.check.Marker;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;

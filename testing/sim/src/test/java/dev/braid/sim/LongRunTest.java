@@ -4,9 +4,9 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.log.disk.Files;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Files;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
-import dev.braid.broker.node.DirectoryFile;
-import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
+import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.node.MetadataFile;
 import dev.braid.log.store.SmallFile;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
@@ -16,6 +14,8 @@ import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import java.util.ArrayList;
@@ -31,7 +31,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldReleaseTest {
   /** All that c79de7e reads. */
   private record Head(
-      int node, long incarnation, List<Change.NodeAdmitted> promises, Directory.Image image) {}
+      int node,
+      long incarnation,
+      List<Change.NodeAdmitted> promises,
+      ClusterMetadata.Image image) {}
 
   private static final Codec<Head> HEAD = Codec.of(Head.class).in(Format.OLDEST);
 
@@ -75,7 +78,7 @@ class OldReleaseTest {
 
   private static Head headOf(byte[] directory) {
     ByteReader in = new ByteReader(directory);
-    in.skip(DirectoryFile.BODY_AT + 5);
+    in.skip(MetadataFile.BODY_AT + 5);
     return Codec.of(Head.class).read(in);
   }
 

@@ -4,13 +4,13 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.braid.broker.node.DirectoryFile;
+import dev.braid.broker.node.MetadataFile;
 import dev.braid.log.Segment;
-import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.SmallFile;
 import dev.braid.protocol.codec.Checksum;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.SimDisk;
@@ -35,7 +35,7 @@ class OtherFormatTest {
     "log-1, checkpoint, 99"
   })
   void theNodeStopsAndSaysWhy(String prefix, String file, byte format) {
-    int at = 4 + (file.equals("directory") ? DirectoryFile.BODY_AT : 0);
+    int at = 4 + (file.equals("directory") ? MetadataFile.BODY_AT : 0);
     assertRefused(
         prefix,
         file,
@@ -102,7 +102,7 @@ class OtherFormatTest {
   }
 
   private static byte[] stamped(String file, byte[] bytes) {
-    int at = file.equals("directory") ? DirectoryFile.BODY_AT : 0;
+    int at = file.equals("directory") ? MetadataFile.BODY_AT : 0;
     ByteBuffer.wrap(bytes).putInt(at, Checksum.of(bytes, at + 4, bytes.length - at - 4));
     return Checksum.stamp(bytes);
   }

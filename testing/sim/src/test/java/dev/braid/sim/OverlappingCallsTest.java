@@ -36,7 +36,9 @@ class OverlappingCallsTest {
   @Test
   void anOverlapIsCaughtThoughOtherNodesMissTheWorker() throws ReflectiveOperationException {
     Runnable hasty =
-        new Mutant().replace("client.core.HeldSlice", "isInUse", Mutant.NO).create(SlowCall.class);
+        new Mutant()
+            .replace("client.core.worker.HeldSlice", "isInUse", Mutant.NO)
+            .create(SlowCall.class);
 
     assertThatThrownBy(hasty::run).hasMessageContaining("ONE_CALL");
   }

@@ -36,7 +36,7 @@ enum PastBug {
   REOPENED_FROM_ONE_COPY(
       "NOTHING_LOST|AGREEMENT|OWNED|SAVED|RETAINED|ONCE",
       with(Fault.UNMOUNT),
-      it -> it.replace("log.replica.Inquiry", "counts", YES)),
+      it -> it.replace("log.replica.RestartCheck", "counts", YES)),
   READ_ERROR_TAKEN_FOR_A_POWER_CUT(
       "NOTHING_LOST|AGREEMENT|OWNED|SAVED|RETAINED|ONCE",
       with(Fault.READ_ERROR),
@@ -46,8 +46,8 @@ enum PastBug {
       with(Fault.REUSED_ID),
       it ->
           it.replace("broker.cluster.Fence", "accepts", YES)
-              .replace("broker.node.DirectoryCopy", "onReplacedBy", CodeBuilder::return_)
-              .replace("broker.cluster.Peers", "followDirectory", CodeBuilder::return_)
+              .replace("broker.node.MetadataCache", "onReplacedBy", CodeBuilder::return_)
+              .replace("broker.cluster.Peers", "followMetadata", CodeBuilder::return_)
               .replace("log.Epochs", "supersedes", NO)),
   READMITTED_DISK(
       "NOTHING_LOST|AGREEMENT|OWNED|SAVED|RETAINED|ONCE",
@@ -62,7 +62,7 @@ enum PastBug {
       with(Fault.LATE_REPAIR),
       it ->
           it.replace("log.replica.SegmentRepair", "liesWithin", YES)
-              .replace("broker.lane.Inventory", "stillNeeded", PastBug::none)),
+              .replace("broker.storage.Inventory", "stillNeeded", PastBug::none)),
   REUSED_ADDRESS(
       "FENCED",
       with(Fault.REUSED_ADDRESS),
@@ -85,7 +85,8 @@ enum PastBug {
       it ->
           it.replace("log.raft.Followers", "lacksRoom", NO)
               .replace("log.replica.Leadership", "quorumHasRoom", YES)),
-  REFILLS_IGNORE_THE_RESERVE("RESERVE", any(), it -> it.replace("log.replica.Refill", "fits", YES)),
+  REFILLS_IGNORE_THE_RESERVE(
+      "RESERVE", any(), it -> it.replace("log.replica.SnapshotFetcher", "fits", YES)),
   TWO_VOTERS(
       "RECOVERS|BRIEF",
       any(),
@@ -108,11 +109,11 @@ enum PastBug {
   RELAY_NEVER_REPLACED(
       "BRIEF",
       singly(Fault.BRIDGE, Fault.ONE_WAY),
-      it -> it.replace("client.core.NodeRouter", "moveHomeTo", CodeBuilder::return_)),
+      it -> it.replace("client.core.producer.NodeRouter", "moveHomeTo", CodeBuilder::return_)),
   LATE_VOUCH_IGNORED(
       "RECOVERS",
       with(Fault.DESTROY, Fault.REUSED_ADDRESS),
-      it -> it.prepend("log.replica.Inquiry", "tryToConclude", PastBug::yesIfOver)),
+      it -> it.prepend("log.replica.RestartCheck", "tryToConclude", PastBug::yesIfOver)),
   SLOW_FOUNDING(
       "n\\d stopped: .*UnsupportedOperation",
       any(),
@@ -242,7 +243,7 @@ enum PastBug {
 
   private static void yesIfOver(CodeBuilder code) {
     code.aload(0)
-        .invokevirtual(type("log.replica.Inquiry"), "isOver", MethodTypeDesc.of(CD_boolean))
+        .invokevirtual(type("log.replica.RestartCheck"), "isOver", MethodTypeDesc.of(CD_boolean))
         .ifThen(then -> then.iconst_1().ireturn());
   }
 }

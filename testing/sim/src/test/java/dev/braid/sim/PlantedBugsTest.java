@@ -37,7 +37,7 @@ class PlantedBugsTest {
 
   @Test
   void aVoteFromAnOldDisk() throws ReflectiveOperationException {
-    Mutant trusting = new Mutant().replace("log.replica.Inquiry", "isCoveredBy", YES);
+    Mutant trusting = new Mutant().replace("log.replica.RestartCheck", "isCoveredBy", YES);
     assertCaught(trusting, true, "NOTHING_LOST");
   }
 
@@ -64,18 +64,19 @@ class PlantedBugsTest {
 
   @Test
   void noGateAtAll() throws ReflectiveOperationException {
-    assertCaught(new Mutant().replace("broker.group.Feed", "isReleased", YES), "ORDERED");
+    assertCaught(new Mutant().replace("broker.group.LaneDelivery", "isReleased", YES), "ORDERED");
   }
 
   @Test
   void aSliceThatChangesHandsUnderItsLease() throws ReflectiveOperationException {
-    assertCaught(new Mutant().replace("broker.group.Flow", "isVacant", YES), "LEASED");
+    assertCaught(new Mutant().replace("broker.group.SliceSender", "isVacant", YES), "LEASED");
   }
 
   @Test
   void aSliceThatIsReturnedDuringACall() throws ReflectiveOperationException {
     Consumer<CodeBuilder> never = code -> code.iconst_0().ireturn();
-    assertCaught(new Mutant().replace("client.core.HeldSlice", "isInUse", never), "ONE_CALL");
+    assertCaught(
+        new Mutant().replace("client.core.worker.HeldSlice", "isInUse", never), "ONE_CALL");
   }
 
   @Test
@@ -95,8 +96,8 @@ class PlantedBugsTest {
   @ParameterizedTest
   @ValueSource(strings = {"NOT_WRITTEN", "NO_GAPS"})
   void aCarelessFailure(String invariant) throws ReflectiveOperationException {
-    ClassDesc outbox = ClassDesc.of("dev.braid.client.core.Outbox");
-    ClassDesc send = ClassDesc.of("dev.braid.client.core.Send");
+    ClassDesc outbox = ClassDesc.of("dev.braid.client.core.producer.Outbox");
+    ClassDesc send = ClassDesc.of("dev.braid.client.core.producer.Send");
     Consumer<CodeBuilder> careless =
         code ->
             code.aload(0)
@@ -109,7 +110,7 @@ class PlantedBugsTest {
                 .aload(1)
                 .invokevirtual(send, "failed", MethodTypeDesc.of(CD_void, CD_String))
                 .return_();
-    assertCaught(new Mutant().replace("client.core.Outbox", "fail", careless), invariant);
+    assertCaught(new Mutant().replace("client.core.producer.Outbox", "fail", careless), invariant);
   }
 
   @Test
@@ -138,10 +139,10 @@ class PlantedBugsTest {
   @CsvSource(
       textBlock =
           """
-          an outage counts against a message, client.core.Inbox, blamesMessage, true, ONLY_POISON
+          an outage counts against a message, client.core.worker.Inbox, blamesMessage, true, ONLY_POISON
           progress passes a lost dead letter, broker.group.DeadLetterWriter, isAcknowledged, true, SAVED
           children start before the dead letters, broker.lane.Parking, isSettledAt, true, NO_GAPS
-          live messages overtake a replay, broker.group.ReplayFlow, isComplete, true, NO_GAPS
+          live messages overtake a replay, broker.group.ReplaySender, isComplete, true, NO_GAPS
           """)
   void aBugInDeadLetters(String bug, String type, String method, boolean answer, String invariant)
       throws ReflectiveOperationException {
@@ -170,7 +171,7 @@ class PlantedBugsTest {
           }
           code.with(element);
         };
-    Mutant patient = new Mutant().change("log.raft.Timekeeper", "config", tenTimesAsLong);
+    Mutant patient = new Mutant().change("log.raft.RaftScheduler", "config", tenTimesAsLong);
 
     assertCaughtUnder(style, fault, patient, "BRIEF");
   }

@@ -22,8 +22,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Replica A restarts while C is down, and B runs on. A waits for C ({@code Inquiry.missing}), so
- * the log stops although two intact disks are running.
+ * Replica A restarts while C is down, and B runs on. A waits for C ({@code RestartCheck.missing}),
+ * so the log stops although two intact disks are running.
  *
  * <p>The first test fails today, since the three nodes hold the controller, whose log has no
  * pledges. The others pass today, and must go on passing: each is the counter-example to a simpler

@@ -5,13 +5,13 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.client.core.Send;
+import dev.braid.client.core.producer.Send;
 import dev.braid.log.LogSettings;
-import dev.braid.log.disk.Files;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Files;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.SimDisk;

@@ -34,9 +34,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * A group that is owed thousands of messages must not be shown with a lag of 0.
  *
  * <p>Trigger 1: a sub-key is parked, and its dead-letter topic takes no writes (here, its quota).
- * Trigger 2: a released sub-key has yet to be replayed. Cause of both: {@code Feed.report} counts
- * only slices, and neither {@code ParkedSubKey.offset} nor the dead letters that are due. {@code
- * GroupLag.of} then hides a sealed lane with a lag of 0, although its children wait for it.
+ * Trigger 2: a released sub-key has yet to be replayed. Cause of both: {@code LaneDelivery.report}
+ * counts only slices, and neither {@code ParkedSubKey.offset} nor the dead letters that are due.
+ * {@code GroupLag.of} then hides a sealed lane with a lag of 0, although its children wait for it.
  *
  * <p>Trigger 3: a lane is split while the controller is down. Cause: {@code GroupLag.of} goes
  * through the directory's lanes, and ignores the children that their leaders have just reported.

@@ -1,6 +1,6 @@
 package dev.braid.broker.access;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
@@ -64,16 +64,18 @@ public final class AccessControl {
     this.seats = seats;
   }
 
-  public Pass passFor(Connection connection) {
-    return rules == null ? new OpenPass(this, connection) : new CheckedPass(this, connection);
+  public Authorizer passFor(Connection connection) {
+    return rules == null
+        ? new OpenAuthorizer(this, connection)
+        : new RuleAuthorizer(this, connection);
   }
 
   Rules rules() {
     return rules;
   }
 
-  Directory directory() {
-    return node.directory();
+  ClusterMetadata metadata() {
+    return node.metadata();
   }
 
   long nanos() {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The part of the directory that holds each log's {@link Arbitration}. */
+/** The part of the metadata that holds each log's {@link Arbitration}. */
 public final class Arbitrations {
   private final Map<Integer, Arbitration> byLog = new TreeMap<>();
 

@@ -18,14 +18,14 @@ final class DialBudget {
 
   private final Clock clock;
   private final int self;
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private final TokenBucket retries = new TokenBucket(REFILL_NANOS, BURST);
   private final TokenBucket renewals = new TokenBucket(REFILL_NANOS, BURST);
 
-  DialBudget(Clock clock, int self, Directory directory) {
+  DialBudget(Clock clock, int self, ClusterMetadata metadata) {
     this.clock = clock;
     this.self = self;
-    this.directory = directory;
+    this.metadata = metadata;
   }
 
   /** For a peer whose last dial failed. */
@@ -41,8 +41,8 @@ final class DialBudget {
   }
 
   private boolean isExempt(int peer) {
-    return directory.node(peer).isEmpty()
-        || directory.logs().stream()
+    return metadata.node(peer).isEmpty()
+        || metadata.logs().stream()
             .anyMatch(
                 log -> isOn(log, peer) && (log.id() == Ids.CONTROLLER_LOG || isOn(log, self)));
   }

@@ -33,7 +33,7 @@ import java.util.random.RandomGenerator;
  * ballot, and the controller later commits the promise.
  */
 public final class Fence {
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private final List<Address> seeds;
 
   /** The first that this node learnt: from its folder, a seed or its own founding. */
@@ -52,10 +52,10 @@ public final class Fence {
   /** How each of the controller's voters last introduced itself, by node. */
   private final Map<Integer, PeerMessage.Introduce> votersMet = new TreeMap<>();
 
-  Fence(Directory directory, List<Address> seeds) {
+  Fence(ClusterMetadata metadata, List<Address> seeds) {
     this.seeds = seeds;
-    this.directory = directory;
-    directory.takeRestoredIdFrom(() -> firstClusterId);
+    this.metadata = metadata;
+    metadata.takeRestoredIdFrom(() -> firstClusterId);
   }
 
   /** A counter, and random bits that keep apart the disks that draw the same count. */
@@ -65,7 +65,7 @@ public final class Fence {
 
   /** 0 until the cluster has been founded, and this node has heard of it. */
   public long clusterId() {
-    return directory.clusterId() != 0 ? directory.clusterId() : firstClusterId;
+    return metadata.clusterId() != 0 ? metadata.clusterId() : firstClusterId;
   }
 
   /** Whether both that cluster ID and this node's are known, and they differ. */
@@ -75,15 +75,15 @@ public final class Fence {
 
   PeerMessage.Introduce introduce(NodeInfo self) {
     return new PeerMessage.Introduce(
-        self, clusterId(), incarnation, directory.fenceVersion(), directory.point());
+        self, clusterId(), incarnation, metadata.fenceVersion(), metadata.point());
   }
 
   /** Whether this node must introduce itself again. It may have gone back to another history. */
   boolean isOutdated(PeerMessage.Introduce own) {
     return own.clusterId() != clusterId()
         || own.incarnation() != incarnation
-        || own.fenceVersion() != directory.fenceVersion()
-        || directory.lacks(own.point());
+        || own.fenceVersion() != metadata.fenceVersion()
+        || metadata.lacks(own.point());
   }
 
   public void onIntroduced(PeerMessage.Introduce sender) {
@@ -119,18 +119,18 @@ public final class Fence {
   }
 
   public boolean hasUnsavedFence() {
-    return savedFenceVersion < directory.fenceVersion() || !savedPromises.containsAll(promises());
+    return savedFenceVersion < metadata.fenceVersion() || !savedPromises.containsAll(promises());
   }
 
-  /** Those that the directory has yet to catch up with. */
+  /** Those that the metadata has yet to catch up with. */
   public List<Change.NodeAdmitted> promises() {
-    promises.values().removeIf(promise -> !directory.isNews(promise));
+    promises.values().removeIf(promise -> !metadata.isNews(promise));
     return List.copyOf(promises.values());
   }
 
   /** The only incarnation that may act as that node; or 0 if none has been admitted. */
   public long incarnationOf(int node) {
-    long admitted = directory.incarnationOf(node);
+    long admitted = metadata.incarnationOf(node);
     Change.NodeAdmitted promise = promises.get(node);
     return promise == null || admitted == 0 ? admitted : Math.max(admitted, promise.incarnation());
   }
@@ -140,7 +140,7 @@ public final class Fence {
     controllerAnswers = answers;
   }
 
-  /** While it is, a stranger may be the only source of the directory. */
+  /** While it is, a stranger may be the only source of the metadata. */
   public void setControllerLost(boolean lost) {
     controllerLost = lost;
   }
@@ -150,15 +150,15 @@ public final class Fence {
     long admitted = incarnationOf(node);
     // A promise to an empty mount point makes no stranger of the disk that belongs there.
     boolean known =
-        sender.incarnation() == admitted || sender.incarnation() == directory.incarnationOf(node);
+        sender.incarnation() == admitted || sender.incarnation() == metadata.incarnationOf(node);
     return sender.clusterId() == clusterId()
-        && (directory.lacks(sender.point()) || isAheadWithoutTerms(sender.point()))
+        && (metadata.lacks(sender.point()) || isAheadWithoutTerms(sender.point()))
         && (admitted == 0 ? !isFounder(node) : !known || isDrained(node));
   }
 
   /** An earlier release saved it, so nothing shows that it is of this history. */
   private boolean isAheadWithoutTerms(History.Point point) {
-    return point.nonce() == 0 && directory.version() > 0 && point.version() > directory.version();
+    return point.nonce() == 0 && metadata.version() > 0 && point.version() > metadata.version();
   }
 
   public boolean isControllerLost() {
@@ -182,35 +182,35 @@ public final class Fence {
   private boolean isLaterDisk(PeerMessage.Introduce sender) {
     return isStranger(sender)
         && !hasForked(sender)
-        && sender.incarnation() > directory.incarnationOf(sender.node().id());
+        && sender.incarnation() > metadata.incarnationOf(sender.node().id());
   }
 
   private List<Integer> controllersVoters() {
-    return directory.log(Ids.CONTROLLER_LOG).stream()
+    return metadata.log(Ids.CONTROLLER_LOG).stream()
         .flatMap(log -> log.voters().stream())
         .map(ReplicaId::node)
         .distinct()
         .toList();
   }
 
-  /** Whether its directory is of another history. Of two nodes, the one that is ahead can tell. */
+  /** Whether its metadata is of another history. Of two nodes, the one that is ahead can tell. */
   public boolean hasForked(PeerMessage.Introduce sender) {
     return sender.clusterId() == clusterId()
-        && sender.point().version() <= directory.version()
-        && directory.lacks(sender.point());
+        && sender.point().version() <= metadata.version()
+        && metadata.lacks(sender.point());
   }
 
   /** It holds nothing, so no backup need have had it. */
   private boolean isDrained(int node) {
-    return directory.node(node).filter(it -> !it.draining()).isEmpty()
-        && directory.logs().stream()
+    return metadata.node(node).filter(it -> !it.draining()).isEmpty()
+        && metadata.logs().stream()
             .flatMap(log -> log.replicas().stream())
             .noneMatch(it -> it.node() == node);
   }
 
   /** Of a node that has yet to be admitted. */
   private boolean isFounder(int node) {
-    return directory.log(Ids.CONTROLLER_LOG).stream()
+    return metadata.log(Ids.CONTROLLER_LOG).stream()
         .flatMap(log -> log.replicas().stream())
         .anyMatch(replica -> replica.node() == node);
   }
@@ -251,7 +251,7 @@ public final class Fence {
           || message instanceof PeerMessage.OfferRefused
           || message instanceof PeerMessage.OtherHistory;
     }
-    if (message instanceof PeerMessage.OfLog && directory.lacks(sender.point())) {
+    if (message instanceof PeerMessage.OfLog && metadata.lacks(sender.point())) {
       return false; // It is ahead, or of another history. Its next update will show which.
     } else if (message instanceof PeerMessage.OfLog it
         && it.message() instanceof LogMessage.Testimony) {
@@ -271,9 +271,9 @@ public final class Fence {
   private boolean mayTestify(PeerMessage.Introduce sender, int log) {
     int node = sender.node().id();
     return isAdmitted(sender)
-        && (log == Ids.CONTROLLER_LOG || incarnationOf(node) == directory.incarnationOf(node))
+        && (log == Ids.CONTROLLER_LOG || incarnationOf(node) == metadata.incarnationOf(node))
         // This node may have been rolled back, and have forgotten whom the witness has fenced.
-        && sender.fenceVersion() <= directory.fenceVersion();
+        && sender.fenceVersion() <= metadata.fenceVersion();
   }
 
   /** The founders are seeds, and do not all learn the new cluster's ID at the same moment. */

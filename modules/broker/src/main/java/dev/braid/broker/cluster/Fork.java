@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A node's directory and the controller's, each with changes that the other lacks. Either two of
- * the controller's disks went back, or a restore was not declared and missed the node.
+ * A node's metadata and the controller's, each with changes that the other lacks. Either two of the
+ * controller's disks went back, or a restore was not declared and missed the node.
  */
-public record Fork(int node, Directory ofNode, Directory ofController) {
+public record Fork(int node, ClusterMetadata ofNode, ClusterMetadata ofController) {
   /**
-   * Whether the node may give up its directory. The controller must know all of its lasting
-   * changes, so that no ID or generation has two meanings; and have one of its own, so that of two
-   * histories only one gives way.
+   * Whether the node may give up its metadata. The controller must know all of its lasting changes,
+   * so that no ID or generation has two meanings; and have one of its own, so that of two histories
+   * only one gives way.
    */
   public boolean mayGiveWay() {
     return isRecovered()
@@ -83,7 +83,7 @@ public record Fork(int node, Directory ofNode, Directory ofController) {
     return !ofNode.hasPassed(ofController.history().at(ofController.lastChanges().seenAt(node)));
   }
 
-  private static History.Point lastRestart(Directory directory) {
-    return directory.history().at(directory.lastChanges().restarted());
+  private static History.Point lastRestart(ClusterMetadata metadata) {
+    return metadata.history().at(metadata.lastChanges().restarted());
   }
 }

@@ -28,36 +28,36 @@ public record LaneCount(long lanes, long cursors) {
   private static final int CURSOR_BYTES = 3 << 9;
 
   /** Of the logs that have formed. */
-  public static LaneCount capacityOf(Directory directory) {
-    long logs = directory.logsOfLanes().stream().filter(log -> log.term() > 0).count();
+  public static LaneCount capacityOf(ClusterMetadata metadata) {
+    long logs = metadata.logsOfLanes().stream().filter(log -> log.term() > 0).count();
     return new LaneCount(
         Math.min(CLUSTER_LANES, logs * LOG_CAPACITY.lanes), logs * LOG_CAPACITY.cursors);
   }
 
   /** All of the cluster's, sealed ones included. */
-  public static LaneCount allIn(Directory directory) {
-    return count(directory, directory.lineage()::count);
+  public static LaneCount allIn(ClusterMetadata metadata) {
+    return count(metadata, metadata.lineage()::count);
   }
 
   /** Those of one log. It reads every open lane. */
-  public static LaneCount openIn(Directory directory, int log) {
+  public static LaneCount openIn(ClusterMetadata metadata, int log) {
     Map<Integer, Integer> byTopic = new HashMap<>();
-    for (TopicInfo topic : directory.topics()) {
-      Stream<LaneInfo> open = directory.lineage().openLanes(topic.id()).stream();
+    for (TopicInfo topic : metadata.topics()) {
+      Stream<LaneInfo> open = metadata.lineage().openLanes(topic.id()).stream();
       byTopic.put(topic.id(), (int) open.filter(lane -> lane.log() == log).count());
     }
-    return count(directory, byTopic::get);
+    return count(metadata, byTopic::get);
   }
 
-  private static LaneCount count(Directory directory, IntUnaryOperator lanesOf) {
+  private static LaneCount count(ClusterMetadata metadata, IntUnaryOperator lanesOf) {
     return new LaneCount(
-        directory.topics().stream().mapToLong(topic -> lanesOf.applyAsInt(topic.id())).sum(),
-        directory.groups().stream().mapToLong(group -> lanesOf.applyAsInt(group.topic())).sum());
+        metadata.topics().stream().mapToLong(topic -> lanesOf.applyAsInt(topic.id())).sum(),
+        metadata.groups().stream().mapToLong(group -> lanesOf.applyAsInt(group.topic())).sum());
   }
 
   /** What one more group of the topic would add. */
-  public static LaneCount ofGroupIn(Directory directory, int topic) {
-    return new LaneCount(0, directory.lineage().count(topic));
+  public static LaneCount ofGroupIn(ClusterMetadata metadata, int topic) {
+    return new LaneCount(0, metadata.lineage().count(topic));
   }
 
   /** What so many more lanes would add, each with so many cursors. */

@@ -33,7 +33,7 @@ public final class LastChanges {
   private List<History.Point> recovered = List.of();
 
   /** Call it before the change is applied to that directory. */
-  void note(Change change, Directory before, long version) {
+  void note(Change change, ClusterMetadata before, long version) {
     lasting = isLasting(change, before) ? version : lasting;
     idGiven = change.givesId() ? before.history().at(version) : idGiven;
     switch (change) {
@@ -53,7 +53,7 @@ public final class LastChanges {
     }
   }
 
-  private static boolean isLasting(Change change, Directory before) {
+  private static boolean isLasting(Change change, ClusterMetadata before) {
     return switch (change) {
       case Change.TermBegun _, Change.Arbitrated _, Change.LogsHeard _ -> false;
       case Change.NodeChanged(NodeStatus now) ->

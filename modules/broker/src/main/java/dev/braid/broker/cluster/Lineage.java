@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The directory's lanes and seals. It hears of seals after the fact, and of parents before their
+ * The metadata's lanes and seals. It hears of seals after the fact, and of parents before their
  * children, so its open lanes always cover each topic exactly, though they may be out of date.
  */
 public final class Lineage {

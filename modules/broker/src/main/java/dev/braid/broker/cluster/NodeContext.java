@@ -3,9 +3,9 @@ package dev.braid.broker.cluster;
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.Tuning;
 import dev.braid.log.Marks;
-import dev.braid.log.disk.Disk;
 import dev.braid.protocol.port.BufferLimits;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 
@@ -15,7 +15,7 @@ public record NodeContext(
     BrokerSettings settings,
     Disk disk,
     Marks marks,
-    Directory directory,
+    ClusterMetadata metadata,
     Peers peers,
     ClusterClock clock,
     Stalls stalls,

@@ -10,17 +10,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** What the directory can tell a client about where to send. */
+/** What the metadata can tell a client about where to send. */
 public final class Routing {
-  private final Directory directory;
+  private final ClusterMetadata metadata;
 
-  Routing(Directory directory) {
-    this.directory = directory;
+  Routing(ClusterMetadata metadata) {
+    this.metadata = metadata;
   }
 
   /** As far as the controller has heard. */
   public Optional<Routes.ToLog> toLog(int id) {
-    return directory.log(id).map(Routing::toLog);
+    return metadata.log(id).map(Routing::toLog);
   }
 
   private static Routes.ToLog toLog(LogInfo log) {
@@ -29,7 +29,7 @@ public final class Routing {
   }
 
   public List<Routes.ToNode> toAllNodes() {
-    return directory.nodes().stream().map(Routing::toNode).toList();
+    return metadata.nodes().stream().map(Routing::toNode).toList();
   }
 
   private static Routes.ToNode toNode(NodeStatus node) {
@@ -42,7 +42,7 @@ public final class Routing {
         logs.stream()
             .flatMap(log -> Stream.concat(Stream.of(log.leader()), log.replicas().stream()))
             .distinct()
-            .flatMap(id -> directory.node(id).stream())
+            .flatMap(id -> metadata.node(id).stream())
             .map(Routing::toNode)
             .toList();
     return new Routes(lanes, logs, nodes);
@@ -51,23 +51,23 @@ public final class Routing {
   /** To all of a topic's open lanes, and to every log and node. */
   public Routes toTopic(int topic) {
     List<Routes.ToLane> lanes =
-        directory.lineage().openLanes(topic).stream()
+        metadata.lineage().openLanes(topic).stream()
             .map(lane -> new Routes.ToLane(lane.id(), lane.epoch(), lane.range()))
             .toList();
-    return new Routes(lanes, directory.logs().stream().map(Routing::toLog).toList(), toAllNodes());
+    return new Routes(lanes, metadata.logs().stream().map(Routing::toLog).toList(), toAllNodes());
   }
 
   public Result.TopicMap mapOf(TopicInfo topic) {
     List<Result.Joinable> groups =
-        directory.groups().stream()
+        metadata.groups().stream()
             .filter(group -> group.topic() == topic.id() && !group.isOvertaken())
             .map(
                 group ->
                     new Result.Joinable(
                         group.name(),
                         group.firstId(),
-                        directory.unconfirmed(topic.id(), group.id()).isEmpty()))
+                        metadata.unconfirmed(topic.id(), group.id()).isEmpty()))
             .toList();
-    return new Result.TopicMap(directory.clusterId(), topic.id(), groups, toTopic(topic.id()));
+    return new Result.TopicMap(metadata.clusterId(), topic.id(), groups, toTopic(topic.id()));
   }
 }

@@ -39,20 +39,20 @@ public final class Tenant {
     return this == UNLIMITED ? "" : " (one principal may have 8/9 of what the others leave)";
   }
 
-  public long topicsLeft(Directory directory, long leftInCluster) {
-    return left(topics(directory).size(), leftInCluster);
+  public long topicsLeft(ClusterMetadata metadata, long leftInCluster) {
+    return left(topics(metadata).size(), leftInCluster);
   }
 
-  public long groupsLeft(Directory directory, long leftInCluster) {
-    return left(groups(directory).size(), leftInCluster);
+  public long groupsLeft(ClusterMetadata metadata, long leftInCluster) {
+    return left(groups(metadata).size(), leftInCluster);
   }
 
   /** How many more lanes and cursors it may have. */
-  public LaneCount room(Directory directory) {
-    LaneCount inCluster = LaneCount.capacityOf(directory).minus(LaneCount.allIn(directory));
-    Lineage lineage = directory.lineage();
-    long lanes = topics(directory).stream().mapToLong(it -> lineage.count(it.id())).sum();
-    long cursors = groups(directory).stream().mapToLong(it -> lineage.count(it.topic())).sum();
+  public LaneCount room(ClusterMetadata metadata) {
+    LaneCount inCluster = LaneCount.capacityOf(metadata).minus(LaneCount.allIn(metadata));
+    Lineage lineage = metadata.lineage();
+    long lanes = topics(metadata).stream().mapToLong(it -> lineage.count(it.id())).sum();
+    long cursors = groups(metadata).stream().mapToLong(it -> lineage.count(it.topic())).sum();
     return new LaneCount(left(lanes, inCluster.lanes()), left(cursors, inCluster.cursors()));
   }
 
@@ -60,13 +60,13 @@ public final class Tenant {
     return this == UNLIMITED ? leftInCluster : (held + leftInCluster) * 8 / 9 - held;
   }
 
-  private List<TopicInfo> topics(Directory directory) {
-    return directory.topics().stream().filter(it -> holdsTopic.test(it.name())).toList();
+  private List<TopicInfo> topics(ClusterMetadata metadata) {
+    return metadata.topics().stream().filter(it -> holdsTopic.test(it.name())).toList();
   }
 
-  private List<GroupInfo> groups(Directory directory) {
-    return directory.groups().stream()
-        .filter(group -> holds(directory.topic(group.topic()), group))
+  private List<GroupInfo> groups(ClusterMetadata metadata) {
+    return metadata.groups().stream()
+        .filter(group -> holds(metadata.topic(group.topic()), group))
         .toList();
   }
 

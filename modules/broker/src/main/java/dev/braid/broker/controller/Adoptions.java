@@ -1,7 +1,7 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
@@ -14,19 +14,19 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** How far each log has adopted the directory's catalog, as heard in one term of the controller. */
+/** How far each log has adopted the metadata's catalog, as heard in one term of the controller. */
 final class Adoptions {
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private final Map<Integer, Long> versions = new HashMap<>();
 
-  /** The versions that logs had adopted at moments when the directory knew of all their seals. */
+  /** The versions that logs had adopted at moments when the metadata knew of all their seals. */
   private final Map<Integer, Long> withSealsKnown = new HashMap<>();
 
   /** By the version of a departure: the logs that have its slices back. */
   private final Map<Long, Set<Integer>> recalled = new HashMap<>();
 
-  Adoptions(Directory directory) {
-    this.directory = directory;
+  Adoptions(ClusterMetadata metadata) {
+    this.metadata = metadata;
   }
 
   /** Says whether it may confirm something that could not be confirmed before. */
@@ -44,18 +44,18 @@ final class Adoptions {
   }
 
   List<Change> confirmations() {
-    return directory.unconfirmed().stream()
+    return metadata.unconfirmed().stream()
         .filter(change -> firstLogBehind(change).isEmpty())
         .<Change>map(Change.Confirmed::new)
         .toList();
   }
 
   /**
-   * The directory may lack lanes, but only children of seals that were made after their logs
-   * adopted the change. Those carry its version, and drop nothing by an older one.
+   * The metadata may lack lanes, but only children of seals that were made after their logs adopted
+   * the change. Those carry its version, and drop nothing by an older one.
    */
-  OptionalInt firstLogBehind(Directory.Unconfirmed change) {
-    return directory.lineage().lanes().stream()
+  OptionalInt firstLogBehind(ClusterMetadata.Unconfirmed change) {
+    return metadata.lineage().lanes().stream()
         .filter(lane -> lane.topic() == change.topic())
         .mapToInt(LaneInfo::log)
         .filter(log -> withSealsKnown.getOrDefault(log, 0L) < change.version())
@@ -68,10 +68,10 @@ final class Adoptions {
 
   /** A log that has yet to form has no lanes, and gets none by an older directory than this. */
   private IntStream formedLogs() {
-    return directory.logsOfLanes().stream().filter(log -> log.term() > 0).mapToInt(LogInfo::id);
+    return metadata.logsOfLanes().stream().filter(log -> log.term() > 0).mapToInt(LogInfo::id);
   }
 
-  private boolean isRecalled(Directory.Departure departure) {
+  private boolean isRecalled(ClusterMetadata.Departure departure) {
     return formedLogs().allMatch(recalled.getOrDefault(departure.version(), Set.of())::contains);
   }
 
@@ -80,10 +80,10 @@ final class Adoptions {
     recalled
         .keySet()
         .retainAll(
-            directory.departures().stream()
-                .map(Directory.Departure::version)
+            metadata.departures().stream()
+                .map(ClusterMetadata.Departure::version)
                 .collect(Collectors.toSet()));
-    return directory.departures().stream()
+    return metadata.departures().stream()
         .filter(this::isRecalled)
         .<Change>map(Change.LeasesEnded::new)
         .toList();

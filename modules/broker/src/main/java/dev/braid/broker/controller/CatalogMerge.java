@@ -1,6 +1,6 @@
 package dev.braid.broker.controller;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fork;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
@@ -21,9 +21,9 @@ import java.util.TreeMap;
 final class CatalogMerge {
   final Map<Integer, TopicInfo> topics = new TreeMap<>();
   final List<GroupInfo> groups = new ArrayList<>();
-  final List<Directory.Departure> departures;
-  private final Directory ours;
-  private final Directory theirs;
+  final List<ClusterMetadata.Departure> departures;
+  private final ClusterMetadata ours;
+  private final ClusterMetadata theirs;
 
   /** Whether only their side has changed the catalog. */
   private final boolean theirsIsLater;
@@ -131,22 +131,22 @@ final class CatalogMerge {
   /** Logs tell departures apart by their versions. */
   private void depart(int topic, String group) {
     departures.removeIf(it -> it.topic() == topic && it.group().equals(group));
-    departures.add(new Directory.Departure(topic, group, version++));
+    departures.add(new ClusterMetadata.Departure(topic, group, version++));
   }
 
   /** The logs of the controller's side have yet to adopt whatever keeps more. */
-  List<Directory.Unconfirmed> unconfirmed() {
-    List<Directory.Unconfirmed> all = new ArrayList<>();
-    int retention = Directory.Unconfirmed.RETENTION;
+  List<ClusterMetadata.Unconfirmed> unconfirmed() {
+    List<ClusterMetadata.Unconfirmed> all = new ArrayList<>();
+    int retention = ClusterMetadata.Unconfirmed.RETENTION;
     for (TopicInfo topic : topics.values()) {
       if (ours.unconfirmed(topic.id(), retention).isPresent()
           || topic.settings().keepsMoreThan(ours.topic(topic.id()).orElse(topic).settings())) {
-        all.add(new Directory.Unconfirmed(topic.id(), retention, catalogVersion()));
+        all.add(new ClusterMetadata.Unconfirmed(topic.id(), retention, catalogVersion()));
       }
     }
     for (GroupInfo group : groups) {
       if (group.id() > ours.lastId() || ours.unconfirmed(group.topic(), group.id()).isPresent()) {
-        all.add(new Directory.Unconfirmed(group.topic(), group.id(), catalogVersion()));
+        all.add(new ClusterMetadata.Unconfirmed(group.topic(), group.id(), catalogVersion()));
       }
     }
     return all;

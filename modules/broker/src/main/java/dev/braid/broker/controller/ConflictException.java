@@ -1,6 +1,6 @@
 package dev.braid.broker.controller;
 
-/** A node's directory cannot be merged into the controller's. */
+/** A node's metadata cannot be merged into the controller's. */
 final class ConflictException extends Exception {
   private static final long serialVersionUID = 1;
 

@@ -1,7 +1,7 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.LastChanges;
 import dev.braid.broker.cluster.NodeContext;
@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * One replica's directory, which it changes only by applying what a {@link ControllerLeader}
+ * One replica's metadata, which it changes only by applying what a {@link ControllerLeader}
  * decided.
  */
 public final class Controller implements StateMachine {
@@ -38,7 +38,7 @@ public final class Controller implements StateMachine {
       List<Change> list, List<Receipts.Receipt> receipts, @AddedLater List<Epochs.Latest> epochs) {}
 
   private record Image(
-      Directory.Image directory,
+      ClusterMetadata.Image directory,
       List<Receipts.Receipt> receipts,
       @AddedLater List<History.Point> terms,
       @AddedLater List<Arbitration> arbitrations,
@@ -49,7 +49,7 @@ public final class Controller implements StateMachine {
   private final Restarts restarts;
   private final Runnable onNews;
   private final QuorumReadReplies readReplies;
-  private Directory directory;
+  private ClusterMetadata metadata;
   private Receipts receipts = new Receipts();
 
   /** Null unless this replica leads. */
@@ -61,13 +61,13 @@ public final class Controller implements StateMachine {
     this.restarts = new Restarts(node.id(), epochs);
     this.node = node;
     this.onNews = onNews;
-    this.directory = emptyDirectory();
+    this.metadata = emptyDirectory();
     this.replica = replicas.apply(this);
     this.readReplies = new QuorumReadReplies(node, this);
   }
 
-  private Directory emptyDirectory() {
-    Directory empty = new Directory();
+  private ClusterMetadata emptyDirectory() {
+    ClusterMetadata empty = new ClusterMetadata();
     empty.takeRestoredIdFrom(node.peers().fence()::clusterId);
     return empty;
   }
@@ -82,8 +82,8 @@ public final class Controller implements StateMachine {
   }
 
   /** As of the last entry that this replica applied. */
-  public Directory directory() {
-    return directory;
+  public ClusterMetadata metadata() {
+    return metadata;
   }
 
   /** For the leader's {@link Restarts}. None from a replica that may have yet to take its own. */
@@ -128,12 +128,12 @@ public final class Controller implements StateMachine {
 
   @Override
   public void restore(byte[] state, int format) {
-    directory = emptyDirectory();
+    metadata = emptyDirectory();
     receipts = new Receipts();
     restarts.onApplied(List.of());
     if (state.length > 0) {
       Image image = IMAGE.in(format).decode(state);
-      directory.restore(image.directory, image.terms, image.arbitrations, image.lastChanges);
+      metadata.restore(image.directory, image.terms, image.arbitrations, image.lastChanges);
       image.receipts.forEach(receipts::add);
     }
   }
@@ -145,7 +145,7 @@ public final class Controller implements StateMachine {
             .in(entry.format())
             .readToEnd(
                 new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES));
-    changes.list.forEach(directory::apply);
+    changes.list.forEach(metadata::apply);
     changes.receipts.forEach(receipts::add);
     restarts.onApplied(changes.epochs);
     readReplies.onApplied();
@@ -159,18 +159,18 @@ public final class Controller implements StateMachine {
     return new Archive.Snapshot(
         IMAGE.encode(
             new Image(
-                directory.image(),
+                metadata.image(),
                 receipts.all(),
-                directory.history().terms(),
-                directory.arbitrations().all(),
-                directory.lastChanges().image())),
+                metadata.history().terms(),
+                metadata.arbitrations().all(),
+                metadata.lastChanges().image())),
         List.of(),
         earlier -> false);
   }
 
   @Override
   public void onLeading() {
-    leader = new ControllerLeader(node, replica, directory, receipts, restarts);
+    leader = new ControllerLeader(node, replica, metadata, receipts, restarts);
     onNews.run();
   }
 

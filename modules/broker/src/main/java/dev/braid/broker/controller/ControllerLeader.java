@@ -2,7 +2,7 @@ package dev.braid.broker.controller;
 
 import dev.braid.broker.RolledBackException;
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -38,7 +38,7 @@ final class ControllerLeader {
   private static final long PUSH_NANOS = 10 * Clock.MILLISECOND;
   private static final Codec<Change> CHANGE = Codec.of(Change.class);
 
-  /** Only a whole directory comes near this. */
+  /** Only a whole metadata comes near this. */
   static final int DECISION_BYTES = Entry.MAX_BODY_BYTES * 15 / 32;
 
   /** The other half is for one decision, and what is committed with it. */
@@ -55,7 +55,7 @@ final class ControllerLeader {
 
   private final NodeContext node;
   private final Replica replica;
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private final Receipts receipts;
   private final Restarts restarts;
   private final Adoptions adoptions;
@@ -84,12 +84,12 @@ final class ControllerLeader {
   private boolean begun;
   private boolean deposed;
 
-  /** The version of the directory in which nothing was found to move. */
+  /** The version of the metadata in which nothing was found to move. */
   private long tidyVersion;
 
   /**
    * A log has adopted more than this replica has applied. Either it has been deposed, and will
-   * commit nothing more, or it has lost a catalog that no saved directory has.
+   * commit nothing more, or it has lost a catalog that no saved metadata has.
    */
   private boolean behindANode;
 
@@ -98,38 +98,38 @@ final class ControllerLeader {
   ControllerLeader(
       NodeContext node,
       Replica replica,
-      Directory directory,
+      ClusterMetadata metadata,
       Receipts receipts,
       Restarts restarts) {
     this.restarts = restarts;
     this.node = node;
     this.replica = replica;
-    this.directory = directory;
+    this.metadata = metadata;
     this.receipts = receipts;
-    this.lostChanges = new LostChanges(node, directory);
-    this.hints = new Hints(directory);
-    this.adoptions = new Adoptions(directory);
-    this.starts = new StartTimes(node, directory, replica.term());
-    this.held = new HeldAnswers(node.loop(), directory, adoptions);
-    this.liveness = new Liveness(directory, node.nanos());
+    this.lostChanges = new LostChanges(node, metadata);
+    this.hints = new Hints(metadata);
+    this.adoptions = new Adoptions(metadata);
+    this.starts = new StartTimes(node, metadata, replica.term());
+    this.held = new HeldAnswers(node.loop(), metadata, adoptions);
+    this.liveness = new Liveness(metadata, node.nanos());
   }
 
   void onHeartbeat(PeerMessage.Heartbeat heartbeat) {
     int from = heartbeat.node().id();
     restarts.hear(from, heartbeat.controllerEpochs());
-    boolean forked = directory.lacks(heartbeat.point());
-    if (forked || heartbeat.version() > directory.version()) {
+    boolean forked = metadata.lacks(heartbeat.point());
+    if (forked || heartbeat.version() > metadata.version()) {
       // If this replica still leads, that node is of another history, or will be once a term has
-      // begun in this one. It does not count. It is sent this directory, to judge the fork.
+      // begun in this one. It does not count. It is sent this metadata, to judge the fork.
       if (forked && restarts.isRecorded()) {
-        node.peers().answer(heartbeat, directory, node.id(), LogLoads.UNKNOWN);
+        node.peers().answer(heartbeat, metadata, node.id(), LogLoads.UNKNOWN);
       }
       propose();
       return;
     } else if (!liveness.hear(heartbeat, node.nanos())
-        || heartbeat.incarnation() != directory.incarnationOf(from)) {
+        || heartbeat.incarnation() != metadata.incarnationOf(from)) {
       // Its news does not count, but it must learn which disk is admitted.
-      node.peers().answer(heartbeat, directory, node.id(), LogLoads.UNKNOWN);
+      node.peers().answer(heartbeat, metadata, node.id(), LogLoads.UNKNOWN);
       propose();
       return;
     }
@@ -139,17 +139,17 @@ final class ControllerLeader {
     }
     liveness.observe(heartbeat, node.nanos());
     stalled.hear(from, heartbeat.stalled(), node.nanos());
-    if (heartbeat.answered() && directory.node(heartbeat.node().id()).isEmpty()) {
+    if (heartbeat.answered() && metadata.node(heartbeat.node().id()).isEmpty()) {
       reviewAt = node.nanos(); // A node that joins would otherwise wait for its next heartbeat.
     }
     heartbeat.adopted().forEach(adopted -> confirmationsDue |= adoptions.hear(adopted));
     held.release();
     heartbeat.loads().forEach(hints::hear);
     heartbeat.news().stream()
-        .filter(directory::isNews)
+        .filter(metadata::isNews)
         .forEach(it -> (hasEpochs(it) ? epochNews : news).add(it));
     LogLoads loads = hints.takeFor(from, node.nanos());
-    node.peers().answer(heartbeat, directory, node.id(), loads);
+    node.peers().answer(heartbeat, metadata, node.id(), loads);
     propose();
   }
 
@@ -180,16 +180,16 @@ final class ControllerLeader {
   private void refuse(PeerMessage.Introduce stranger) {
     NodeInfo it = stranger.node();
     if (lostChanges.awaitsLaterDisk(it.id(), stranger.incarnation())) {
-      var whole = PeerMessage.Update.from(directory, PeerMessage.Update.WHOLE, node.id());
+      var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
       node.peers().sendToAddress(it.address(), whole); // It offers its own, or stops.
-    } else if (directory.lacks(stranger.point()) && !lostChanges.mayYetAdmit(it.id())) {
+    } else if (metadata.lacks(stranger.point()) && !lostChanges.mayYetAdmit(it.id())) {
       var notice = new PeerMessage.OtherHistory(it.id(), stranger.incarnation());
       node.peers().sendToAddress(it.address(), notice);
     }
   }
 
   void perform(Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> done) {
-    if (directory.clusterId() == 0) {
+    if (metadata.clusterId() == 0) {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the cluster is being founded"));
     } else if (operation instanceof Operation.Command && ticket.isEmpty()) {
       done.accept(issueTicket());
@@ -208,7 +208,7 @@ final class ControllerLeader {
   }
 
   private Result issueTicket() {
-    return receipts.issue(directory.clusterId(), replica.term(), node.host().random());
+    return receipts.issue(metadata.clusterId(), replica.term(), node.host().random());
   }
 
   /** Even a read waits for a commit, which shows that this node still leads. */
@@ -216,7 +216,7 @@ final class ControllerLeader {
     if (!replica.canPropose()) {
       return;
     }
-    behindANode = highestCatalogVersion > directory.catalogVersion();
+    behindANode = highestCatalogVersion > metadata.catalogVersion();
     if (behindANode) {
       replica.propose(Controller.encode(List.of(), List.of(), restarts.recorded()));
       return;
@@ -228,7 +228,7 @@ final class ControllerLeader {
     List<Change> changes = opening(verdict == Restarts.Verdict.MAYBE_TWO);
     Optional<Change> lost =
         changes.isEmpty() ? lostChanges.decide(this::afterCommit) : Optional.empty();
-    if (directory.clusterId() == 0) {
+    if (metadata.clusterId() == 0) {
       List<ReplicaId> founders = replica.voters();
       changes.add(
           new Change.Founded(
@@ -239,7 +239,7 @@ final class ControllerLeader {
     } else if (lost.isPresent()) {
       changes.add(lost.get());
     } else if (node.nanos() >= reviewAt) {
-      boolean founding = directory.logs().size() == 1;
+      boolean founding = metadata.logs().size() == 1;
       reviewAt = node.nanos() + (founding ? PUSH_NANOS : REVIEW_NANOS);
       changes.addAll(review());
       confirmationsDue = true;
@@ -275,7 +275,7 @@ final class ControllerLeader {
     if (mayHaveLostCommits) {
       changes.add(new Change.ControllerRestarted());
       // Any pledge may have been released. Whoever runs on will pledge anew.
-      changes.addAll(directory.arbitrations().releasesOfAll());
+      changes.addAll(metadata.arbitrations().releasesOfAll());
       // So may one that has yet to be committed. What still holds will come again.
       news.clear();
       epochNews.clear();
@@ -287,7 +287,7 @@ final class ControllerLeader {
   private void takeNews(List<Change> changes) {
     long bytes = 0;
     for (Change change : news) {
-      if (directory.isNews(change)) {
+      if (metadata.isNews(change)) {
         int size = CHANGE.encode(change).length;
         if (bytes + size <= NEWS_BYTES) {
           bytes += size;
@@ -301,13 +301,13 @@ final class ControllerLeader {
   /** A refusal is recorded too, or a late duplicate could succeed. Only a retryable one is not. */
   private Decisions.Decision decideOnce(Asked asked, List<Receipts.Receipt> outcomes) {
     Optional<Result> earlier =
-        asked.ticket.flatMap(it -> receipts.answerTo(it, directory.clusterId(), replica.term()));
+        asked.ticket.flatMap(it -> receipts.answerTo(it, metadata.clusterId(), replica.term()));
     Optional<Result> instead = earlier.or(() -> asked.ticket.flatMap(it -> outOfTurn(asked, it)));
     if (instead.isPresent()) {
       return new Decisions.Decision(List.of(), instead.get());
     }
     var wanted =
-        new Decisions(directory, asked.start, asked.tenant, node.clock().millis())
+        new Decisions(metadata, asked.start, asked.tenant, node.clock().millis())
             .decide(asked.operation);
     var decision = lostChanges.permit(wanted);
     asked
@@ -359,7 +359,7 @@ final class ControllerLeader {
     hints.review();
     changes.addAll(adoptions.endedLeases());
     Set<Integer> lost = liveness.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);
-    if (directory.version() != tidyVersion || !lost.isEmpty() || stalled.hasAnyStalledLately()) {
+    if (metadata.version() != tidyVersion || !lost.isEmpty() || stalled.hasAnyStalledLately()) {
       changes.addAll(rearrange(lost));
     }
     return changes;
@@ -367,26 +367,26 @@ final class ControllerLeader {
 
   /** It reads every log and lane, and with the same directory would come to the same answer. */
   private List<Change> rearrange(Set<Integer> lost) {
-    Optional<PeerMessage.Rehome> move = Homes.nextMove(directory, node.host().random());
+    Optional<PeerMessage.Rehome> move = Homes.nextMove(metadata, node.host().random());
     if (!liveness.isAnyCold(node.nanos())) {
       move.ifPresent(node.peers()::sendToLeader);
     }
     Set<Integer> leaderless = liveness.leaderless(node.nanos());
     List<Change> changes =
         new ArrayList<>(
-            new Placement(directory, node.tuning().logsPerNode(), lost, leaderless, stalled)
+            new Placement(metadata, node.tuning().logsPerNode(), lost, leaderless, stalled)
                 .decide());
-    boolean moving = !directory.logs().stream().allMatch(LogInfo::isSettled);
+    boolean moving = !metadata.logs().stream().allMatch(LogInfo::isSettled);
     tidyVersion =
         move.isEmpty()
                 && changes.isEmpty()
                 && lost.isEmpty()
                 && !moving
                 && !stalled.hasAnyStalledLately()
-            ? directory.version()
+            ? metadata.version()
             : 0;
     lost.removeIf(id -> liveness.isHeard(id, node.nanos()));
-    directory.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
+    metadata.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
     lost.forEach(id -> changes.add(new Change.NodeRemoved(id)));
     return changes;
   }
@@ -415,7 +415,7 @@ final class ControllerLeader {
     Map<Long, List<Integer>> behind = liveness.takeBehind(node.nanos());
     behind.forEach(
         (version, ids) ->
-            node.peers().sendToAll(ids, PeerMessage.Update.from(directory, version, node.id())));
+            node.peers().sendToAll(ids, PeerMessage.Update.from(metadata, version, node.id())));
   }
 
   void onDeposed() {

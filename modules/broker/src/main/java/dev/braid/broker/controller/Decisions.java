@@ -1,7 +1,7 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.model.DeadLetterPolicy;
@@ -29,7 +29,7 @@ import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 
-/** Decides an operator's request against the directory, and changes nothing itself. */
+/** Decides an operator's request against the metadata, and changes nothing itself. */
 final class Decisions {
   private static final int MAX_LANES = 20_000;
   private static final int MAX_TOPICS = 1_000;
@@ -52,7 +52,7 @@ final class Decisions {
     }
   }
 
-  private final Directory directory;
+  private final ClusterMetadata metadata;
 
   /** As {@link StartTimes} placed it. */
   private final OptionalLong placedStart;
@@ -60,10 +60,10 @@ final class Decisions {
   private final Tenant tenant;
   private final long nowMillis;
 
-  Decisions(Directory directory, OptionalLong placedStart, Tenant tenant, long nowMillis) {
+  Decisions(ClusterMetadata metadata, OptionalLong placedStart, Tenant tenant, long nowMillis) {
     this.tenant = tenant;
     this.placedStart = placedStart;
-    this.directory = directory;
+    this.metadata = metadata;
     this.nowMillis = nowMillis;
   }
 
@@ -96,12 +96,12 @@ final class Decisions {
   private Decision createTopic(Operation.CreateTopic create) {
     if (!create.topic().matches(NAME)) {
       return badName(create.topic());
-    } else if (directory.topic(create.topic()).isPresent()) {
+    } else if (metadata.topic(create.topic()).isPresent()) {
       return Decision.refuse(
           Problem.Code.ALREADY_EXISTS, "topic " + create.topic() + " already exists");
     } else if (create.lanes() < 1
         || create.lanes() > MAX_LANES
-        || tenant.topicsLeft(directory, MAX_TOPICS - directory.topics().size()) <= 0) {
+        || tenant.topicsLeft(metadata, MAX_TOPICS - metadata.topics().size()) <= 0) {
       return Decision.refuse(
           Problem.Code.INVALID,
           "a topic has 1 to "
@@ -111,17 +111,17 @@ final class Decisions {
               + " topics"
               + tenant.note());
     }
-    Map<Integer, Integer> homes = Homes.count(directory);
+    Map<Integer, Integer> homes = Homes.count(metadata);
     if (homes.isEmpty()) {
       return Decision.refuse(
           Problem.Code.UNAVAILABLE,
           "no log has formed yet: that takes "
-              + directory.founding().nodes()
+              + metadata.founding().nodes()
               + " nodes, on at least "
-              + directory.founding().replicas()
+              + metadata.founding().replicas()
               + " machines");
     }
-    long room = tenant.room(directory).lanes();
+    long room = tenant.room(metadata).lanes();
     if (create.lanes() > room) {
       return Decision.refuse(
           Problem.Code.INVALID,
@@ -131,7 +131,7 @@ final class Decisions {
               + tenant.note()
               + ": use fewer, delete a topic, or add nodes");
     }
-    int id = directory.lastId() + 1;
+    int id = metadata.lastId() + 1;
     return Decision.of(
         new Change.TopicChanged(
             new TopicInfo(id, create.topic(), create.lanes(), create.settings(), nowMillis),
@@ -151,7 +151,7 @@ final class Decisions {
       Range range = startingRange(i, count);
       lanes.add(
           new LaneInfo(
-              Ids.of(directory.lastLaneNumber() + 2L * (i + 1), log),
+              Ids.of(metadata.lastLaneNumber() + 2L * (i + 1), log),
               topic,
               range,
               0,
@@ -183,7 +183,7 @@ final class Decisions {
     GroupSettings settings = new GroupSettings(startMillis, group.settings().strict());
     GroupInfo next =
         new GroupInfo(
-                directory.lastId() + 1,
+                metadata.lastId() + 1,
                 group.topic(),
                 group.name(),
                 settings,
@@ -201,22 +201,22 @@ final class Decisions {
   }
 
   private Decision ensureGroup(TopicInfo topic, Operation.EnsureGroup ensure) {
-    Optional<GroupInfo> existing = directory.group(topic.id(), ensure.group());
-    int groups = directory.groups().size() + directory.departures().size();
+    Optional<GroupInfo> existing = metadata.group(topic.id(), ensure.group());
+    int groups = metadata.groups().size() + metadata.departures().size();
     if (!ensure.group().matches(NAME)) {
       return badName(ensure.group());
     } else if (existing.isPresent()) {
       return existing.get().isOvertaken()
           ? Decision.refuse(Problem.Code.OVERTAKEN, existing.get().overtakenMessage())
           : Decision.of();
-    } else if (tenant.groupsLeft(directory, MAX_GROUPS - groups) <= 0) {
+    } else if (tenant.groupsLeft(metadata, MAX_GROUPS - groups) <= 0) {
       return Decision.refuse(
           Problem.Code.INVALID, "a cluster has at most " + MAX_GROUPS + " groups" + tenant.note());
-    } else if (!tenant.room(directory).fits(LaneCount.ofGroupIn(directory, topic.id()))) {
+    } else if (!tenant.room(metadata).fits(LaneCount.ofGroupIn(metadata, topic.id()))) {
       return Decision.refuse(
           Problem.Code.INVALID,
           "the cluster has no room for another group on "
-              + LaneCount.ofGroupIn(directory, topic.id()).cursors()
+              + LaneCount.ofGroupIn(metadata, topic.id()).cursors()
               + " lanes"
               + tenant.note()
               + ": delete a group, or add nodes");
@@ -228,13 +228,13 @@ final class Decisions {
   }
 
   private Change created(int topic, String name, GroupSettings settings) {
-    return new Change.GroupCreated(new GroupInfo(directory.lastId() + 1, topic, name, settings));
+    return new Change.GroupCreated(new GroupInfo(metadata.lastId() + 1, topic, name, settings));
   }
 
   /** Parked sub-keys need their dead letters, so a group keeps one dead-letter topic for life. */
   private Decision setDeadLetters(GroupInfo group, Operation.SetDeadLetters set) {
-    Optional<TopicInfo> existing = directory.topic(set.deadLetterTopic());
-    int topic = existing.map(TopicInfo::id).orElse(directory.lastId() + 1);
+    Optional<TopicInfo> existing = metadata.topic(set.deadLetterTopic());
+    int topic = existing.map(TopicInfo::id).orElse(metadata.lastId() + 1);
     if (set.attempts() != DeadLetterPolicy.MANUAL && set.attempts() < 2) {
       return Decision.refuse(
           Problem.Code.INVALID,
@@ -268,7 +268,7 @@ final class Decisions {
   }
 
   private Decision deleteTopic(TopicInfo topic) {
-    return directory.groups().stream()
+    return metadata.groups().stream()
         .filter(group -> group.deadLetters().filter(it -> it.topic() == topic.id()).isPresent())
         .findFirst()
         .map(
@@ -280,16 +280,16 @@ final class Decisions {
   }
 
   private Decision drain(Operation.DrainNode drain) {
-    Optional<NodeStatus> node = directory.node(drain.node());
+    Optional<NodeStatus> node = metadata.node(drain.node());
     long machinesLeft =
-        directory.nodes().stream()
+        metadata.nodes().stream()
             .filter(other -> other.id() != drain.node() && !other.draining())
             .map(other -> other.info().machine())
             .distinct()
             .count();
     if (node.isEmpty()) {
       return Decision.refuse(Problem.Code.INVALID, "there is no node " + drain.node());
-    } else if (drain.draining() && machinesLeft < directory.founding().replicas()) {
+    } else if (drain.draining() && machinesLeft < metadata.founding().replicas()) {
       return Decision.refuse(
           Problem.Code.INVALID,
           "draining node " + drain.node() + " would leave fewer machines than a log has replicas");
@@ -314,7 +314,7 @@ final class Decisions {
   }
 
   private Decision withTopic(String name, Function<TopicInfo, Decision> then) {
-    return directory
+    return metadata
         .topic(name)
         .map(then)
         .orElseGet(() -> Decision.refuse(Problem.Code.UNKNOWN_TOPIC, "there is no topic " + name));
@@ -324,7 +324,7 @@ final class Decisions {
     return withTopic(
         topic,
         it ->
-            directory
+            metadata
                 .group(it.id(), name)
                 .map(then)
                 .orElseGet(

@@ -1,6 +1,6 @@
 package dev.braid.broker.controller;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Operation;
@@ -26,13 +26,13 @@ final class HeldAnswers {
       Supplier<Optional<Result>> obstacle, long until, Result result, Consumer<Result> done) {}
 
   private final Loop loop;
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private final Adoptions adoptions;
   private final List<Held> held = new ArrayList<>();
 
-  HeldAnswers(Loop loop, Directory directory, Adoptions adoptions) {
+  HeldAnswers(Loop loop, ClusterMetadata metadata, Adoptions adoptions) {
     this.loop = loop;
-    this.directory = directory;
+    this.metadata = metadata;
     this.adoptions = adoptions;
   }
 
@@ -52,33 +52,34 @@ final class HeldAnswers {
   private Supplier<Optional<Result>> obstacleTo(Operation operation, Result result) {
     if (operation instanceof Operation.DeleteTopic) {
       // Even if it found no topic, since an earlier delete may still be waiting for a log.
-      long version = directory.catalogVersion();
+      long version = metadata.catalogVersion();
       return () -> notDeleted(version);
     } else if (!(result instanceof Result.Done)) {
       return Optional::empty;
     }
-    Optional<Directory.Unconfirmed> change = unconfirmed(operation);
+    Optional<ClusterMetadata.Unconfirmed> change = unconfirmed(operation);
     return () ->
-        change.flatMap(it -> directory.unconfirmed(it.topic(), it.group())).map(this::notAdopted);
+        change.flatMap(it -> metadata.unconfirmed(it.topic(), it.group())).map(this::notAdopted);
   }
 
-  private Optional<Directory.Unconfirmed> unconfirmed(Operation operation) {
+  private Optional<ClusterMetadata.Unconfirmed> unconfirmed(Operation operation) {
     return switch (operation) {
       case Operation.EnsureGroup ensure -> unconfirmedGroup(ensure.topic(), ensure.group());
       case Operation.SeekGroup seek -> unconfirmedGroup(seek.topic(), seek.group());
       case Operation.AlterTopic alter ->
-          directory
+          metadata
               .topic(alter.topic())
-              .flatMap(topic -> directory.unconfirmed(topic.id(), Directory.Unconfirmed.RETENTION));
+              .flatMap(
+                  topic -> metadata.unconfirmed(topic.id(), ClusterMetadata.Unconfirmed.RETENTION));
       default -> Optional.empty();
     };
   }
 
-  private Optional<Directory.Unconfirmed> unconfirmedGroup(String topic, String name) {
-    return directory
+  private Optional<ClusterMetadata.Unconfirmed> unconfirmedGroup(String topic, String name) {
+    return metadata
         .topic(topic)
-        .flatMap(it -> directory.group(it.id(), name))
-        .flatMap(group -> directory.unconfirmed(group.topic(), group.id()));
+        .flatMap(it -> metadata.group(it.id(), name))
+        .flatMap(group -> metadata.unconfirmed(group.topic(), group.id()));
   }
 
   /** This leader has been deposed, and will hear no more. */
@@ -100,7 +101,7 @@ final class HeldAnswers {
     return due;
   }
 
-  /** Any log may have a lane of the topic, from a seal that the directory never heard of. */
+  /** Any log may have a lane of the topic, from a seal that the metadata never heard of. */
   private Optional<Result> notDeleted(long version) {
     return adoptions.firstLogBehind(version).stream()
         .<Result>mapToObj(
@@ -113,7 +114,7 @@ final class HeldAnswers {
         .findFirst();
   }
 
-  private Result notAdopted(Directory.Unconfirmed change) {
+  private Result notAdopted(ClusterMetadata.Unconfirmed change) {
     OptionalInt log = adoptions.firstLogBehind(change);
     return Result.Failed.of(
         Problem.Code.UNAVAILABLE,

@@ -1,6 +1,6 @@
 package dev.braid.broker.controller;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.PeerMessage.Load;
 import dev.braid.protocol.model.NodeStatus;
@@ -15,15 +15,15 @@ final class Hints {
   /** For a node that missed the news, or has restarted since. */
   private static final long REMIND_NANOS = 2 * Clock.SECOND;
 
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private final Map<Integer, Load> loads = new HashMap<>();
   private final Map<Integer, Long> toldAt = new HashMap<>();
   private LogLoads latest = LogLoads.UNKNOWN;
   private long rankedVersion;
   private boolean loadsChanged;
 
-  Hints(Directory directory) {
-    this.directory = directory;
+  Hints(ClusterMetadata metadata) {
+    this.metadata = metadata;
   }
 
   /** In whole messages, since a load that is dying away never quite stops changing. */
@@ -33,9 +33,9 @@ final class Hints {
   }
 
   void review() {
-    if (loadsChanged || rankedVersion != directory.version()) {
+    if (loadsChanged || rankedVersion != metadata.version()) {
       loadsChanged = false;
-      rankedVersion = directory.version();
+      rankedVersion = metadata.version();
       LogLoads ranked = LogLoads.of(ofAvailableLogs());
       if (!ranked.equals(latest)) {
         latest = ranked;
@@ -45,8 +45,8 @@ final class Hints {
   }
 
   private List<Load> ofAvailableLogs() {
-    return directory.logsOfLanes().stream()
-        .filter(log -> directory.node(log.leader()).filter(NodeStatus::isAvailable).isPresent())
+    return metadata.logsOfLanes().stream()
+        .filter(log -> metadata.node(log.leader()).filter(NodeStatus::isAvailable).isPresent())
         .map(log -> loads.getOrDefault(log.id(), new Load(log.id(), 0, 0)))
         .toList();
   }

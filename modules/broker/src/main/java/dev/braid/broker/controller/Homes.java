@@ -1,6 +1,6 @@
 package dev.braid.broker.controller;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
@@ -18,22 +18,22 @@ final class Homes {
   private Homes() {}
 
   /** How many starting lanes each log that has formed is home to. */
-  static Map<Integer, Integer> count(Directory directory) {
+  static Map<Integer, Integer> count(ClusterMetadata metadata) {
     Map<Integer, Integer> homes = new TreeMap<>();
-    directory.logsOfLanes().stream()
+    metadata.logsOfLanes().stream()
         .filter(log -> log.term() > 0)
         .forEach(log -> homes.put(log.id(), 0));
-    openLanes(directory)
+    openLanes(metadata)
         .filter(lane -> lane.range().start() == lane.origin().root().start())
         .forEach(lane -> homes.merge(lane.origin().homeLog(), 1, Integer::sum));
     return homes;
   }
 
   /** One move that would even them out, if there is one. */
-  static Optional<PeerMessage.Rehome> nextMove(Directory directory, Random random) {
-    Map<Integer, Integer> homes = count(directory);
+  static Optional<PeerMessage.Rehome> nextMove(ClusterMetadata metadata, Random random) {
+    Map<Integer, Integer> homes = count(metadata);
     Optional<Integer> emptiest =
-        directory.logsOfLanes().stream()
+        metadata.logsOfLanes().stream()
             .filter(LogInfo::isSettled)
             .map(LogInfo::id)
             .min(Comparator.comparing(homes::get));
@@ -45,10 +45,10 @@ final class Homes {
       return Optional.empty();
     }
     List<LaneInfo> movable =
-        openLanes(directory)
+        openLanes(metadata)
             .filter(lane -> lane.log() == lane.origin().homeLog() && homes.get(lane.log()) == most)
             .filter(lane -> lane.range().equals(lane.origin().root()))
-            .filter(lane -> directory.topic(lane.topic()).orElseThrow().settings().splitting())
+            .filter(lane -> metadata.topic(lane.topic()).orElseThrow().settings().splitting())
             .toList();
     if (movable.isEmpty()) {
       return Optional.empty();
@@ -57,8 +57,8 @@ final class Homes {
     return Optional.of(new PeerMessage.Rehome(lane.log(), lane.id(), emptiest.get()));
   }
 
-  private static Stream<LaneInfo> openLanes(Directory directory) {
-    return directory.topics().stream()
-        .flatMap(topic -> directory.lineage().openLanes(topic.id()).stream());
+  private static Stream<LaneInfo> openLanes(ClusterMetadata metadata) {
+    return metadata.topics().stream()
+        .flatMap(topic -> metadata.lineage().openLanes(topic.id()).stream());
   }
 }

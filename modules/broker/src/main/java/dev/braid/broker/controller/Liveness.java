@@ -1,7 +1,7 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.LogInfo;
@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which nodes are alive, which logs have leaders, and how much of the directory each node was sent,
+ * Which nodes are alive, which logs have leaders, and how much of the metadata each node was sent,
  * as heard in one term of the controller. A node is up only while round trips to it succeed: one
  * that can dial but cannot be dialled sends heartbeats, and is of no use.
  */
@@ -39,15 +39,15 @@ final class Liveness {
     long version = -1;
   }
 
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private final long since;
   private final Map<Integer, Heard> heard = new TreeMap<>();
   private final Map<Integer, Long> roundTripAt = new HashMap<>();
   private final Map<Integer, Long> ledAt = new HashMap<>();
   private long coldUntil = Long.MIN_VALUE;
 
-  Liveness(Directory directory, long now) {
-    this.directory = directory;
+  Liveness(ClusterMetadata metadata, long now) {
+    this.metadata = metadata;
     this.since = now;
   }
 
@@ -58,7 +58,7 @@ final class Liveness {
   boolean hear(PeerMessage.Heartbeat heartbeat, long now) {
     NodeInfo node = heartbeat.node();
     long incarnation = heartbeat.incarnation();
-    if (incarnation < directory.incarnationOf(node.id())
+    if (incarnation < metadata.incarnationOf(node.id())
         || (isAliveElsewhere(node, incarnation, now) && !displacesACopy(heartbeat))) {
       return false;
     }
@@ -68,7 +68,7 @@ final class Liveness {
     last.incarnation = incarnation;
     last.answered = heartbeat.answered();
     last.heardAt = now;
-    last.version = directory.version();
+    last.version = metadata.version();
     return true;
   }
 
@@ -87,8 +87,8 @@ final class Liveness {
       return !last.info.address().equals(node.address()) && isAlive(last, now);
     }
     // Early in a term, the admitted disk may simply not have been heard yet.
-    return incarnation != directory.incarnationOf(node.id())
-        && directory
+    return incarnation != metadata.incarnationOf(node.id())
+        && metadata
             .node(node.id())
             .filter(it -> it.up() && now - since < DOWN_NANOS)
             .filter(it -> !it.info().address().equals(node.address()))
@@ -101,11 +101,11 @@ final class Liveness {
   List<Change> changes(long now) {
     List<Change> changes = new ArrayList<>();
     for (Heard last : heard.values()) {
-      Optional<NodeStatus> known = directory.node(last.info.id());
+      Optional<NodeStatus> known = metadata.node(last.info.id());
       boolean draining =
           known.filter(NodeStatus::draining).isPresent()
-              || directory.isRetired(last.info.id(), last.incarnation);
-      if (isAlive(last, now) && last.incarnation > directory.incarnationOf(last.info.id())) {
+              || metadata.isRetired(last.info.id(), last.incarnation);
+      if (isAlive(last, now) && last.incarnation > metadata.incarnationOf(last.info.id())) {
         known.ifPresent(
             it -> LOG.warn("node {} has another disk, and its last one is fenced", it.id()));
         changes.add(new Change.NodeAdmitted(last.info.id(), last.incarnation));
@@ -122,11 +122,11 @@ final class Liveness {
         LOG.info("node {} is up at {}", last.info.id(), last.info.address());
         coldUntil = now + NodeContext.COLD_NANOS;
         changes.add(new Change.NodeChanged(new NodeStatus(last.info, true, draining)));
-      } else if (directory.lastChanges().isUnseen(last.info.id())) {
+      } else if (metadata.lastChanges().isUnseen(last.info.id())) {
         changes.add(new Change.NodeChanged(known.orElseThrow()));
       }
     }
-    for (NodeStatus known : directory.nodes()) {
+    for (NodeStatus known : metadata.nodes()) {
       if (known.up() && silenceOf(known, now) >= DOWN_NANOS) {
         LOG.warn("node {} is down", known.id());
         changes.add(new Change.NodeChanged(new NodeStatus(known.info(), false, known.draining())));
@@ -150,7 +150,7 @@ final class Liveness {
 
   /** The logs whose leaders, if they have any, have not reported lately. */
   Set<Integer> leaderless(long now) {
-    return directory.logsOfLanes().stream()
+    return metadata.logsOfLanes().stream()
         .map(LogInfo::id)
         .filter(log -> now - ledAt.getOrDefault(log, since) >= DOWN_NANOS)
         .collect(Collectors.toSet());
@@ -162,7 +162,7 @@ final class Liveness {
 
   /** The nodes that have been down so long that they are not expected back. */
   Set<Integer> lost(long now, long afterNanos) {
-    return directory.nodes().stream()
+    return metadata.nodes().stream()
         .filter(node -> !node.up() && silenceOf(node, now) >= Math.max(DOWN_NANOS, afterNanos))
         .map(NodeStatus::id)
         .collect(Collectors.toCollection(TreeSet::new));
@@ -172,9 +172,9 @@ final class Liveness {
   Map<Long, List<Integer>> takeBehind(long now) {
     Map<Long, List<Integer>> behind = new TreeMap<>();
     for (Heard last : heard.values()) {
-      if (last.version < directory.version() && isAlive(last, now)) {
+      if (last.version < metadata.version() && isAlive(last, now)) {
         behind.computeIfAbsent(last.version, _ -> new ArrayList<>()).add(last.info.id());
-        last.version = directory.version();
+        last.version = metadata.version();
       }
     }
     return behind;

@@ -1,6 +1,6 @@
 package dev.braid.broker.controller;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -14,21 +14,21 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * What nodes that follow this directory have said of the logs, in one term of the controller.
+ * What nodes that follow this metadata have said of the logs, in one term of the controller.
  *
  * <p>A node saves a catalog before any of its replicas holds it. So once a log's leader or all of
- * its voters follow this directory, the log knows of no ID that the directory lacks ({@code
+ * its voters follow this metadata, the log knows of no ID that the metadata lacks ({@code
  * testing/models/recovery.pml}).
  */
 final class LogReports {
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private final Set<Integer> heard = new HashSet<>();
   private final Set<Integer> led = new HashSet<>();
   private final Set<Integer> withSealsKnown = new HashSet<>();
   private final Map<Integer, Long> lastLaneNumbers = new HashMap<>();
 
-  LogReports(Directory directory) {
-    this.directory = directory;
+  LogReports(ClusterMetadata metadata) {
+    this.metadata = metadata;
   }
 
   void hear(PeerMessage.Heartbeat heartbeat) {
@@ -42,9 +42,9 @@ final class LogReports {
     }
   }
 
-  /** The nodes that may know of an ID which the directory lacks, once for each of their logs. */
+  /** The nodes that may know of an ID which the metadata lacks, once for each of their logs. */
   Stream<Integer> awaited() {
-    return directory.logsOfLanes().stream().flatMap(this::awaitedFor);
+    return metadata.logsOfLanes().stream().flatMap(this::awaitedFor);
   }
 
   /** A leader may have been deposed, so it speaks for the log only along with a majority. */
@@ -62,9 +62,9 @@ final class LogReports {
    */
   private boolean isExcused(int node) {
     boolean controls =
-        directory.log(Ids.CONTROLLER_LOG).orElseThrow().voters().stream()
+        metadata.log(Ids.CONTROLLER_LOG).orElseThrow().voters().stream()
             .anyMatch(it -> it.node() == node);
-    return directory.node(node).map(it -> !it.up() && (it.draining() || controls)).orElse(true);
+    return metadata.node(node).map(it -> !it.up() && (it.draining() || controls)).orElse(true);
   }
 
   boolean isLed(int log) {
@@ -73,12 +73,12 @@ final class LogReports {
 
   /** Whether the log may have acknowledged messages since the controller restarted. */
   boolean mayHaveServed(int log) {
-    List<ReplicaId> voters = directory.log(log).orElseThrow().voters();
-    long seen = voters.stream().filter(it -> !directory.lastChanges().isUnseen(it.node())).count();
+    List<ReplicaId> voters = metadata.log(log).orElseThrow().voters();
+    long seen = voters.stream().filter(it -> !metadata.lastChanges().isUnseen(it.node())).count();
     return isLed(log) || 2 * seen > voters.size();
   }
 
-  /** Whether the lane's log has said that it has no seal which the directory lacks. */
+  /** Whether the lane's log has said that it has no seal which the metadata lacks. */
   boolean deniesSealOf(LaneInfo lane) {
     return withSealsKnown.contains(lane.log());
   }

@@ -1,7 +1,7 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fork;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Gets back, in one term, what the controller may have lost with two of its disks. After such a
  * {@linkplain Restarts restart} it gives out no ID of a topic or group until the {@link LogReports}
- * are complete. A node that knows more offers its directory, at any time, and that is merged in.
+ * are complete. A node that knows more offers its metadata, at any time, and that is merged in.
  */
 final class LostChanges {
   private static final Logger LOG = LoggerFactory.getLogger(LostChanges.class);
@@ -33,7 +33,7 @@ final class LostChanges {
   private static final int RESTART_CHANGES = 2;
 
   private final NodeContext node;
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private LogReports reports;
   private long since;
   private long restarted;
@@ -45,32 +45,32 @@ final class LostChanges {
   /** Why each node's offer was last refused. */
   private final Map<Integer, String> conflicts = new HashMap<>();
 
-  LostChanges(NodeContext node, Directory directory) {
+  LostChanges(NodeContext node, ClusterMetadata metadata) {
     this.node = node;
-    this.directory = directory;
+    this.metadata = metadata;
     forgetReports();
   }
 
   /** A leader that stalled may lead on, though others have led, and lost what they committed. */
   private void forgetReports() {
-    reports = new LogReports(directory);
+    reports = new LogReports(metadata);
     since = node.nanos();
-    restarted = directory.lastChanges().restarted();
+    restarted = metadata.lastChanges().restarted();
   }
 
   void onApplied() {
-    if (restarted != directory.lastChanges().restarted()) {
+    if (restarted != metadata.lastChanges().restarted()) {
       forgetReports();
       // Each node would otherwise learn of this leader, and report, only at its next heartbeat.
       node.peers()
           .sendToAll(
-              directory.nodes().stream().map(NodeStatus::id).toList(),
-              PeerMessage.Update.from(directory, restarted - RESTART_CHANGES, node.id()));
+              metadata.nodes().stream().map(NodeStatus::id).toList(),
+              PeerMessage.Update.from(metadata, restarted - RESTART_CHANGES, node.id()));
     }
   }
 
   /**
-   * From an admitted disk that follows this directory. Until it has saved the restart, it may yet
+   * From an admitted disk that follows this metadata. Until it has saved the restart, it may yet
    * take a lost directory from another node.
    */
   void hear(PeerMessage.Heartbeat heartbeat) {
@@ -85,22 +85,22 @@ final class LostChanges {
 
   /** Whether a log waits for that node, and this disk's admission may be among the lost changes. */
   boolean awaitsLaterDisk(int id, long incarnation) {
-    return directory.lastChanges().isInDoubt()
-        && incarnation > directory.incarnationOf(id)
+    return metadata.lastChanges().isInDoubt()
+        && incarnation > metadata.incarnationOf(id)
         && reports.awaited().anyMatch(it -> it == id);
   }
 
   /** Whether a node that has yet to be heard may know that this stranger's disk was admitted. */
   boolean mayYetAdmit(int stranger) {
-    if (directory.node(stranger).isPresent()) {
+    if (metadata.node(stranger).isPresent()) {
       strangers.add(stranger);
     }
-    return directory.lastChanges().isInDoubt() && !reports.awaited().allMatch(strangers::contains);
+    return metadata.lastChanges().isInDoubt() && !reports.awaited().allMatch(strangers::contains);
   }
 
   /** Refuses a decision that would give out an ID too soon. */
   Decisions.Decision permit(Decisions.Decision decision) {
-    if (!directory.lastChanges().isInDoubt()
+    if (!metadata.lastChanges().isInDoubt()
         || decision.changes().stream().noneMatch(Change::givesId)) {
       return decision;
     }
@@ -133,27 +133,28 @@ final class LostChanges {
         afterCommit.accept(() -> refuse(taken, e));
       }
     }
-    boolean heard = directory.lastChanges().isInDoubt() && reports.awaited().findAny().isEmpty();
+    boolean heard = metadata.lastChanges().isInDoubt() && reports.awaited().findAny().isEmpty();
     return heard ? Optional.of(new Change.LogsHeard()) : Optional.empty();
   }
 
   /** The node's own logs may be waiting for it. */
   private boolean isEarly(int from) {
     return node.nanos() - since < REPORT_NANOS
-        && directory.logsOfLanes().stream()
+        && metadata.logsOfLanes().stream()
             .filter(log -> log.voters().stream().noneMatch(it -> it.node() == from))
             .anyMatch(log -> !reports.isLed(log.id()));
   }
 
   private Optional<Change> recover(PeerMessage.Offer taken) throws ConflictException {
-    Fork fork = new Fork(taken.node(), taken.directory().toDirectory(), directory);
-    Directory admitting =
-        awaitsLaterDisk(taken.node(), taken.incarnation()) ? fork.ofNode() : directory;
+    Fork fork = new Fork(taken.node(), taken.directory().toDirectory(), metadata);
+    ClusterMetadata admitting =
+        awaitsLaterDisk(taken.node(), taken.incarnation()) ? fork.ofNode() : metadata;
     if (taken.incarnation() != admitting.incarnationOf(taken.node()) || !fork.mayRecover()) {
       return Optional.empty();
     }
-    Change.Recovered recovered = new DirectoryMerge(fork, reports).merge();
-    if (Directory.Image.CODEC.encode(recovered.image()).length > ControllerLeader.DECISION_BYTES) {
+    Change.Recovered recovered = new MetadataMerge(fork, reports).merge();
+    if (ClusterMetadata.Image.CODEC.encode(recovered.image()).length
+        > ControllerLeader.DECISION_BYTES) {
       throw new ConflictException("its directory is too large to commit");
     }
     LOG.warn("the controller had lost changes, and takes them back from node {}", taken.node());

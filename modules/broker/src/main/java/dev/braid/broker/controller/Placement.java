@@ -1,7 +1,7 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeInfo;
@@ -29,7 +29,7 @@ final class Placement {
    */
   private static final int FILLS_PER_NODE = 1;
 
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private final int logsPerNode;
   private final Set<Integer> lost;
   private final Set<Integer> leaderless;
@@ -49,28 +49,28 @@ final class Placement {
 
   /** The {@code lost} nodes have been down so long that they are not expected back. */
   Placement(
-      Directory directory,
+      ClusterMetadata metadata,
       int logsPerNode,
       Set<Integer> lost,
       Set<Integer> leaderless,
       StalledRepairs stalled) {
-    this.directory = directory;
+    this.metadata = metadata;
     this.logsPerNode = logsPerNode;
     this.lost = lost;
     this.leaderless = leaderless;
     this.stalled = stalled;
     this.troubled = stalled.nodesThatStalledLately();
-    this.founding = directory.logsOfLanes().isEmpty();
-    this.available = directory.nodes().stream().filter(NodeStatus::isAvailable).toList();
+    this.founding = metadata.logsOfLanes().isEmpty();
+    this.available = metadata.nodes().stream().filter(NodeStatus::isAvailable).toList();
     this.zoned =
-        directory.nodes().stream()
+        metadata.nodes().stream()
                 .filter(node -> !isLeaving(node.id()))
                 .map(node -> node.info().zone())
                 .distinct()
                 .count()
-            >= directory.founding().replicas();
-    directory.logsOfLanes().forEach(log -> count(log.wanted()));
-    directory
+            >= metadata.founding().replicas();
+    metadata.logsOfLanes().forEach(log -> count(log.wanted()));
+    metadata
         .logs()
         .forEach(
             log ->
@@ -80,25 +80,25 @@ final class Placement {
   }
 
   List<Change> decide() {
-    if (founding && available.size() < directory.founding().nodes()) {
+    if (founding && available.size() < metadata.founding().nodes()) {
       return List.of();
     }
     createLogs();
     if (changes.isEmpty()) {
-      directory.logs().forEach(this::repair);
+      metadata.logs().forEach(this::repair);
     }
-    if (changes.isEmpty() && directory.logs().stream().allMatch(LogInfo::isSettled)) {
+    if (changes.isEmpty() && metadata.logs().stream().allMatch(LogInfo::isSettled)) {
       int fewestLeads = fewest(leads);
       int fewestReplicas = fewest(replicas);
       var _ =
-          directory.logsOfLanes().stream()
+          metadata.logsOfLanes().stream()
               .anyMatch(log -> evenLeads(log) || evenReplicas(log, fewestLeads, fewestReplicas));
     }
     return changes;
   }
 
   private void createLogs() {
-    int next = directory.logs().size();
+    int next = metadata.logs().size();
     while (next <= available.size() * logsPerNode && next < Ids.LOGS && found(next)) {
       next++;
     }
@@ -111,7 +111,7 @@ final class Placement {
         .map(NodeStatus::id)
         .min(Comparator.comparingInt(node -> leads.getOrDefault(node, 0)))
         .ifPresent(nodes::add);
-    while (nodes.size() < directory.founding().replicas()) {
+    while (nodes.size() < metadata.founding().replicas()) {
       Optional<Integer> follower = bestBeside(nodes, node -> true);
       if (follower.isEmpty()) {
         return false;
@@ -268,10 +268,10 @@ final class Placement {
   }
 
   private boolean fits(int node, List<Integer> others) {
-    Optional<NodeInfo> info = directory.node(node).map(NodeStatus::info);
+    Optional<NodeInfo> info = metadata.node(node).map(NodeStatus::info);
     return info.isEmpty()
         || others.stream()
-            .flatMap(other -> directory.node(other).stream())
+            .flatMap(other -> metadata.node(other).stream())
             .map(NodeStatus::info)
             .noneMatch(
                 other ->
@@ -294,16 +294,16 @@ final class Placement {
   }
 
   private boolean isLeaving(int node) {
-    return lost.contains(node) || directory.node(node).filter(NodeStatus::draining).isPresent();
+    return lost.contains(node) || metadata.node(node).filter(NodeStatus::draining).isPresent();
   }
 
   private boolean isAvailable(int node) {
-    return directory.node(node).filter(NodeStatus::isAvailable).isPresent();
+    return metadata.node(node).filter(NodeStatus::isAvailable).isPresent();
   }
 
   /** Its generation is the version that the next change will make. */
   private ReplicaId newReplica(int node) {
-    return new ReplicaId(node, directory.version() + changes.size() + 1);
+    return new ReplicaId(node, metadata.version() + changes.size() + 1);
   }
 
   private void count(List<ReplicaId> wanted) {

@@ -1,6 +1,6 @@
 package dev.braid.broker.controller;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.Members;
@@ -55,18 +55,15 @@ final class QuorumReadReplies {
   }
 
   private void reply(int to, PeerMessage.QuorumRead question) {
-    Directory directory = controller.directory();
-    if (question.version() < directory.catalogVersion()) {
-      node.peers().send(to, PeerMessage.Update.from(directory, question.version(), Ids.NO_NODE));
+    ClusterMetadata metadata = controller.metadata();
+    if (question.version() < metadata.catalogVersion()) {
+      node.peers().send(to, PeerMessage.Update.from(metadata, question.version(), Ids.NO_NODE));
     }
     Members members = controller.replica().views().getLast();
     node.peers()
         .send(
             to,
             new PeerMessage.QuorumReply(
-                question.id(),
-                directory.catalogVersion(),
-                members,
-                node.directory().fenceVersion()));
+                question.id(), metadata.catalogVersion(), members, node.metadata().fenceVersion()));
   }
 }

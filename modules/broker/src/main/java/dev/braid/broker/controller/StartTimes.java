@@ -1,6 +1,6 @@
 package dev.braid.broker.controller;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.TimeHistory;
@@ -48,7 +48,7 @@ final class StartTimes {
   private record Answer(PeerMessage.Times times, long heardAt) {}
 
   private final NodeContext node;
-  private final Directory directory;
+  private final ClusterMetadata metadata;
   private final long term;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
 
@@ -56,9 +56,9 @@ final class StartTimes {
   private final Map<Integer, Answer> answers = new HashMap<>();
   private final Map<Integer, Long> askAgainAt = new HashMap<>();
 
-  StartTimes(NodeContext node, Directory directory, long term) {
+  StartTimes(NodeContext node, ClusterMetadata metadata, long term) {
     this.node = node;
-    this.directory = directory;
+    this.metadata = metadata;
     this.term = term;
   }
 
@@ -77,11 +77,11 @@ final class StartTimes {
   }
 
   private boolean wouldStartAGroup(Operation.Starting it) {
-    return directory
+    return metadata
         .topic(it.topic())
         .filter(
             topic ->
-                directory.group(topic.id(), it.group()).isPresent()
+                metadata.group(topic.id(), it.group()).isPresent()
                     == (it instanceof Operation.SeekGroup))
         .isPresent();
   }
@@ -154,8 +154,8 @@ final class StartTimes {
   }
 
   private List<Integer> logsOf(Waiting it) {
-    int topic = directory.topic(it.operation.topic()).map(TopicInfo::id).orElse(0);
-    return directory.lineage().lanes().stream()
+    int topic = metadata.topic(it.operation.topic()).map(TopicInfo::id).orElse(0);
+    return metadata.lineage().lanes().stream()
         .filter(lane -> lane.topic() == topic)
         .map(LaneInfo::log)
         .distinct()

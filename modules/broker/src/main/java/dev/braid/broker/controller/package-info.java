@@ -1,5 +1,5 @@
 /**
- * The state machine on log 0, which keeps the directory: membership, placement, repair and balance.
+ * The state machine on log 0, which keeps the metadata: membership, placement, repair and balance.
  * It is on no message's path.
  */
 package dev.braid.broker.controller;

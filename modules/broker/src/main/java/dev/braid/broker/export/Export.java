@@ -73,7 +73,7 @@ public final class Export {
   }
 
   private void gatherLanes() {
-    List<LaneInfo> all = new ArrayList<>(holdings.directory.lineage().lanes());
+    List<LaneInfo> all = new ArrayList<>(holdings.metadata.lineage().lanes());
     for (LogCopies log : logs.values()) {
       for (Extent lane : log.latest.lanes.values()) {
         all.add(lane.info());
@@ -93,7 +93,7 @@ public final class Export {
    */
   private void checkParents() {
     lanes.values().stream()
-        .filter(child -> !holdings.directory.lineage().hasLane(child.id()))
+        .filter(child -> !holdings.metadata.lineage().hasLane(child.id()))
         .flatMap(child -> child.parents().stream())
         .distinct()
         .filter(parent -> !lanes.containsKey(parent) && !isRetired(parent))
@@ -235,7 +235,7 @@ public final class Export {
     return "log "
         + log
         + holdings
-            .directory
+            .metadata
             .log(log)
             .map(
                 it ->

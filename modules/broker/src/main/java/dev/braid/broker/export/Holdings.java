@@ -1,8 +1,8 @@
 package dev.braid.broker.export;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.node.Replicas;
-import dev.braid.broker.node.SavedDirectory;
+import dev.braid.broker.node.SavedMetadata;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicInfo;
@@ -20,32 +20,32 @@ final class Holdings {
   final List<StoredReplica> replicas = new ArrayList<>();
 
   /** The latest of them; or an empty one. */
-  final Directory directory;
+  final ClusterMetadata metadata;
 
-  private final Map<String, Directory> directories = new LinkedHashMap<>();
+  private final Map<String, ClusterMetadata> directories = new LinkedHashMap<>();
 
   /** Throws {@link IllegalArgumentException} if they are not of one cluster and one history. */
   Holdings(List<StoppedFolder> folders, Findings findings) {
     for (StoppedFolder folder : folders) {
-      Optional<SavedDirectory> saved =
-          Optional.ofNullable(folder.folders().get(SavedDirectory.FOLDER))
-              .flatMap(SavedDirectory::read);
+      Optional<SavedMetadata> saved =
+          Optional.ofNullable(folder.folders().get(SavedMetadata.FOLDER))
+              .flatMap(SavedMetadata::read);
       saved.ifPresentOrElse(
           it -> addDirectory(folder.name(), it),
           () ->
               findings.note(
                   folder.name()
                       + " has no readable directory, so its node and its cluster are unknown"));
-      addReplicas(folder, saved.map(SavedDirectory::owner).orElse(Ids.NO_NODE));
+      addReplicas(folder, saved.map(SavedMetadata::owner).orElse(Ids.NO_NODE));
     }
-    directory =
+    metadata =
         directories.values().stream()
-            .max(Comparator.comparingLong(Directory::version))
-            .orElseGet(Directory::new);
+            .max(Comparator.comparingLong(ClusterMetadata::version))
+            .orElseGet(ClusterMetadata::new);
   }
 
-  private void addDirectory(String folder, SavedDirectory saved) {
-    Directory added = new Directory();
+  private void addDirectory(String folder, SavedMetadata saved) {
+    ClusterMetadata added = new ClusterMetadata();
     added.restore(saved.image(), saved.terms(), saved.arbitrations(), saved.lastChanges());
     if (added.version() == 0) {
       return;
@@ -93,12 +93,12 @@ final class Holdings {
 
   private Stream<TopicInfo> topics() {
     return Stream.concat(
-        directory.topics().stream(), replicas.stream().flatMap(it -> it.catalog.topics().stream()));
+        metadata.topics().stream(), replicas.stream().flatMap(it -> it.catalog.topics().stream()));
   }
 
   boolean isDeleted(TopicInfo topic) {
     return replicas.stream().anyMatch(it -> it.hasDeleted(topic.id()))
-        || (topic.id() <= directory.lastId() && directory.topic(topic.id()).isEmpty());
+        || (topic.id() <= metadata.lastId() && metadata.topic(topic.id()).isEmpty());
   }
 
   /** Leaves out those that have deleted it, or that know its ID as another topic's. */

@@ -1,6 +1,6 @@
 package dev.braid.broker.export;
 
-import dev.braid.log.disk.Files;
+import dev.braid.protocol.port.Files;
 import java.util.SortedMap;
 
 /**

@@ -1,10 +1,10 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.broker.lane.PageRequest;
-import dev.braid.broker.lane.RunCache;
-import dev.braid.broker.lane.Stretch;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.storage.PageRequest;
+import dev.braid.broker.storage.RunCache;
+import dev.braid.broker.storage.Stretch;
 import dev.braid.protocol.model.Ids;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,9 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The reading from disk of one feed's backlog. Each stretch is read once for a whole {@linkplain
- * Pack pack} of slices, by the {@link StretchReader} of the replica whose turn it is. Several are
- * under way at once, and workers put their pages back in order.
+ * The reading from disk of one delivery's backlog. Each stretch is read once for a whole
+ * {@linkplain SharedScan shared scan} of slices, by the {@link StretchReader} of the replica whose
+ * turn it is. Several are under way at once, and workers put their pages back in order.
  */
 final class BacklogReader {
   /**
@@ -27,22 +27,27 @@ final class BacklogReader {
 
   private static final int MOST_READ_BYTES = 2 * Stretch.BYTES;
 
-  private record Read(PeerMessage.ReadFor message, List<Flow> flows, int node, long askedAt) {}
+  private record Read(
+      PeerMessage.ReadFor message, List<SliceSender> senders, int node, long askedAt) {}
 
-  private final Term term;
-  private final Feed feed;
+  private final LeaderContext context;
+  private final LaneDelivery delivery;
   private final StretchReader stretchReader;
   private final BacklogThrottle throttle;
   private final ReadSources sources;
   private RunCache runs;
   private final Map<Long, Read> reads = new LinkedHashMap<>();
 
-  BacklogReader(Term term, Feed feed, StretchReader stretchReader, BacklogThrottle throttle) {
-    this.term = term;
-    this.feed = feed;
+  BacklogReader(
+      LeaderContext context,
+      LaneDelivery delivery,
+      StretchReader stretchReader,
+      BacklogThrottle throttle) {
+    this.context = context;
+    this.delivery = delivery;
     this.stretchReader = stretchReader;
     this.throttle = throttle;
-    this.sources = new ReadSources(term);
+    this.sources = new ReadSources(context);
   }
 
   /** Asks, when its turn comes, for what credit allows. */
@@ -58,34 +63,35 @@ final class BacklogReader {
   /** It keeps only the runs that some slice is in the middle of. */
   private RunCache runs() {
     if (runs == null) {
-      runs = new RunCache(feed.reader(), feed.lane, this::onRunFound);
+      runs = new RunCache(delivery.reader(), delivery.lane, this::onRunFound);
     }
-    long owedFrom = feed.start.offset();
+    long owedFrom = delivery.start.offset();
     runs.retainOnly(
         run ->
             run.contains(owedFrom)
-                || feed.flows().stream()
+                || delivery.senders().stream()
                     .anyMatch(it -> run.contains(it.sent()) || run.contains(it.handled())));
     return runs;
   }
 
   private void onRunFound() {
-    if (!term.isOver() && feed.flows().stream().anyMatch(it -> !it.isReplaced())) {
-      feed.pump();
+    if (!context.isOver() && delivery.senders().stream().anyMatch(it -> !it.isReplaced())) {
+      delivery.pump();
     }
   }
 
   boolean isNearlyLive() {
-    return reads.isEmpty() && feed.flows().stream().filter(Flow::needsDisk).noneMatch(this::isOld);
+    return reads.isEmpty()
+        && delivery.senders().stream().filter(SliceSender::needsDisk).noneMatch(this::isOld);
   }
 
-  private boolean isOld(Flow flow) {
-    return term.logMillis() - feed.lane.index().millisAt(flow.sent()) > NEARLY_LIVE_MILLIS;
+  private boolean isOld(SliceSender sender) {
+    return context.logMillis() - delivery.lane.index().millisAt(sender.sent()) > NEARLY_LIVE_MILLIS;
   }
 
   /** Takes one step, if any can be taken. */
   boolean advance() {
-    List<Flow> behind = feed.flows().stream().filter(Flow::needsDisk).toList();
+    List<SliceSender> behind = delivery.senders().stream().filter(SliceSender::needsDisk).toList();
     if (behind.isEmpty()) {
       return false;
     }
@@ -93,29 +99,29 @@ final class BacklogReader {
     if (near.isEmpty()) {
       return false;
     }
-    List<Pack> packs = Pack.of(behind, near.get().messageBytes());
-    for (Pack pack : packs) {
-      List<Flow> next = pack.hindmost();
-      if (next.stream().allMatch(Flow::hasRoom)
-          ? next.stream().noneMatch(Flow::isBeingAnnounced)
-              && read(next, Math.min(pack.nextLevel(), feed.limit()))
-          : pack.part(packs.size(), term.nanos())) {
+    List<SharedScan> sharedScans = SharedScan.of(behind, near.get().messageBytes());
+    for (SharedScan shared : sharedScans) {
+      List<SliceSender> next = shared.hindmost();
+      if (next.stream().allMatch(SliceSender::hasRoom)
+          ? next.stream().noneMatch(SliceSender::isBeingAnnounced)
+              && read(next, Math.min(shared.nextLevel(), delivery.limit()))
+          : shared.part(sharedScans.size(), context.nanos())) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean read(List<Flow> pack, long limit) {
+  private boolean read(List<SliceSender> pack, long limit) {
     long from = pack.getFirst().sent();
-    long owedFrom = feed.start.offset();
+    long owedFrom = delivery.start.offset();
     if (from < owedFrom) {
       // The group starts at a later time, so there is nothing to read before that.
-      List<Flow> flows = inRangeOrder(pack);
+      List<SliceSender> senders = inRangeOrder(pack);
       long to = Math.min(owedFrom, limit);
-      flows.forEach(flow -> flow.onAsked(to, 0));
-      var skip = message(flows, from, to, PageRequest.SKIP_ALL, MOST_READ_BYTES);
-      begin(skip, flows, term.node().id(), 0);
+      senders.forEach(sender -> sender.onAsked(to, 0));
+      var skip = message(senders, from, to, PageRequest.SKIP_ALL, MOST_READ_BYTES);
+      begin(skip, senders, context.node().id(), 0);
       return true;
     }
     Stretch stretch = runs().stretchAt(from).orElse(null);
@@ -128,7 +134,7 @@ final class BacklogReader {
     }
     double offsetsInPage =
         pack.stream()
-            .mapToDouble(flow -> flow.pageBytes() / flow.share.bytesPerOffset(stretch))
+            .mapToDouble(sender -> sender.pageBytes() / sender.share.bytesPerOffset(stretch))
             .min()
             .orElseThrow();
     long offsets = Math.min(stretch.end(), limit) - from;
@@ -140,35 +146,36 @@ final class BacklogReader {
         dropped > offsetsInPage
             ? Math.min(MOST_READ_BYTES, pack.size() * PageRequest.PAGE_BYTES)
             : MOST_READ_BYTES;
-    List<Flow> flows = inRangeOrder(pack);
-    flows.forEach(flow -> flow.onAsked(to, flow.share.bytesPerOffset(stretch)));
-    begin(message(flows, from, to, feed.sinceMillis, bytes), flows, node, stretch.runBytes());
+    List<SliceSender> senders = inRangeOrder(pack);
+    senders.forEach(sender -> sender.onAsked(to, sender.share.bytesPerOffset(stretch)));
+    begin(
+        message(senders, from, to, delivery.sinceMillis, bytes), senders, node, stretch.runBytes());
     return true;
   }
 
-  private static List<Flow> inRangeOrder(List<Flow> pack) {
-    return pack.stream().sorted(Comparator.comparingLong(flow -> flow.range.start())).toList();
+  private static List<SliceSender> inRangeOrder(List<SliceSender> pack) {
+    return pack.stream().sorted(Comparator.comparingLong(sender -> sender.range.start())).toList();
   }
 
-  private void begin(PeerMessage.ReadFor message, List<Flow> flows, int node, long bytes) {
-    reads.put(message.id(), new Read(message, flows, node, term.nanos()));
+  private void begin(PeerMessage.ReadFor message, List<SliceSender> senders, int node, long bytes) {
+    reads.put(message.id(), new Read(message, senders, node, context.nanos()));
     throttle.onReadBegun(message.id(), bytes);
-    if (node == term.node().id()) {
-      stretchReader.readAndSend(feed.lane, message, this::onWasRead);
+    if (node == context.node().id()) {
+      stretchReader.readAndSend(delivery.lane, message, this::onWasRead);
     } else {
-      term.node().peers().send(node, message);
+      context.node().peers().send(node, message);
     }
   }
 
   private PeerMessage.ReadFor message(
-      List<Flow> flows, long from, long to, long sinceMillis, int bytes) {
+      List<SliceSender> senders, long from, long to, long sinceMillis, int bytes) {
     return new PeerMessage.ReadFor(
-        term.node().host().random().nextLong(), // Not a count, which another term would repeat.
-        feed.group,
-        flows.stream().map(flow -> new PeerMessage.Taker(flow.worker, flow.grant)).toList(),
+        context.node().host().random().nextLong(), // Not a count, which another term would repeat.
+        delivery.group,
+        senders.stream().map(sender -> new PeerMessage.Taker(sender.worker, sender.grant)).toList(),
         new PageRequest(
-            feed.lane.id(),
-            flows.stream().map(flow -> flow.range).toList(),
+            delivery.lane.id(),
+            senders.stream().map(sender -> sender.range).toList(),
             from,
             to,
             sinceMillis,
@@ -176,18 +183,18 @@ final class BacklogReader {
   }
 
   /** A follower's page must not overtake the news of its slice: the worker would drop it. */
-  private boolean mayShare(List<Flow> pack) {
-    return isOld(pack.getFirst()) && pack.stream().allMatch(Flow::isKnownToWorker);
+  private boolean mayShare(List<SliceSender> pack) {
+    return isOld(pack.getFirst()) && pack.stream().allMatch(SliceSender::isKnownToWorker);
   }
 
   void onWasRead(PeerMessage.WasRead answer) {
     Read read = reads.remove(answer.id());
-    if (read == null || term.isOver()) {
+    if (read == null || context.isOver()) {
       return;
     }
     throttle.onReadEnded(answer.id());
     PageRequest request = read.message.request();
-    boolean own = read.node == term.node().id();
+    boolean own = read.node == context.node().id();
     // A worker that the leader cannot reach is no reason to stop reading for the others.
     boolean excused = own && answer.to() > request.from();
     if (answer.bytes().contains(PeerMessage.WasRead.NOT_SENT) && !excused) {
@@ -195,13 +202,13 @@ final class BacklogReader {
     } else {
       sources.onSucceeded(read.node, read.askedAt);
     }
-    for (int i = 0; i < read.flows.size(); i++) {
+    for (int i = 0; i < read.senders.size(); i++) {
       int bytes = answer.bytes().get(i);
       long reached = bytes == PeerMessage.WasRead.NOT_SENT ? request.from() : answer.to();
-      read.flows.get(i).onRead(request, reached, bytes);
+      read.senders.get(i).onRead(request, reached, bytes);
     }
-    if (read.flows.stream().anyMatch(flow -> !flow.isReplaced())) {
-      feed.pump();
+    if (read.senders.stream().anyMatch(sender -> !sender.isReplaced())) {
+      delivery.pump();
     }
   }
 
@@ -209,7 +216,7 @@ final class BacklogReader {
   void chase() {
     for (Read read : new ArrayList<>(reads.values())) {
       if (sources.isOverdue(read.node, read.askedAt)) {
-        term.mark("group.resent");
+        context.mark("group.resent");
         onWasRead(StretchReader.failure(read.message));
       }
     }

@@ -1,6 +1,6 @@
 package dev.braid.broker.group;
 
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ final class BacklogThrottle {
 
   private record Read(long begunAt, int parts) {}
 
-  private final Term term;
+  private final LeaderContext context;
   private final SequencedSet<BacklogReader> waiting = new LinkedHashSet<>();
 
   /** Those under way, by ID. */
@@ -42,9 +42,9 @@ final class BacklogThrottle {
   private long readAt;
   private boolean roundDue;
 
-  BacklogThrottle(Term term) {
-    this.term = term;
-    this.window = new ReadWindow(term.node().loop());
+  BacklogThrottle(LeaderContext context) {
+    this.context = context;
+    this.window = new ReadWindow(context.node().loop());
   }
 
   /** Costs next to nothing, so every worker's every report may ask. */
@@ -52,12 +52,12 @@ final class BacklogThrottle {
     waiting.add(backlog);
     if (!roundDue) {
       roundDue = true;
-      term.schedule(REST_NANOS, this::giveTurns);
+      context.schedule(REST_NANOS, this::giveTurns);
     }
   }
 
   private void giveTurns() {
-    reads.values().removeIf(read -> term.nanos() - read.begunAt > LOST_NANOS);
+    reads.values().removeIf(read -> context.nanos() - read.begunAt > LOST_NANOS);
     partsUnderWay = reads.values().stream().mapToInt(Read::parts).sum();
     for (var round = new ArrayDeque<>(waiting); !round.isEmpty(); ) {
       BacklogReader backlog = round.poll();
@@ -76,19 +76,19 @@ final class BacklogThrottle {
   void onReadBegun(long id, long bytes) {
     int parts = Math.clamp((long) (PARTS_OF_A_READ * bytes / WHOLE_READ_BYTES), 1, PARTS_OF_A_READ);
     partsUnderWay += parts;
-    readAt = isAtRest() ? term.nanos() : readAt;
-    reads.put(id, new Read(term.nanos(), parts));
+    readAt = isAtRest() ? context.nanos() : readAt;
+    reads.put(id, new Read(context.nanos(), parts));
   }
 
   void onReadEnded(long id) {
     Read read = reads.remove(id);
     partsUnderWay -= read == null ? 0 : read.parts;
-    long pauseNanos = read == null ? 0 : window.pauseAfter(term.nanos() - read.begunAt);
+    long pauseNanos = read == null ? 0 : window.pauseAfter(context.nanos() - read.begunAt);
     if (pauseNanos > 0) {
-      term.schedule(pauseNanos, this::wakeWaiting);
+      context.schedule(pauseNanos, this::wakeWaiting);
     }
-    window.onReadingFor(term.nanos() - readAt);
-    readAt = term.nanos();
+    window.onReadingFor(context.nanos() - readAt);
+    readAt = context.nanos();
     wakeWaiting();
   }
 
@@ -96,7 +96,7 @@ final class BacklogThrottle {
     if (isAtRest()) {
       window.onQueueingAtRest(millis);
     } else if (window.onQueueing(millis)) {
-      term.mark("group.yielded");
+      context.mark("group.yielded");
     }
   }
 
@@ -104,7 +104,7 @@ final class BacklogThrottle {
     if (isAtRest()) {
       window.onCommitAtRest(nanos);
     } else if (window.onCommit(nanos)) {
-      term.mark("group.yielded");
+      context.mark("group.yielded");
     }
     if (reads.isEmpty()) {
       wakeWaiting();
@@ -118,6 +118,6 @@ final class BacklogThrottle {
   }
 
   private boolean isAtRest() {
-    return reads.isEmpty() && term.nanos() - readAt > AT_REST_NANOS;
+    return reads.isEmpty() && context.nanos() - readAt > AT_REST_NANOS;
   }
 }

@@ -3,7 +3,7 @@ package dev.braid.broker.group;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Cuts;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayList;
@@ -42,45 +42,47 @@ final class Balancer {
 
   private static final double PIECE_LOAD = 0.25;
 
-  private final Term term;
+  private final LeaderContext context;
   private final ToDoubleFunction<Lane> messagesPerSecond;
 
-  Balancer(Term term, ToDoubleFunction<Lane> messagesPerSecond) {
-    this.term = term;
+  Balancer(LeaderContext context, ToDoubleFunction<Lane> messagesPerSecond) {
+    this.context = context;
     this.messagesPerSecond = messagesPerSecond;
   }
 
-  void tend(Feed feed) {
-    for (Flow flow : feed.flows()) {
+  void tend(LaneDelivery delivery) {
+    for (SliceSender sender : delivery.senders()) {
       boolean wanted =
-          flow.worker == 0 ? !feed.isDone(flow) && feed.team().isLive() : flow.isAbandoned();
-      if (!flow.isActive()) {
-        flow.revoke();
-        feed.proceed(flow);
+          sender.worker == 0
+              ? !delivery.isDone(sender) && delivery.members().isLive()
+              : sender.isAbandoned();
+      if (!sender.isActive()) {
+        sender.revoke();
+        delivery.proceed(sender);
       } else if (wanted) {
-        feed.move(flow, 0);
+        delivery.move(sender, 0);
       } else {
-        feed.failures.isolateIfHeldBack(flow);
+        delivery.failures.isolateIfHeldBack(sender);
       }
     }
-    if (feed.isReleased()) {
-      cut(feed);
+    if (delivery.isReleased()) {
+      cut(delivery);
     }
-    if (feed.awaitsRoom()) {
-      rejoinAfterReplays(feed);
-    } else if (mayRejoin(feed)) {
-      feed.rejoin(feed.flows());
-    } else if (feed.flows().size() > 1 && hasSettled(feed)) {
-      rejoinAroundAnIsolatedSlice(feed);
+    if (delivery.awaitsRoom()) {
+      rejoinAfterReplays(delivery);
+    } else if (mayRejoin(delivery)) {
+      delivery.rejoin(delivery.senders());
+    } else if (delivery.senders().size() > 1 && hasSettled(delivery)) {
+      rejoinAroundAnIsolatedSlice(delivery);
     }
   }
 
   /** Slices that have been sent nothing can always join, which makes room for more replays. */
-  private static void rejoinAfterReplays(Feed feed) {
-    List<Flow> run = new ArrayList<>();
-    for (Flow flow : feed.flows()) {
-      if (flow.isActive() && !(flow instanceof ReplayFlow)) {
-        run.add(flow);
+  private static void rejoinAfterReplays(LaneDelivery delivery) {
+    List<SliceSender> run = new ArrayList<>();
+    for (SliceSender sender : delivery.senders()) {
+      if (sender.isActive() && !(sender instanceof ReplaySender)) {
+        run.add(sender);
       } else if (run.size() > 1) {
         break;
       } else {
@@ -88,24 +90,24 @@ final class Balancer {
       }
     }
     if (run.size() > 1) {
-      feed.rejoin(run);
+      delivery.rejoin(run);
     }
   }
 
-  private boolean hasSettled(Feed feed) {
-    return !feed.lane.isSealed() && term.nanos() - feed.reslicedAt > SETTLE_NANOS;
+  private boolean hasSettled(LaneDelivery delivery) {
+    return !delivery.lane.isSealed() && context.nanos() - delivery.reslicedAt > SETTLE_NANOS;
   }
 
   /**
    * A slice that was isolated for a failure or a replay counts towards a limit. So once that is
    * over it joins its neighbours, even in a lane that is too busy, or too stuck, to be one slice.
    */
-  private void rejoinAroundAnIsolatedSlice(Feed feed) {
-    List<Flow> run = new ArrayList<>();
+  private void rejoinAroundAnIsolatedSlice(LaneDelivery delivery) {
+    List<SliceSender> run = new ArrayList<>();
     double load = 0;
-    for (Flow flow : feed.flows()) {
-      boolean joinable = isJoinable(flow);
-      if (!joinable || load + loadOf(flow) > HEAVY) {
+    for (SliceSender sender : delivery.senders()) {
+      boolean joinable = isJoinable(sender);
+      if (!joinable || load + loadOf(sender) > HEAVY) {
         if (isWorthJoining(run)) {
           break;
         }
@@ -113,57 +115,60 @@ final class Balancer {
         load = 0;
       }
       if (joinable) {
-        run.add(flow);
-        load += loadOf(flow);
+        run.add(sender);
+        load += loadOf(sender);
       }
     }
     if (isWorthJoining(run)) {
-      feed.rejoin(run);
+      delivery.rejoin(run);
     }
   }
 
-  private boolean isWorthJoining(List<Flow> run) {
+  private boolean isWorthJoining(List<SliceSender> run) {
     return run.size() > 1
-        && run.stream().anyMatch(flow -> flow.range.width() == 1 && loadOf(flow) < PIECE_LOAD / 2);
+        && run.stream()
+            .anyMatch(sender -> sender.range.width() == 1 && loadOf(sender) < PIECE_LOAD / 2);
   }
 
-  private static boolean isJoinable(Flow flow) {
-    return flow.isActive()
-        && isCaughtUp(flow)
-        && !flow.hasStraggler()
-        && !(flow instanceof ReplayFlow)
-        && flow.feed.failures.attemptsOf(flow) == 0;
+  private static boolean isJoinable(SliceSender sender) {
+    return sender.isActive()
+        && isCaughtUp(sender)
+        && !sender.hasStraggler()
+        && !(sender instanceof ReplaySender)
+        && sender.delivery.failures.attemptsOf(sender) == 0;
   }
 
-  private static boolean isCaughtUp(Flow flow) {
-    return flow.worker != 0 && flow.workNanos() < CAUGHT_UP_NANOS;
+  private static boolean isCaughtUp(SliceSender sender) {
+    return sender.worker != 0 && sender.workNanos() < CAUGHT_UP_NANOS;
   }
 
-  private boolean mayRejoin(Feed feed) {
-    List<Flow> flows = feed.flows();
-    if (flows.stream().anyMatch(flow -> !flow.isActive() || flow.hasStraggler())
-        || feed.isStuck()) {
+  private boolean mayRejoin(LaneDelivery delivery) {
+    List<SliceSender> senders = delivery.senders();
+    if (senders.stream().anyMatch(sender -> !sender.isActive() || sender.hasStraggler())
+        || delivery.isStuck()) {
       return false;
-    } else if (flows.stream().allMatch(feed::isDone)) {
-      return flows.size() > 1 || flows.getFirst().worker != 0;
+    } else if (senders.stream().allMatch(delivery::isDone)) {
+      return senders.size() > 1 || senders.getFirst().worker != 0;
     }
-    return flows.size() > 1
-        && hasSettled(feed)
-        && loadOf(feed) < IDLE
-        && flows.stream().allMatch(Balancer::isCaughtUp);
+    return senders.size() > 1
+        && hasSettled(delivery)
+        && loadOf(delivery) < IDLE
+        && senders.stream().allMatch(Balancer::isCaughtUp);
   }
 
   /** What the lane's arrivals alone would make of one worker's time. */
-  private double loadOf(Feed feed) {
-    return messagesPerSecond.applyAsDouble(feed.lane) * feed.team().costNanos() / Clock.SECOND;
+  private double loadOf(LaneDelivery delivery) {
+    return messagesPerSecond.applyAsDouble(delivery.lane)
+        * delivery.members().costNanos()
+        / Clock.SECOND;
   }
 
-  double rateOf(Flow flow) {
-    return messagesPerSecond.applyAsDouble(flow.feed.lane) * flow.share.value();
+  double rateOf(SliceSender sender) {
+    return messagesPerSecond.applyAsDouble(sender.delivery.lane) * sender.share.value();
   }
 
-  double loadOf(Flow flow) {
-    return loadOf(flow.feed) * flow.share.value();
+  double loadOf(SliceSender sender) {
+    return loadOf(sender.delivery) * sender.share.value();
   }
 
   private static int piecesFor(double load) {
@@ -171,117 +176,123 @@ final class Balancer {
   }
 
   /** How many slices it would best be. */
-  private int piecesFor(Flow flow) {
-    long work = workOf(flow);
+  private int piecesFor(SliceSender sender) {
+    long work = workOf(sender);
     long forWork = work > BEHIND_NANOS ? Math.min(MAX_SLICES, work / PIECE_NANOS) : 1;
-    return Math.max((int) forWork, piecesFor(loadOf(flow)));
+    return Math.max((int) forWork, piecesFor(loadOf(sender)));
   }
 
   /** The first slices of a new lane, for the workers with the least to do. */
-  List<Command.Reader> allot(Feed parent, Range range, double messagesPerSecond) {
-    Team team = parent.team();
-    double load = messagesPerSecond * team.costNanos() / Clock.SECOND;
-    int most = range.isWithinOneKey() ? Math.clamp(team.spareWorkers(), 1, MAX_SLICES) : 1;
+  List<Command.Reader> allot(LaneDelivery parent, Range range, double messagesPerSecond) {
+    GroupMembers members = parent.members();
+    double load = messagesPerSecond * members.costNanos() / Clock.SECOND;
+    int most = range.isWithinOneKey() ? Math.clamp(members.spareWorkers(), 1, MAX_SLICES) : 1;
     return Cuts.evenly(range, Math.min(piecesFor(load), most)).stream()
         .map(
             piece ->
                 new Command.Reader(
                     parent.group.id(),
                     piece.range(),
-                    team.give(load * piece.share(), piece.range().start() + term.log())))
+                    members.give(load * piece.share(), piece.range().start() + context.log())))
         .toList();
   }
 
   /**
-   * The first slices of a lane that takes over from these flows, with the same workers. Each is
+   * The first slices of a lane that takes over from these senders, with the same workers. Each is
    * stretched over any gap, where a parent is in another log.
    */
-  List<Command.Reader> inherit(List<Flow> flows, Range range) {
-    int group = flows.getFirst().feed.group.id();
-    if (flows.stream().mapToDouble(this::loadOf).sum() < IDLE || flows.size() > MAX_SLICES) {
-      return List.of(new Command.Reader(group, range, flows.getFirst().worker));
+  List<Command.Reader> inherit(List<SliceSender> senders, Range range) {
+    int group = senders.getFirst().delivery.group.id();
+    if (senders.stream().mapToDouble(this::loadOf).sum() < IDLE || senders.size() > MAX_SLICES) {
+      return List.of(new Command.Reader(group, range, senders.getFirst().worker));
     }
     List<Command.Reader> readers = new ArrayList<>();
-    for (int i = 0; i < flows.size(); i++) {
-      long start = i == 0 ? range.start() : flows.get(i).range.start();
-      long end = i == flows.size() - 1 ? range.end() : flows.get(i + 1).range.start();
-      readers.add(new Command.Reader(group, new Range(start, end), flows.get(i).worker));
+    for (int i = 0; i < senders.size(); i++) {
+      long start = i == 0 ? range.start() : senders.get(i).range.start();
+      long end = i == senders.size() - 1 ? range.end() : senders.get(i + 1).range.start();
+      readers.add(new Command.Reader(group, new Range(start, end), senders.get(i).worker));
     }
     return readers;
   }
 
-  /** How long its own worker will take over a flow, if that is slower than the typical one. */
-  private static long workOf(Flow flow) {
-    Member member = flow.member();
-    long typical = flow.feed.team().costNanos();
+  /** How long its own worker will take over a sender, if that is slower than the typical one. */
+  private static long workOf(SliceSender sender) {
+    Member member = sender.member();
+    long typical = sender.delivery.members().costNanos();
     return member == null || typical == 0 || member.costNanos() <= typical
-        ? flow.workNanos()
-        : (long) ((double) flow.workNanos() * member.costNanos() / typical);
+        ? sender.workNanos()
+        : (long) ((double) sender.workNanos() * member.costNanos() / typical);
   }
 
-  private void cut(Feed feed) {
-    List<Flow> heavy =
-        feed.flows().stream().filter(flow -> mayCut(flow) && piecesFor(flow) > 1).toList();
-    if (!heavy.isEmpty() && !helpers(feed, heavy).isEmpty()) {
+  private void cut(LaneDelivery delivery) {
+    List<SliceSender> heavy =
+        delivery.senders().stream()
+            .filter(sender -> mayCut(sender) && piecesFor(sender) > 1)
+            .toList();
+    if (!heavy.isEmpty() && !helpers(delivery, heavy).isEmpty()) {
       sample(
-          feed, heavy, sample -> cut(feed, heavy.stream().filter(Flow::isActive).toList(), sample));
+          delivery,
+          heavy,
+          sample -> cut(delivery, heavy.stream().filter(SliceSender::isActive).toList(), sample));
     }
   }
 
   /** Begins to give half of a slice to another worker, and says whether it did. */
-  boolean halve(Flow flow, Member helper) {
-    if (!mayCut(flow)) {
+  boolean halve(SliceSender sender, Member helper) {
+    if (!mayCut(sender)) {
       return false;
     }
-    flow.member().promise(-loadOf(flow) / 2, 0, term.nanos());
+    sender.member().promise(-loadOf(sender) / 2, 0, context.nanos());
     sample(
-        flow.feed,
-        List.of(flow),
+        sender.delivery,
+        List.of(sender),
         sample -> {
-          if (flow.isActive()) {
-            cut(flow, sample, List.of(helper));
+          if (sender.isActive()) {
+            cut(sender, sample, List.of(helper));
           }
         });
     return true;
   }
 
-  private boolean mayCut(Flow flow) {
-    return flow.isActive()
-        && !flow.hasStraggler()
-        && term.nanos() >= flow.cutAgainAt
-        && flow.feed.flows().size() < MAX_SLICES;
+  private boolean mayCut(SliceSender sender) {
+    return sender.isActive()
+        && !sender.hasStraggler()
+        && context.nanos() >= sender.cutAgainAt
+        && sender.delivery.senders().size() < MAX_SLICES;
   }
 
-  /** Reads the positions of what these flows have yet to consume, or of the latest messages. */
-  private void sample(Feed feed, List<Flow> flows, Consumer<long[]> then) {
-    flows.forEach(flow -> flow.cutAgainAt = Long.MAX_VALUE);
-    feed.reader()
+  /** Reads the positions of what these senders have yet to consume, or of the latest messages. */
+  private void sample(LaneDelivery delivery, List<SliceSender> senders, Consumer<long[]> then) {
+    senders.forEach(sender -> sender.cutAgainAt = Long.MAX_VALUE);
+    delivery
+        .reader()
         .sample(
-            feed.lane,
-            flows.stream().mapToLong(Flow::consumed).min().orElseThrow(),
+            delivery.lane,
+            senders.stream().mapToLong(SliceSender::consumed).min().orElseThrow(),
             sample -> {
-              long again = sample.length > 0 ? 0 : term.nanos() + SETTLE_NANOS;
-              flows.forEach(flow -> flow.cutAgainAt = again);
-              if (!term.isOver() && sample.length > 0) {
+              long again = sample.length > 0 ? 0 : context.nanos() + SETTLE_NANOS;
+              senders.forEach(sender -> sender.cutAgainAt = again);
+              if (!context.isOver() && sample.length > 0) {
                 then.accept(sample);
               }
             });
   }
 
   /** The helpers are shared out evenly, so that the pieces keep one pace and can share reads. */
-  private void cut(Feed feed, List<Flow> behind, long[] sample) {
-    for (Flow flow : behind) {
-      if (flow.needsDisk()) {
-        flow.share.reset(
-            (double) Arrays.stream(sample).filter(flow.range::contains).count() / sample.length);
+  private void cut(LaneDelivery delivery, List<SliceSender> behind, long[] sample) {
+    for (SliceSender sender : behind) {
+      if (sender.needsDisk()) {
+        sender.share.reset(
+            (double) Arrays.stream(sample).filter(sender.range::contains).count() / sample.length);
       }
     }
-    List<Member> helpers = helpers(feed, behind);
-    helpers = helpers.subList(0, Math.clamp(MAX_SLICES - feed.flows().size(), 0, helpers.size()));
+    List<Member> helpers = helpers(delivery, behind);
+    helpers =
+        helpers.subList(0, Math.clamp(MAX_SLICES - delivery.senders().size(), 0, helpers.size()));
     long wanted = behind.stream().mapToLong(this::piecesFor).sum();
-    for (Flow flow :
+    for (SliceSender sender :
         behind.stream()
-            .sorted(Comparator.<Flow>comparingInt(this::piecesFor).reversed())
+            .sorted(Comparator.<SliceSender>comparingInt(this::piecesFor).reversed())
             .toList()) {
       if (helpers.isEmpty()) {
         return; // The rest are first in line for the next to come.
@@ -289,64 +300,64 @@ final class Balancer {
       int due =
           (int)
               Math.max(
-                  1, Math.round((double) piecesFor(flow) / Math.max(1, wanted) * helpers.size()));
-      wanted -= piecesFor(flow);
-      int taken = Math.min(Math.min(due, piecesFor(flow) - 1), helpers.size());
-      if (cut(flow, sample, helpers.subList(0, taken))) {
+                  1, Math.round((double) piecesFor(sender) / Math.max(1, wanted) * helpers.size()));
+      wanted -= piecesFor(sender);
+      int taken = Math.min(Math.min(due, piecesFor(sender) - 1), helpers.size());
+      if (cut(sender, sample, helpers.subList(0, taken))) {
         helpers = helpers.subList(taken, helpers.size());
       }
     }
   }
 
   /** Shares a slice between its worker and all these others. False if it cannot be divided. */
-  private boolean cut(Flow flow, long[] sample, List<Member> helpers) {
-    Feed feed = flow.feed;
+  private boolean cut(SliceSender sender, long[] sample, List<Member> helpers) {
+    LaneDelivery delivery = sender.delivery;
     int ways = helpers.size() + 1;
-    flow.cutAgainAt = term.nanos() + SETTLE_NANOS;
+    sender.cutAgainAt = context.nanos() + SETTLE_NANOS;
     // A group that has opted out of strict order frees each child as soon as its range is done.
     List<Long> children =
-        feed.group.settings().strict()
+        delivery.group.settings().strict()
             ? List.of()
-            : feed.lane.seal().stream()
+            : delivery.lane.seal().stream()
                 .flatMap(seal -> seal.children().stream())
                 .map(child -> child.range().start())
                 .toList();
-    List<Cuts.Piece> sampled = ways < 2 ? List.of() : Cuts.of(flow.range, sample, ways, children);
+    List<Cuts.Piece> sampled = ways < 2 ? List.of() : Cuts.of(sender.range, sample, ways, children);
     if (sampled.stream().filter(piece -> piece.share() > 0).count() < 2) {
       return false;
     }
-    List<Cuts.Piece> pieces = flow.needsDisk() ? sampled : Cuts.levelled(sampled);
+    List<Cuts.Piece> pieces = sender.needsDisk() ? sampled : Cuts.levelled(sampled);
     // The heaviest pieces go one to a worker, its own first; the crumbs go round again.
     List<Long> takers =
-        Stream.concat(Stream.of(flow.worker), helpers.stream().map(Member::id)).toList();
+        Stream.concat(Stream.of(sender.worker), helpers.stream().map(Member::id)).toList();
     List<Cuts.Piece> byWeight =
         pieces.stream().sorted(Comparator.comparingDouble(Cuts.Piece::share).reversed()).toList();
-    double load = workOf(flow) > BEHIND_NANOS ? 1 : loadOf(flow) / ways;
-    helpers.forEach(helper -> helper.promise(load, 1, term.nanos()));
-    term.mark("group.sliced");
-    feed.replace(
-        flow,
+    double load = workOf(sender) > BEHIND_NANOS ? 1 : loadOf(sender) / ways;
+    helpers.forEach(helper -> helper.promise(load, 1, context.nanos()));
+    context.mark("group.sliced");
+    delivery.replace(
+        sender,
         pieces.stream()
-            .map(piece -> new Cuts.Piece(piece.range(), piece.share() * flow.share.value()))
+            .map(piece -> new Cuts.Piece(piece.range(), piece.share() * sender.share.value()))
             .toList(),
         pieces.stream().map(piece -> takers.get(byWeight.indexOf(piece) % takers.size())).toList());
     return true;
   }
 
-  /** The workers that could take part of these flows, the lightest first. */
-  private List<Member> helpers(Feed feed, List<Flow> behind) {
+  /** The workers that could take part of these senders, the lightest first. */
+  private List<Member> helpers(LaneDelivery delivery, List<SliceSender> behind) {
     Set<Long> occupied =
-        feed.flows().stream()
+        delivery.senders().stream()
             .filter(other -> workOf(other) > PIECE_NANOS || behind.contains(other))
             .map(other -> other.worker)
             .collect(Collectors.toSet());
-    boolean anyone = behind.stream().anyMatch(flow -> flow.workNanos() > FAR_BEHIND_NANOS);
+    boolean anyone = behind.stream().anyMatch(sender -> sender.workNanos() > FAR_BEHIND_NANOS);
     List<Member> helpers =
-        feed.team().live().stream()
+        delivery.members().live().stream()
             .filter(member -> !occupied.contains(member.id()) && (anyone || member.busy() < IDLE))
             .collect(Collectors.toCollection(ArrayList::new));
     // Other leaders are choosing too, and must not all choose the same.
-    Collections.shuffle(helpers, term.node().host().random());
+    Collections.shuffle(helpers, context.node().host().random());
     helpers.sort(Comparator.comparingInt(member -> (int) (3 * member.busy())));
     return helpers;
   }

@@ -1,7 +1,7 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.group.DeadLetterRecord.Item;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
@@ -24,11 +24,11 @@ import java.util.function.Consumer;
 final class DeadLetterReader {
   private static final long PAUSE_NANOS = Clock.SECOND;
 
-  /** A scan may miss a lane that the directory has yet to hear of, so one scan proves nothing. */
+  /** A scan may miss a lane that the metadata has yet to hear of, so one scan proves nothing. */
   private static final int SCANS_BEFORE_GIVING_UP = 30;
 
-  private final Term term;
-  private final Feed feed;
+  private final LeaderContext context;
+  private final LaneDelivery delivery;
   private final DeadLetterTopics topics;
 
   // What is left of this scan.
@@ -39,11 +39,11 @@ final class DeadLetterReader {
   private boolean busy;
   private long retryAt;
 
-  DeadLetterReader(Term term, Feed feed, DeadLetterTopics topics) {
-    this.term = term;
-    this.feed = feed;
+  DeadLetterReader(LeaderContext context, LaneDelivery delivery, DeadLetterTopics topics) {
+    this.context = context;
+    this.delivery = delivery;
     this.topics = topics;
-    this.retryAt = term.nanos();
+    this.retryAt = context.nanos();
   }
 
   /** Whether the next dead letter seems to have been deleted by its topic's retention. */
@@ -56,10 +56,10 @@ final class DeadLetterReader {
    * number.
    */
   void seek(ParkedSubKey parked, long number, Consumer<Page> found) {
-    if (busy || term.nanos() < retryAt) {
+    if (busy || context.nanos() < retryAt) {
       return;
     } else if (lanes.isEmpty()) {
-      lanes.addAll(feed.deadLetters.topicLanesOf(parked));
+      lanes.addAll(delivery.deadLetters.topicLanesOf(parked));
       offset = 0;
     }
     if (!lanes.isEmpty()) {
@@ -74,7 +74,7 @@ final class DeadLetterReader {
     busy = false;
     if (!(result instanceof Result.Messages(Page page))) {
       lanes.clear();
-      retryAt = term.nanos() + PAUSE_NANOS;
+      retryAt = context.nanos() + PAUSE_NANOS;
       return;
     }
     List<Item> letters = new ArrayList<>();
@@ -112,7 +112,7 @@ final class DeadLetterReader {
     offset = 0;
     if (lanes.isEmpty()) {
       fruitlessScans++;
-      retryAt = term.nanos() + PAUSE_NANOS;
+      retryAt = context.nanos() + PAUSE_NANOS;
     }
   }
 }

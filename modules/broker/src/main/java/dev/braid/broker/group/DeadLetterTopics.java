@@ -2,7 +2,7 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Records;
@@ -29,19 +29,19 @@ final class DeadLetterTopics {
 
   private record Read(Operation.ReadLane request, Consumer<Result> done) {}
 
-  private final Term term;
+  private final LeaderContext context;
   private final Map<Long, Consumer<Result>> calls = new HashMap<>();
 
   /** By log; the first is under way. Each replay has at most one here. */
   private final Map<Integer, ArrayDeque<Read>> reads = new HashMap<>();
 
-  DeadLetterTopics(Term term) {
-    this.term = term;
+  DeadLetterTopics(LeaderContext context) {
+    this.context = context;
   }
 
-  /** The lanes that hold a position or once did, oldest first, as far as the directory knows. */
+  /** The lanes that hold a position or once did, oldest first, as far as the metadata knows. */
   List<LaneInfo> lanesOf(int topic, long position) {
-    return term.directory().lineage().lanes().stream()
+    return context.metadata().lineage().lanes().stream()
         .filter(lane -> lane.topic() == topic && lane.range().contains(position))
         .sorted(Comparator.comparingInt(LaneInfo::epoch))
         .toList();
@@ -49,11 +49,12 @@ final class DeadLetterTopics {
 
   /** Calls back with {@link Result.Done} once all are acknowledged, or else with a failure. */
   void append(LaneInfo lane, List<byte[]> records, Consumer<Result> done) {
-    term.node()
+    context
+        .node()
         .peers()
         .sendToLeader(
             new PeerMessage.AppendDeadLetters(
-                lane.log(), term.log(), begin(done), lane.topic(), lane.id(), records));
+                lane.log(), context.log(), begin(done), lane.topic(), lane.id(), records));
   }
 
   /**
@@ -79,16 +80,18 @@ final class DeadLetterTopics {
               }
               ended.done.accept(result);
             });
-    term.node()
+    context
+        .node()
         .peers()
-        .sendToLeader(new PeerMessage.ReadDeadLetters(log, term.log(), call, queue.peek().request));
+        .sendToLeader(
+            new PeerMessage.ReadDeadLetters(log, context.log(), call, queue.peek().request));
   }
 
   /** A random ID, since an answer may come for a call of an earlier term. */
   private long begin(Consumer<Result> done) {
-    long call = term.node().host().random().nextLong();
+    long call = context.node().host().random().nextLong();
     calls.put(call, done);
-    term.schedule(
+    context.schedule(
         TIMEOUT_NANOS, () -> end(call, Result.Failed.of(Problem.Code.UNAVAILABLE, "timed out")));
     return call;
   }
@@ -110,7 +113,7 @@ final class DeadLetterTopics {
     Runnable done = () -> answer(from, request.fromLog(), request.call(), new Result.Done());
     long producer = Records.producer(request.records().getFirst(), 0);
     long next =
-        term.lanes().find(request.lane()).map(lane -> lane.nextSequence(producer)).orElse(0L);
+        context.lanes().find(request.lane()).map(lane -> lane.nextSequence(producer)).orElse(0L);
     List<byte[]> records =
         request.records().stream().filter(record -> numberOf(record) >= next).toList();
     if (records.isEmpty()) {
@@ -136,7 +139,7 @@ final class DeadLetterTopics {
               numberOf(record),
               floor,
               digest,
-              term.logMillis(),
+              context.logMillis(),
               0,
               true,
               record));
@@ -152,7 +155,7 @@ final class DeadLetterTopics {
   }
 
   private void answer(int node, int log, long call, Result result) {
-    term.node().peers().send(node, new PeerMessage.DeadLettersAnswer(log, call, result));
+    context.node().peers().send(node, new PeerMessage.DeadLettersAnswer(log, call, result));
   }
 
   private static long numberOf(byte[] record) {

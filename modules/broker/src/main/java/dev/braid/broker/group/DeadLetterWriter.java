@@ -1,9 +1,9 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.group.DeadLetterRecord.Item;
-import dev.braid.broker.lane.PageRequest;
 import dev.braid.broker.lane.Parking;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.storage.PageRequest;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
@@ -29,44 +29,50 @@ final class DeadLetterWriter {
   /** The pause between passes over an open lane, and after a failure. */
   private static final long PAUSE_NANOS = Clock.SECOND;
 
-  private final Term term;
-  private final Feed feed;
+  private final LeaderContext context;
+  private final LaneDelivery delivery;
   private final DeadLetterTopics topics;
   private final long position;
   private boolean busy;
   private long nextPassAt;
   private long retryAt;
 
-  DeadLetterWriter(Term term, Feed feed, DeadLetterTopics topics, long position) {
+  DeadLetterWriter(
+      LeaderContext context, LaneDelivery delivery, DeadLetterTopics topics, long position) {
     this.position = position;
-    this.term = term;
-    this.feed = feed;
+    this.context = context;
+    this.delivery = delivery;
     this.topics = topics;
-    this.nextPassAt = term.nanos();
-    this.retryAt = term.nanos();
+    this.nextPassAt = context.nanos();
+    this.retryAt = context.nanos();
   }
 
   void pump(ParkedSubKey parked) {
-    boolean awaited = feed.lane.isSealed() || parked.state() != ParkedSubKey.State.PARKED;
-    if (busy || term.nanos() < retryAt || (!awaited && term.nanos() < nextPassAt)) {
+    boolean awaited = delivery.lane.isSealed() || parked.state() != ParkedSubKey.State.PARKED;
+    if (busy || context.nanos() < retryAt || (!awaited && context.nanos() < nextPassAt)) {
       return;
     }
-    long limit = feed.cursor().offsetAt(position);
+    long limit = delivery.cursor().offsetAt(position);
     if (parked.offset() < limit) {
       busy = true;
 
-      feed.reader()
+      delivery
+          .reader()
           .read(
-              feed.lane,
+              delivery.lane,
               PageRequest.onePage(
-                  feed.lane.id(), Range.only(position), parked.offset(), limit, feed.sinceMillis),
+                  delivery.lane.id(),
+                  Range.only(position),
+                  parked.offset(),
+                  limit,
+                  delivery.sinceMillis),
               pages ->
                   pages.ifPresentOrElse(it -> append(parked, it.first(), limit), this::retryLater));
     }
   }
 
   private void append(ParkedSubKey parked, Page page, long limit) {
-    if (term.isOver()) {
+    if (context.isOver()) {
       return;
     }
     List<Item> items =
@@ -76,20 +82,20 @@ final class DeadLetterWriter {
     int count = Math.min(items.size(), MAX_LETTERS_PER_APPEND);
     long to = count < items.size() ? items.get(count).offset() : page.to();
     var stored = new Parking.Stored(parked.id(), parked.offset(), to, parked.letters() + count);
-    nextPassAt = term.nanos() + (to == limit ? PAUSE_NANOS : 0);
+    nextPassAt = context.nanos() + (to == limit ? PAUSE_NANOS : 0);
     if (count == 0) {
       commit(stored);
       return;
     }
-    List<LaneInfo> lanes = feed.deadLetters.topicLanesOf(parked);
-    Optional<TopicInfo> source = term.directory().topic(feed.group.topic());
+    List<LaneInfo> lanes = delivery.deadLetters.topicLanesOf(parked);
+    Optional<TopicInfo> source = context.metadata().topic(delivery.group.topic());
     if (lanes.isEmpty() || source.isEmpty()) {
-      retryLater(); // This node's directory is behind.
+      retryLater(); // This node's metadata is behind.
       return;
     }
     var origin =
         new DeadLetterRecord.Origin(
-            source.get().name(), feed.group.name(), feed.lane.id(), parked.error());
+            source.get().name(), delivery.group.name(), delivery.lane.id(), parked.error());
     List<byte[]> records =
         IntStream.range(0, count)
             .mapToObj(
@@ -102,7 +108,7 @@ final class DeadLetterWriter {
 
   private void onAppended(Parking.Stored stored, Result result) {
     if (isAcknowledged(result)) {
-      term.mark("group.dead_letters_stored");
+      context.mark("group.dead_letters_stored");
       commit(stored);
     } else {
       retryLater();
@@ -114,11 +120,11 @@ final class DeadLetterWriter {
   }
 
   private void commit(Parking.Stored stored) {
-    feed.deadLetters.propose(stored, () -> busy = false);
+    delivery.deadLetters.propose(stored, () -> busy = false);
   }
 
   private void retryLater() {
     busy = false;
-    retryAt = term.nanos() + PAUSE_NANOS;
+    retryAt = context.nanos() + PAUSE_NANOS;
   }
 }

@@ -6,7 +6,7 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lane.Slice;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LaneInfo;
@@ -27,15 +27,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * A leader's work on one feed's {@link Parking}: it copies parked sub-keys' messages to the
+ * A leader's work on one delivery's {@link Parking}: it copies parked sub-keys' messages to the
  * dead-letter topic, begins the replay of those that are released, and sees that the lane's
  * children inherit the rest.
  */
 final class DeadLetters {
   private static final long ASK_CHILDREN_NANOS = 200 * Clock.MILLISECOND;
 
-  private final Term term;
-  private final Feed feed;
+  private final LeaderContext context;
+  private final LaneDelivery delivery;
   private final DeadLetterTopics topics;
   private final Map<Long, DeadLetterWriter> writers = new HashMap<>();
 
@@ -44,22 +44,23 @@ final class DeadLetters {
 
   private long askChildrenAt;
 
-  DeadLetters(Term term, Feed feed, DeadLetterTopics topics) {
-    this.term = term;
-    this.feed = feed;
+  DeadLetters(LeaderContext context, LaneDelivery delivery, DeadLetterTopics topics) {
+    this.context = context;
+    this.delivery = delivery;
     this.topics = topics;
-    this.askChildrenAt = term.nanos();
+    this.askChildrenAt = context.nanos();
   }
 
   private Parking parking() {
-    return feed.cursor().parking();
+    return delivery.cursor().parking();
   }
 
-  /** As this node's directory has it. Only its attempts ever change. */
+  /** As this node's metadata has it. Only its attempts ever change. */
   Optional<DeadLetterPolicy> policy() {
-    return term.directory()
-        .group(feed.group.topic(), feed.group.name())
-        .filter(group -> group.id() == feed.group.id())
+    return context
+        .metadata()
+        .group(delivery.group.topic(), delivery.group.name())
+        .filter(group -> group.id() == delivery.group.id())
         .flatMap(GroupInfo::deadLetters);
   }
 
@@ -71,10 +72,11 @@ final class DeadLetters {
   }
 
   /** A slice that covers a replaying sub-key delivers its dead letters. */
-  Optional<Flow> replayFlowOf(Slice slice, boolean inherited) {
+  Optional<SliceSender> replayFlowOf(Slice slice, boolean inherited) {
     Optional<ParkedSubKey> replaying = parking().replayingIn(slice.range());
     check(replaying.isEmpty() || slice.range().width() == 1, "a replay has a slice of its own");
-    return replaying.map(parked -> new ReplayFlow(term, feed, slice, inherited, parked, topics));
+    return replaying.map(
+        parked -> new ReplaySender(context, delivery, slice, inherited, parked, topics));
   }
 
   List<SubKey> parkedIn(Range range) {
@@ -84,16 +86,16 @@ final class DeadLetters {
   /** Why a sub-key cannot be parked now; empty if it can. */
   Optional<String> obstacleTo(SubKey subKey) {
     if (policy().isEmpty()) {
-      return Optional.of("group " + feed.group.name() + " has no dead-letter topic");
+      return Optional.of("group " + delivery.group.name() + " has no dead-letter topic");
     } else if (!subKey.isExact()) {
       return Optional.of("its key or sub-key is not valid UTF-8");
     }
-    long parking = feed.flows().stream().filter(flow -> flow.amendment != null).count();
+    long parking = delivery.senders().stream().filter(sender -> sender.amendment != null).count();
     boolean full = parking().subKeys().size() + parking >= Parking.MAX_SUB_KEYS;
     return full && !parkedIn(Range.ALL).contains(subKey)
         ? Optional.of(
             "lane "
-                + feed.lane.id()
+                + delivery.lane.id()
                 + " is at its limit of "
                 + Parking.MAX_SUB_KEYS
                 + " parked sub-keys")
@@ -104,7 +106,7 @@ final class DeadLetters {
   void pump() {
     Parking parking = parking();
     askChildren(parking);
-    if (feed.hasFinished(Range.ALL)) {
+    if (delivery.hasFinished(Range.ALL)) {
       writers.clear();
       return;
     }
@@ -115,7 +117,7 @@ final class DeadLetters {
       writers
           .computeIfAbsent(
               parked.id(),
-              _ -> new DeadLetterWriter(term, feed, topics, parked.subKey().position()))
+              _ -> new DeadLetterWriter(context, delivery, topics, parked.subKey().position()))
           .pump(parked);
       if (parked.state() == ParkedSubKey.State.RELEASED) {
         beginReplay(parked);
@@ -125,15 +127,14 @@ final class DeadLetters {
 
   private void beginReplay(ParkedSubKey parked) {
     long position = parked.subKey().position();
-    Flow flow = feed.flowAt(position);
+    SliceSender sender = delivery.flowAt(position);
     boolean hasRoom =
-        flow.range.width() == 1 || feed.isolatedSlices() < 2 * Failures.MAX_ISOLATED_SLICES;
-    if (flow.isActive() && !(flow instanceof ReplayFlow) && hasRoom) {
-      term.mark("group.replay_begun");
-      flow.amendment =
-          new Flow.Amendment(
-              reslice -> with(reslice, new Parking.BeginReplay(parked.id())), () -> {});
-      feed.isolate(flow, Range.only(position), 0);
+        sender.range.width() == 1 || delivery.isolatedSlices() < 2 * Failures.MAX_ISOLATED_SLICES;
+    if (sender.isActive() && !(sender instanceof ReplaySender) && hasRoom) {
+      context.mark("group.replay_begun");
+      sender.amendment =
+          new Amendment(reslice -> with(reslice, new Parking.BeginReplay(parked.id())), () -> {});
+      delivery.isolate(sender, Range.only(position), 0);
     }
   }
 
@@ -142,7 +143,7 @@ final class DeadLetters {
     if (parked.isEmpty()) {
       done.accept(
           Result.Failed.of(
-              Problem.Code.INVALID, "that sub-key is not parked in lane " + feed.lane.id()));
+              Problem.Code.INVALID, "that sub-key is not parked in lane " + delivery.lane.id()));
       return;
     } else if (release.from() > parked.get().letters()) {
       done.accept(
@@ -155,12 +156,13 @@ final class DeadLetters {
         new Parking.Release(release.parked(), release.from()),
         () -> {
           // The group may have been dropped, or have finished the lane, earlier in the same entry.
-          if (feed.cursor() == null) {
+          if (delivery.cursor() == null) {
             done.accept(
                 Result.Failed.of(
-                    Problem.Code.INVALID, "the group has left lane " + feed.lane.id()));
-          } else if (feed.lane.hasPassedOn(feed.group, release.parked())) {
-            done.accept(passedOn(feed.lane.heirOf(feed.group, release.parked()).orElseThrow()));
+                    Problem.Code.INVALID, "the group has left lane " + delivery.lane.id()));
+          } else if (delivery.lane.hasPassedOn(delivery.group, release.parked())) {
+            done.accept(
+                passedOn(delivery.lane.heirOf(delivery.group, release.parked()).orElseThrow()));
           } else if (parking().find(release.parked()).orElse(parked.get()).replayed()
               < release.from()) {
             done.accept(
@@ -168,7 +170,7 @@ final class DeadLetters {
                     Problem.Code.INVALID,
                     "that sub-key has been released already, from an earlier dead letter"));
           } else {
-            feed.audit(
+            delivery.audit(
                 "an operator released "
                     + parked.get().subKey()
                     + " from dead letter "
@@ -182,7 +184,7 @@ final class DeadLetters {
     return Result.Failed.of(
         Problem.Code.INVALID,
         "the group has left lane "
-            + feed.lane.id()
+            + delivery.lane.id()
             + ", and the sub-key is still parked. Release it again in lane "
             + heir.id()
             + ", which lists it once the group's workers have finished all of that lane's parents"
@@ -194,26 +196,28 @@ final class DeadLetters {
    * answered.
    */
   private void askChildren(Parking parking) {
-    if (!feed.lane.isSealed() || !parking.awaitsChildren() || term.nanos() < askChildrenAt) {
+    if (!delivery.lane.isSealed() || !parking.awaitsChildren() || context.nanos() < askChildrenAt) {
       return;
     }
-    askChildrenAt = term.nanos() + ASK_CHILDREN_NANOS;
+    askChildrenAt = context.nanos() + ASK_CHILDREN_NANOS;
     List<LaneInfo> awaited =
-        feed.lane.seal().orElseThrow().children().stream()
+        delivery.lane.seal().orElseThrow().children().stream()
             .filter(
                 child ->
-                    !heirs.contains(child.id()) && feed.hasFinished(feed.group.awaitedBy(child)))
+                    !heirs.contains(child.id())
+                        && delivery.hasFinished(delivery.group.awaitedBy(child)))
             .filter(child -> parking.hasAnyWithin(child.range()))
             .toList();
     for (LaneInfo child : awaited) {
-      term.node()
+      context
+          .node()
           .peers()
           .sendToLeader(
               new PeerMessage.AwaitInherited(
-                  child.log(), child.id(), feed.group.id(), feed.lane.id()));
+                  child.log(), child.id(), delivery.group.id(), delivery.lane.id()));
     }
-    if (awaited.isEmpty() && feed.hasFinished(Range.ALL)) {
-      term.mark("group.parked_inherited");
+    if (awaited.isEmpty() && delivery.hasFinished(Range.ALL)) {
+      context.mark("group.parked_inherited");
       propose(new Parking.Inherited(), () -> {});
     }
   }
@@ -224,13 +228,16 @@ final class DeadLetters {
 
   /** A change that is to be applied together with a reslice. */
   Command with(Command.Reslice reslice, Parking.Change change) {
-    return new Command.ChangeParking(feed.lane.id(), feed.group.id(), Optional.of(reslice), change);
+    return new Command.ChangeParking(
+        delivery.lane.id(), delivery.group.id(), Optional.of(reslice), change);
   }
 
   void propose(Parking.Change change, Runnable committed) {
-    term.proposals()
+    context
+        .proposals()
         .hurry(
-            new Command.ChangeParking(feed.lane.id(), feed.group.id(), Optional.empty(), change),
+            new Command.ChangeParking(
+                delivery.lane.id(), delivery.group.id(), Optional.empty(), change),
             _ -> committed.run());
   }
 
@@ -238,7 +245,7 @@ final class DeadLetters {
   List<ParkedSubKey> report() {
     List<ParkedSubKey> own =
         new ArrayList<>(parking().inherited() ? List.of() : parking().subKeys());
-    feed.lane.seal().stream()
+    delivery.lane.seal().stream()
         .flatMap(seal -> seal.children().stream())
         .filter(child -> heirs.contains(child.id()))
         .forEach(child -> own.removeAll(parking().within(child.range())));

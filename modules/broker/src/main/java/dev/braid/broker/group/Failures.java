@@ -3,7 +3,7 @@ package dev.braid.broker.group;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Parking;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.Failure;
@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * The messages that one feed's slices are stuck on, and what is done about each.
+ * The messages that one delivery's slices are stuck on, and what is done about each.
  *
  * <p>A message that keeps failing goes to another worker, which tells a bad worker from a bad
  * message. It goes in a slice of its own, so that other sub-keys move on; unless its worker fails
@@ -74,27 +74,27 @@ final class Failures {
     int earlierAttempts;
     int earlierCounted;
 
-    Failing(Flow flow, Failure failure, long now) {
+    Failing(SliceSender sender, Failure failure, long now) {
       long claimed = failure.subKey().position();
-      this.replayed = flow instanceof ReplayFlow;
-      this.position = flow.range.contains(claimed) ? claimed : flow.range.start();
+      this.replayed = sender instanceof ReplaySender;
+      this.position = sender.range.contains(claimed) ? claimed : sender.range.start();
       this.sinceNanos = now;
       this.failure = failure;
-      this.grant = flow.grant;
+      this.grant = sender.grant;
     }
 
-    void update(Flow flow, Failure latest, long now) {
-      if (grant != flow.grant) {
+    void update(SliceSender sender, Failure latest, long now) {
+      if (grant != sender.grant) {
         earlierAttempts = failure.attempts();
         earlierCounted = counted();
-        grant = flow.grant;
+        grant = sender.grant;
       }
       failure = latest;
-      rejecters.removeIf(worker -> !isLive(flow.feed.team().member(worker), now));
+      rejecters.removeIf(worker -> !isLive(sender.delivery.members().member(worker), now));
       if (wasLastRejected()) {
-        rejecters.add(flow.worker);
+        rejecters.add(sender.worker);
       }
-      hungWorkers.removeIf(worker -> flow.feed.team().member(worker) == null);
+      hungWorkers.removeIf(worker -> sender.delivery.members().member(worker) == null);
     }
 
     boolean wasLastRejected() {
@@ -105,111 +105,111 @@ final class Failures {
       return earlierCounted + failure.countedAttempts();
     }
 
-    boolean holdsUp(Flow flow) {
-      return flow.range.contains(position)
-          && flow.nextOffset() == failure.offset()
-          && replayed == flow instanceof ReplayFlow;
+    boolean holdsUp(SliceSender sender) {
+      return sender.range.contains(position)
+          && sender.nextOffset() == failure.offset()
+          && replayed == sender instanceof ReplaySender;
     }
   }
 
   /** A worker's call that timed out had messages of this range, all of them below an offset. */
   private record TimedOut(long worker, Range range, boolean replayed, long below) {
-    boolean isAheadOf(Flow flow) {
-      return range.overlaps(flow.range)
-          && flow.nextOffset() < below
-          && replayed == flow instanceof ReplayFlow;
+    boolean isAheadOf(SliceSender sender) {
+      return range.overlaps(sender.range)
+          && sender.nextOffset() < below
+          && replayed == sender instanceof ReplaySender;
     }
   }
 
-  private final Term term;
-  private final Feed feed;
-  private final Roster roster;
+  private final LeaderContext context;
+  private final LaneDelivery delivery;
+  private final WorkerRegistry registry;
 
   /** At most one for each slice, and some that have since been handled. */
   private final List<Failing> failing = new ArrayList<>();
 
   private final List<TimedOut> timedOut = new ArrayList<>();
 
-  /** The flows that were recalled to isolate a message, and its offset. */
-  private final Map<Flow, Long> isolating = new LinkedHashMap<>();
+  /** The senders that were recalled to isolate a message, and its offset. */
+  private final Map<SliceSender, Long> isolating = new LinkedHashMap<>();
 
-  Failures(Term term, Feed feed, Roster roster) {
-    this.roster = roster;
-    this.term = term;
-    this.feed = feed;
+  Failures(LeaderContext context, LaneDelivery delivery, WorkerRegistry registry) {
+    this.registry = registry;
+    this.context = context;
+    this.delivery = delivery;
   }
 
-  private Optional<Failing> of(Flow flow) {
-    return failing.stream().filter(it -> it.holdsUp(flow)).findAny();
+  private Optional<Failing> of(SliceSender sender) {
+    return failing.stream().filter(it -> it.holdsUp(sender)).findAny();
   }
 
-  /** How often the flow's next message has failed. */
-  int attemptsOf(Flow flow) {
-    return of(flow).map(it -> it.failure.attempts()).orElse(0);
+  /** How often the sender's next message has failed. */
+  int attemptsOf(SliceSender sender) {
+    return of(sender).map(it -> it.failure.attempts()).orElse(0);
   }
 
-  /** The flow was returned after a timeout, which does not say which message of a batch hung. */
-  void onTimeout(Flow flow, long below) {
+  /** The sender was returned after a timeout, which does not say which message of a batch hung. */
+  void onTimeout(SliceSender sender, long below) {
     timedOut.removeIf(
-        it -> isReplacedBy(it, flow) || feed.flows().stream().noneMatch(it::isAheadOf));
-    timedOut.add(new TimedOut(flow.worker, flow.range, flow instanceof ReplayFlow, below));
+        it -> isReplacedBy(it, sender) || delivery.senders().stream().noneMatch(it::isAheadOf));
+    timedOut.add(new TimedOut(sender.worker, sender.range, sender instanceof ReplaySender, below));
   }
 
-  private boolean isReplacedBy(TimedOut earlier, Flow flow) {
-    return earlier.range.equals(flow.range)
-        && (earlier.worker == flow.worker || feed.team().member(earlier.worker) == null);
+  private boolean isReplacedBy(TimedOut earlier, SliceSender sender) {
+    return earlier.range.equals(sender.range)
+        && (earlier.worker == sender.worker || delivery.members().member(earlier.worker) == null);
   }
 
   /**
-   * The flow was returned unasked, as it is when a failing message takes too much of a buffer. That
-   * may be before its attempts there are up, every time, so it changes workers now.
+   * The sender was returned unasked, as it is when a failing message takes too much of a buffer.
+   * That may be before its attempts there are up, every time, so it changes workers now.
    */
-  void onEviction(Flow flow) {
-    of(flow)
+  void onEviction(SliceSender sender) {
+    of(sender)
         .ifPresent(
             message -> {
-              long other = anotherFor(flow, hasUsedItsAttempts(message));
-              if (mayIsolate(flow)) {
-                isolate(flow, message, other);
+              long other = anotherFor(sender, hasUsedItsAttempts(message));
+              if (mayIsolate(sender)) {
+                isolate(sender, message, other);
               } else {
-                feed.move(flow, other);
+                delivery.move(sender, other);
               }
             });
   }
 
-  /** Below this offset, the flow's messages must each have a call of their own. */
-  long aloneBelow(Flow flow) {
+  /** Below this offset, the sender's messages must each have a call of their own. */
+  long aloneBelow(SliceSender sender) {
     return timedOut.stream()
-        .filter(it -> it.isAheadOf(flow))
+        .filter(it -> it.isAheadOf(sender))
         .mapToLong(TimedOut::below)
         .max()
         .orElse(0);
   }
 
   /**
-   * Whether the flow's next message has hung at least two workers and half of the group, and so is
-   * sent to no other until one of those recovers or is replaced. One proves nothing against it.
+   * Whether the sender's next message has hung at least two workers and half of the group, and so
+   * is sent to no other until one of those recovers or is replaced. One proves nothing against it.
    */
-  boolean isHeldBack(Flow flow) {
+  boolean isHeldBack(SliceSender sender) {
     return !failing.isEmpty()
-        && of(flow)
-            .filter(it -> areEnoughHung(it.hungWorkers) || hidesAHungMessage(flow))
+        && of(sender)
+            .filter(it -> areEnoughHung(it.hungWorkers) || hidesAHungMessage(sender))
             .isPresent();
   }
 
   /** Workers report no message behind a failing one, so the slice waits until that is isolated. */
-  private boolean hidesAHungMessage(Flow flow) {
-    return flow.range.width() > 1 && areEnoughHung(workersOfBatchesAhead(flow));
+  private boolean hidesAHungMessage(SliceSender sender) {
+    return sender.range.width() > 1 && areEnoughHung(workersOfBatchesAhead(sender));
   }
 
   private boolean areEnoughHung(Collection<Long> workers) {
     long hung =
         workers.stream()
             .distinct()
-            .map(feed.team()::member)
-            .filter(it -> isConnected(it, term.nanos()) && !it.status().taking())
+            .map(delivery.members()::member)
+            .filter(it -> isConnected(it, context.nanos()) && !it.status().taking())
             .count();
-    return hung >= Math.max(2, feed.team().live().size());
+    return hung >= Math.max(2, delivery.members().live().size());
   }
 
   private static boolean isLive(Member member, long now) {
@@ -221,29 +221,30 @@ final class Failures {
   }
 
   /** Lets the rest of a slice go on without a message that is held back. */
-  void isolateIfHeldBack(Flow flow) {
-    if (isHeldBack(flow) && mayIsolate(flow)) {
-      isolate(flow, of(flow).orElseThrow(), 0);
+  void isolateIfHeldBack(SliceSender sender) {
+    if (isHeldBack(sender) && mayIsolate(sender)) {
+      isolate(sender, of(sender).orElseThrow(), 0);
     }
   }
 
-  private boolean mayIsolate(Flow flow) {
-    return flow.range.width() > 1 && feed.isolatedSlices() < MAX_ISOLATED_SLICES;
+  private boolean mayIsolate(SliceSender sender) {
+    return sender.range.width() > 1 && delivery.isolatedSlices() < MAX_ISOLATED_SLICES;
   }
 
-  private void isolate(Flow flow, Failing message, long worker) {
-    term.mark("group.failure_isolated");
-    if (flow.isActive()) {
-      isolating.put(flow, flow.nextOffset());
+  private void isolate(SliceSender sender, Failing message, long worker) {
+    context.mark("group.failure_isolated");
+    if (sender.isActive()) {
+      isolating.put(sender, sender.nextOffset());
     }
-    feed.isolate(flow, Range.only(message.position), worker);
+    delivery.isolate(sender, Range.only(message.position), worker);
   }
 
   /** A recall pauses all of a slice for its slowest call, so it ends with its reason. */
-  void onProgress(Flow flow) {
-    if (!isolating.isEmpty() && flow.nextOffset() > isolating.getOrDefault(flow, Long.MAX_VALUE)) {
-      isolating.remove(flow);
-      feed.keep(flow);
+  void onProgress(SliceSender sender) {
+    if (!isolating.isEmpty()
+        && sender.nextOffset() > isolating.getOrDefault(sender, Long.MAX_VALUE)) {
+      isolating.remove(sender);
+      delivery.keep(sender);
     }
   }
 
@@ -254,126 +255,129 @@ final class Failures {
 
   private boolean isStuck(Failing message) {
     return message.failure.attempts() >= ATTEMPTS_PER_WORKER
-        || term.nanos() - message.sinceNanos > STUCK_NANOS;
+        || context.nanos() - message.sinceNanos > STUCK_NANOS;
   }
 
   private void prune() {
-    isolating.keySet().removeIf(Flow::isReplaced);
+    isolating.keySet().removeIf(SliceSender::isReplaced);
     if (!failing.isEmpty()) {
-      failing.removeIf(it -> !it.holdsUp(feed.flowAt(it.position)));
+      failing.removeIf(it -> !it.holdsUp(delivery.flowAt(it.position)));
     }
   }
 
-  void onFailure(Flow flow, Request.Failed report) {
+  void onFailure(SliceSender sender, Request.Failed report) {
     Failure failure = report.failure();
     SubKey subKey = failure.subKey();
-    flow.onProgress(failure.offset(), failure.offset() + 1, failure.offset() + 1);
-    if (flow.nextOffset() != failure.offset()
-        || !couldBeIn(flow, failure)
+    sender.onProgress(failure.offset(), failure.offset() + 1, failure.offset() + 1);
+    if (sender.nextOffset() != failure.offset()
+        || !couldBeIn(sender, failure)
         || Math.max(subKey.key().length(), subKey.subKey().length()) > Limits.KEY_BYTES) {
       return;
     }
     prune();
-    Failing message = of(flow).orElse(null);
+    Failing message = of(sender).orElse(null);
     if (message == null) {
-      message = new Failing(flow, failure, term.nanos());
+      message = new Failing(sender, failure, context.nanos());
       failing.add(message);
     }
-    message.update(flow, failure, term.nanos());
+    message.update(sender, failure, context.nanos());
     if (failure.error().equals(Failure.TIMEOUT)) {
-      message.hungWorkers.add(flow.worker);
-      message.hungWorkers.addAll(workersOfBatchesAhead(flow));
-      message.hungWorkers.forEach(worker -> roster.onHung(toHung(flow, worker)));
+      message.hungWorkers.add(sender.worker);
+      message.hungWorkers.addAll(workersOfBatchesAhead(sender));
+      message.hungWorkers.forEach(worker -> registry.onHung(toHung(sender, worker)));
     }
-    if (flow.isActive() && flow.member() != null) {
-      Optional<Long> key = report.failingKey().filter(position -> mayIsolateKey(flow, position));
+    if (sender.isActive() && sender.member() != null) {
+      Optional<Long> key = report.failingKey().filter(position -> mayIsolateKey(sender, position));
       if (key.isPresent()) {
-        isolateKey(flow, key.get());
+        isolateKey(sender, key.get());
       } else {
-        decide(flow, message);
+        decide(sender, message);
       }
     }
   }
 
-  private PeerMessage.Hung toHung(Flow flow, long worker) {
-    Failing it = of(flow).orElseThrow();
+  private PeerMessage.Hung toHung(SliceSender sender, long worker) {
+    Failing it = of(sender).orElseThrow();
     return new PeerMessage.Hung(
-        feed.group, worker, feed.lane.id(), it.replayed, it.position, it.failure);
+        delivery.group, worker, delivery.lane.id(), it.replayed, it.position, it.failure);
   }
 
   /** What an earlier leader had found, unless the group has passed that message since. */
   void inherit(PeerMessage.Hung hung) {
-    Flow flow = feed.flowAt(hung.position());
+    SliceSender sender = delivery.flowAt(hung.position());
     Failure it = hung.failure();
     // A slice stays at a message that has been parked, until a worker passes it.
     boolean parked =
-        !hung.replayed() && feed.deadLetters.parkedIn(flow.range).contains(it.subKey());
-    if (flow.nextOffset() == it.offset()
-        && hung.replayed() == flow instanceof ReplayFlow
+        !hung.replayed() && delivery.deadLetters.parkedIn(sender.range).contains(it.subKey());
+    if (sender.nextOffset() == it.offset()
+        && hung.replayed() == sender instanceof ReplaySender
         && !parked) {
-      if (of(flow).isEmpty()) {
+      if (of(sender).isEmpty()) {
         var uncounted =
             new Failure(it.offset(), it.id(), it.subKey(), it.attempts(), 0, it.error());
-        failing.add(new Failing(flow, uncounted, term.nanos()));
+        failing.add(new Failing(sender, uncounted, context.nanos()));
       }
-      of(flow).orElseThrow().hungWorkers.add(hung.worker());
+      of(sender).orElseThrow().hungWorkers.add(hung.worker());
     }
   }
 
-  /** Those that have hung in a batch which may have held the flow's next message. */
-  private List<Long> workersOfBatchesAhead(Flow flow) {
-    return timedOut.stream().filter(it -> it.isAheadOf(flow)).map(TimedOut::worker).toList();
+  /** Those that have hung in a batch which may have held the sender's next message. */
+  private List<Long> workersOfBatchesAhead(SliceSender sender) {
+    return timedOut.stream().filter(it -> it.isAheadOf(sender)).map(TimedOut::worker).toList();
   }
 
-  private boolean mayIsolateKey(Flow flow, long position) {
-    return flow.range.contains(position)
-        && !flow.range.isWithinOneKey()
-        && feed.flows().stream().filter(it -> !it.range.isWithinOneKey()).count()
+  private boolean mayIsolateKey(SliceSender sender, long position) {
+    return sender.range.contains(position)
+        && !sender.range.isWithinOneKey()
+        && delivery.senders().stream().filter(it -> !it.range.isWithinOneKey()).count()
             < MAX_SHARED_SLICES;
   }
 
   /** Its failures would stop the slice from reading on, and so its other keys. */
-  private void isolateKey(Flow flow, long position) {
-    term.mark("group.failing_key_isolated");
-    feed.isolate(flow, Position.keyRange(position), 0);
+  private void isolateKey(SliceSender sender, long position) {
+    context.mark("group.failing_key_isolated");
+    delivery.isolate(sender, Position.keyRange(position), 0);
   }
 
   /** A report may be false, and whatever is parked or skipped for it is committed. */
-  private boolean couldBeIn(Flow flow, Failure failure) {
+  private boolean couldBeIn(SliceSender sender, Failure failure) {
     SubKey subKey = failure.subKey();
-    return flow instanceof ReplayFlow replay
+    return sender instanceof ReplaySender replay
         ? replay.parked().subKey().equals(subKey)
-        : failure.offset() < feed.lane.end()
-            && (!subKey.isExact() || flow.range.contains(subKey.position()));
+        : failure.offset() < delivery.lane.end()
+            && (!subKey.isExact() || sender.range.contains(subKey.position()));
   }
 
-  private void decide(Flow flow, Failing message) {
-    boolean workerAtFault = flow.member().health() == HandlerHealth.FAILING;
+  private void decide(SliceSender sender, Failing message) {
+    boolean workerAtFault = sender.member().health() == HandlerHealth.FAILING;
     boolean used = hasUsedItsAttempts(message);
-    long other = anotherFor(flow, used);
-    boolean believedAlone = other == 0 && !workerAtFault && flow.member().hasEverSucceeded();
+    long other = anotherFor(sender, used);
+    boolean believedAlone = other == 0 && !workerAtFault && sender.member().hasEverSucceeded();
     if (used
         && (message.rejecters.size() > 1 || believedAlone)
-        && feed.deadLetters.obstacleTo(message.failure.subKey()).isEmpty()) {
-      park(flow, message.failure, "the group's policy", _ -> {});
+        && delivery.deadLetters.obstacleTo(message.failure.subKey()).isEmpty()) {
+      park(sender, message.failure, "the group's policy", _ -> {});
     } else if (message.failure.attempts() - message.earlierAttempts < ATTEMPTS_PER_WORKER) {
       return;
-    } else if (!workerAtFault && mayIsolate(flow)) {
-      isolate(flow, message, other);
+    } else if (!workerAtFault && mayIsolate(sender)) {
+      isolate(sender, message, other);
     } else if (other != 0) {
-      term.mark("group.failure_moved");
-      feed.move(flow, other);
+      context.mark("group.failure_moved");
+      delivery.move(sender, other);
     }
   }
 
   /** A worker that has lately been failing gets no other work, but still has its say. */
-  private long anotherFor(Flow flow, boolean hasUsedItsAttempts) {
-    return feed.team().another(flow.worker, hasUsedItsAttempts, term.node().host().random());
+  private long anotherFor(SliceSender sender, boolean hasUsedItsAttempts) {
+    return delivery
+        .members()
+        .another(sender.worker, hasUsedItsAttempts, context.node().host().random());
   }
 
   private boolean hasUsedItsAttempts(Failing message) {
     return message.wasLastRejected()
-        && feed.deadLetters
+        && delivery
+            .deadLetters
             .policy()
             .filter(
                 it ->
@@ -385,43 +389,46 @@ final class Failures {
     withStuck(
         id,
         done,
-        (flow, failure) ->
-            passOver(flow, failure, flow::skipping, "group.skipped", "an operator skipped", done));
+        (sender, failure) ->
+            passOver(
+                sender, failure, sender::skipping, "group.skipped", "an operator skipped", done));
   }
 
   void deadLetter(MessageId id, Consumer<Result> done) {
     withStuck(
         id,
         done,
-        (flow, failure) ->
-            feed.deadLetters
+        (sender, failure) ->
+            delivery
+                .deadLetters
                 .obstacleTo(failure.subKey())
                 .ifPresentOrElse(
                     obstacle -> done.accept(Result.Failed.of(Problem.Code.INVALID, obstacle)),
-                    () -> park(flow, failure, "an operator", done)));
+                    () -> park(sender, failure, "an operator", done)));
   }
 
-  private void withStuck(MessageId id, Consumer<Result> done, BiConsumer<Flow, Failure> action) {
+  private void withStuck(
+      MessageId id, Consumer<Result> done, BiConsumer<SliceSender, Failure> action) {
     prune();
     Failing message =
         failing.stream().filter(it -> it.failure.id().equals(id)).findAny().orElse(null);
-    Flow flow = message == null ? null : feed.flowAt(message.position);
-    if (flow == null) {
+    SliceSender sender = message == null ? null : delivery.flowAt(message.position);
+    if (sender == null) {
       done.accept(notStuck(id));
-    } else if (flow.isReplaced() || flow.amendment != null) {
+    } else if (sender.isReplaced() || sender.amendment != null) {
       done.accept(
           Result.Failed.of(Problem.Code.UNAVAILABLE, "the slice of " + id + " is changing hands"));
     } else {
-      action.accept(flow, message.failure);
+      action.accept(sender, message.failure);
     }
   }
 
-  private void park(Flow flow, Failure failure, String who, Consumer<Result> done) {
+  private void park(SliceSender sender, Failure failure, String who, Consumer<Result> done) {
     var park = new Parking.Park(failure.subKey(), failure.offset(), failure.error());
     passOver(
-        flow,
+        sender,
         failure,
-        reslice -> feed.deadLetters.with(reslice, park),
+        reslice -> delivery.deadLetters.with(reslice, park),
         "group.parked",
         who + " dead-lettered",
         done);
@@ -429,20 +436,20 @@ final class Failures {
 
   /** Takes the slice back first, since a last attempt may be under way, and may succeed. */
   private void passOver(
-      Flow flow,
+      SliceSender sender,
       Failure failure,
       Function<Command.Reslice, Command> command,
       String mark,
       String deed,
       Consumer<Result> done) {
-    feed.regrant(
-        flow,
-        reslice -> flow.nextOffset() == failure.offset() ? command.apply(reslice) : reslice,
+    delivery.regrant(
+        sender,
+        reslice -> sender.nextOffset() == failure.offset() ? command.apply(reslice) : reslice,
         () -> {
-          if (flow.nextOffset() == failure.offset()) {
+          if (sender.nextOffset() == failure.offset()) {
             failing.removeIf(it -> it.failure.id().equals(failure.id()));
-            term.mark(mark);
-            feed.audit(deed + " " + failure);
+            context.mark(mark);
+            delivery.audit(deed + " " + failure);
             done.accept(new Result.Done());
           } else {
             done.accept(notStuck(failure.id()));
@@ -452,7 +459,7 @@ final class Failures {
 
   private Result notStuck(MessageId id) {
     return Result.Failed.of(
-        Problem.Code.INVALID, "the group is not stuck on " + id + " in lane " + feed.lane.id());
+        Problem.Code.INVALID, "the group is not stuck on " + id + " in lane " + delivery.lane.id());
   }
 
   List<NodeReport.OfStuck> report() {
@@ -466,7 +473,7 @@ final class Failures {
         new Failure(
             last.offset(), last.id(), last.subKey(), last.attempts(), it.counted(), last.error()),
         it.replayed,
-        feed.flowAt(it.position).worker,
-        (term.nanos() - it.sinceNanos) / Clock.MILLISECOND);
+        delivery.flowAt(it.position).worker,
+        (context.nanos() - it.sinceNanos) / Clock.MILLISECOND);
   }
 }

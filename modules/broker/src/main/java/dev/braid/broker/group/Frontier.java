@@ -14,8 +14,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Which of a log's feeds need attention, so that a group far behind costs no more than one that
- * keeps up. A feed goes one way through three states:
+ * Which of a log's deliveries need attention, so that a group far behind costs no more than one
+ * that keeps up. A delivery goes one way through three states:
  *
  * <ul>
  *   <li><b>dormant</b>: it waits for parents, and is not at the front of its family here. It has no
@@ -31,96 +31,104 @@ final class Frontier {
    */
   private static final int FRONT_LANES = 16;
 
-  /** How many of a group's dormant feeds have their turn in each tick. */
+  /** How many of a group's dormant deliveries have their turn in each tick. */
   private static final int TURNS_PER_TICK = 4;
 
-  private static final Comparator<Feed> BY_LANE =
-      Comparator.<Feed>comparingLong(feed -> feed.lane.id())
-          .thenComparingInt(feed -> feed.group.id());
+  private static final Comparator<LaneDelivery> BY_LANE =
+      Comparator.<LaneDelivery>comparingLong(delivery -> delivery.lane.id())
+          .thenComparingInt(delivery -> delivery.group.id());
 
-  private static final Comparator<Feed> BY_EPOCH =
-      Comparator.<Feed>comparingLong(feed -> feed.lane.info().epoch()).thenComparing(BY_LANE);
+  private static final Comparator<LaneDelivery> BY_EPOCH =
+      Comparator.<LaneDelivery>comparingLong(delivery -> delivery.lane.info().epoch())
+          .thenComparing(BY_LANE);
 
   /** One group's reading of the descendants of one starting lane. */
   private record Family(int group, Range root) {
-    static Family of(Feed feed) {
-      return new Family(feed.group.id(), feed.lane.info().origin().root());
+    static Family of(LaneDelivery delivery) {
+      return new Family(delivery.group.id(), delivery.lane.info().origin().root());
     }
   }
 
-  private final Map<Family, NavigableSet<Feed>> waiting = new HashMap<>();
+  private final Map<Family, NavigableSet<LaneDelivery>> waiting = new HashMap<>();
   private final Set<Family> changedFamilies = new LinkedHashSet<>();
 
   /** By group, in the order of their turns. */
-  private final Map<Integer, SequencedSet<Feed>> dormant = new TreeMap<>();
+  private final Map<Integer, SequencedSet<LaneDelivery>> dormant = new TreeMap<>();
 
-  private final Set<Feed> active = new TreeSet<>(BY_LANE);
-  private List<Feed> activeList = List.of();
+  private final Set<LaneDelivery> active = new TreeSet<>(BY_LANE);
+  private List<LaneDelivery> activeList = List.of();
 
   /** As of the last {@link #advance}. */
-  List<Feed> active() {
+  List<LaneDelivery> active() {
     return activeList;
   }
 
   /** The same, the furthest behind first. Each one's work is estimated only once. */
-  List<Feed> byWork() {
-    record Behind(Feed feed, long nanos) {}
+  List<LaneDelivery> byWork() {
+    record Behind(LaneDelivery delivery, long nanos) {}
     return activeList.stream()
         .map(
             it ->
-                new Behind(it, it.flows().stream().mapToLong(Flow::workNanos).max().orElseThrow()))
+                new Behind(
+                    it,
+                    it.senders().stream().mapToLong(SliceSender::workNanos).max().orElseThrow()))
         .sorted(Comparator.comparingLong(it -> -it.nanos))
-        .map(Behind::feed)
+        .map(Behind::delivery)
         .toList();
   }
 
-  /** A new feed has the next turn, in case it is free to go and another branch holds the front. */
-  void add(Feed feed) {
-    if (!feed.waitingFor.isEmpty()) {
-      waiting.computeIfAbsent(Family.of(feed), _ -> new TreeSet<>(BY_EPOCH)).add(feed);
-      dormant.computeIfAbsent(feed.group.id(), _ -> new LinkedHashSet<>()).addFirst(feed);
-      changedFamilies.add(Family.of(feed));
+  /**
+   * A new delivery has the next turn, in case it is free to go and another branch holds the front.
+   */
+  void add(LaneDelivery delivery) {
+    if (!delivery.waitingFor.isEmpty()) {
+      waiting.computeIfAbsent(Family.of(delivery), _ -> new TreeSet<>(BY_EPOCH)).add(delivery);
+      dormant.computeIfAbsent(delivery.group.id(), _ -> new LinkedHashSet<>()).addFirst(delivery);
+      changedFamilies.add(Family.of(delivery));
     }
   }
 
   /** Its parents or its slices may have changed. */
-  void update(Feed feed) {
-    if (feed.waitingFor.isEmpty() || feed.awaitsRoom()) {
-      stopWaiting(feed);
-      active.add(feed);
+  void update(LaneDelivery delivery) {
+    if (delivery.waitingFor.isEmpty() || delivery.awaitsRoom()) {
+      stopWaiting(delivery);
+      active.add(delivery);
     }
   }
 
-  void remove(Feed feed) {
-    stopWaiting(feed);
-    active.remove(feed);
+  void remove(LaneDelivery delivery) {
+    stopWaiting(delivery);
+    active.remove(delivery);
   }
 
-  private void stopWaiting(Feed feed) {
-    Family family = Family.of(feed);
-    if (waiting.containsKey(family) && waiting.get(family).remove(feed)) {
+  private void stopWaiting(LaneDelivery delivery) {
+    Family family = Family.of(delivery);
+    if (waiting.containsKey(family) && waiting.get(family).remove(delivery)) {
       changedFamilies.add(family);
-      wake(feed);
+      wake(delivery);
     }
   }
 
-  private void wake(Feed feed) {
-    Set<Feed> ofGroup = dormant.get(feed.group.id());
-    if (ofGroup != null && ofGroup.remove(feed)) {
-      active.add(feed);
-      dormant.remove(feed.group.id(), Set.of());
+  private void wake(LaneDelivery delivery) {
+    Set<LaneDelivery> ofGroup = dormant.get(delivery.group.id());
+    if (ofGroup != null && ofGroup.remove(delivery)) {
+      active.add(delivery);
+      dormant.remove(delivery.group.id(), Set.of());
     }
   }
 
-  /** Activates the feeds that have come to the front, and drops those that have finished. */
+  /** Activates the deliveries that have come to the front, and drops those that have finished. */
   void advance() {
     for (Family family : changedFamilies) {
-      NavigableSet<Feed> feeds = waiting.get(family);
-      if (feeds.isEmpty()) {
+      NavigableSet<LaneDelivery> deliveries = waiting.get(family);
+      if (deliveries.isEmpty()) {
         waiting.remove(family);
       } else {
-        long lastEpoch = feeds.stream().limit(FRONT_LANES).toList().getLast().lane.info().epoch();
-        feeds.stream().takeWhile(feed -> feed.lane.info().epoch() <= lastEpoch).forEach(this::wake);
+        long lastEpoch =
+            deliveries.stream().limit(FRONT_LANES).toList().getLast().lane.info().epoch();
+        deliveries.stream()
+            .takeWhile(delivery -> delivery.lane.info().epoch() <= lastEpoch)
+            .forEach(this::wake);
       }
     }
     changedFamilies.clear();
@@ -128,17 +136,21 @@ final class Frontier {
     activeList = List.copyOf(active);
   }
 
-  private static boolean isFinished(Feed feed) {
-    return feed.hasFinished(Range.ALL) && feed.flows().stream().allMatch(flow -> flow.worker == 0);
+  private static boolean isFinished(LaneDelivery delivery) {
+    return delivery.hasFinished(Range.ALL)
+        && delivery.senders().stream().allMatch(sender -> sender.worker == 0);
   }
 
-  /** Visits a few dormant feeds of each group that has workers, round robin. */
-  void takeTurns(Consumer<Feed> action) {
-    for (SequencedSet<Feed> feeds : dormant.values()) {
-      int turns = feeds.getFirst().team().isLive() ? Math.min(TURNS_PER_TICK, feeds.size()) : 0;
+  /** Visits a few dormant deliveries of each group that has workers, round robin. */
+  void takeTurns(Consumer<LaneDelivery> action) {
+    for (SequencedSet<LaneDelivery> deliveries : dormant.values()) {
+      int turns =
+          deliveries.getFirst().members().isLive()
+              ? Math.min(TURNS_PER_TICK, deliveries.size())
+              : 0;
       for (; turns > 0; turns--) {
-        feeds.addLast(feeds.removeFirst());
-        action.accept(feeds.getLast());
+        deliveries.addLast(deliveries.removeFirst());
+        action.accept(deliveries.getLast());
       }
     }
   }

@@ -11,10 +11,10 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What a feed's finished parents had parked in its range, until its cursor has that. If it is more
- * than a cursor may hold, errors go first, since the dead letters that are stored already carry
- * them. If it is still too much, the cursor takes the lists of some parents. The others keep theirs
- * until an operator has released enough to make room.
+ * What a delivery's finished parents had parked in its range, until its cursor has that. If it is
+ * more than a cursor may hold, errors go first, since the dead letters that are stored already
+ * carry them. If it is still too much, the cursor takes the lists of some parents. The others keep
+ * theirs until an operator has released enough to make room.
  */
 final class Inheritance {
   private static final String DROPPED_ERROR = "see its first dead letter";

@@ -1,7 +1,7 @@
 package dev.braid.broker.group;
 
-import dev.braid.broker.lane.RangeCount;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.storage.RangeCount;
 import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What one feed's group is owed: its slices' messages, its parked sub-keys' messages that are not
- * yet dead letters, and the dead letters that have been released.
+ * What one delivery's group is owed: its slices' messages, its parked sub-keys' messages that are
+ * not yet dead letters, and the dead letters that have been released.
  *
  * <p>A slice's part is estimated from its share of recent pages. That says nothing of a slice that
  * is left behind while the others go on, so those are counted, as are parked sub-keys.
@@ -23,8 +23,8 @@ final class Lag {
   /** A slice this far behind, beside one that is not, has been left behind. */
   private static final long BEHIND_MILLIS = 3_000;
 
-  private final Term term;
-  private final Feed feed;
+  private final LeaderContext context;
+  private final LaneDelivery delivery;
 
   /** In the order of their turns. A slice's outlasts its grant, which changes as it is retried. */
   private final LinkedHashMap<Subject, RangeCount> counts = new LinkedHashMap<>();
@@ -33,8 +33,8 @@ final class Lag {
 
   /** The range of a slice, with a parked ID of 0; or a parked sub-key. */
   private record Subject(Range range, long parked) {
-    static Subject of(Flow flow) {
-      return new Subject(flow.range, 0);
+    static Subject of(SliceSender sender) {
+      return new Subject(sender.range, 0);
     }
 
     static Subject of(ParkedSubKey parked) {
@@ -44,18 +44,20 @@ final class Lag {
 
   private record Owed(long from, long limit) {}
 
-  Lag(Term term, Feed feed) {
-    this.term = term;
-    this.feed = feed;
+  Lag(LeaderContext context, LaneDelivery delivery) {
+    this.context = context;
+    this.delivery = delivery;
   }
 
   /** Takes one step of one count. */
   void tick() {
-    if (term.nanos() < stepAt) {
+    if (context.nanos() < stepAt) {
       return;
     }
-    stepAt = term.nanos() + STEP_NANOS;
-    if (counts.isEmpty() && feed.cursor().parking().isEmpty() && feed.flows().size() == 1) {
+    stepAt = context.nanos() + STEP_NANOS;
+    if (counts.isEmpty()
+        && delivery.cursor().parking().isEmpty()
+        && delivery.senders().size() == 1) {
       return;
     }
     Map<Subject, Owed> owed = toCount();
@@ -64,33 +66,33 @@ final class Lag {
         .forEach(
             id ->
                 counts.computeIfAbsent(
-                    id, _ -> new RangeCount(feed.reader(), feed.lane, id.range)));
+                    id, _ -> new RangeCount(delivery.reader(), delivery.lane, id.range)));
     if (!counts.isEmpty()) {
       Subject id = counts.firstEntry().getKey();
       counts.putLast(id, counts.get(id));
       stepAt = Long.MAX_VALUE;
       counts
           .get(id)
-          .step(owed.get(id).from, owed.get(id).limit, () -> stepAt = term.nanos() + STEP_NANOS);
+          .step(owed.get(id).from, owed.get(id).limit, () -> stepAt = context.nanos() + STEP_NANOS);
     }
   }
 
   private Map<Subject, Owed> toCount() {
     Map<Subject, Owed> owed = new LinkedHashMap<>();
-    boolean anyIsLive = feed.flows().stream().anyMatch(flow -> !isBehind(flow));
-    for (Flow flow : feed.flows()) {
-      if (feed.flows().size() > 1
-          && (flow instanceof ReplayFlow
-              || feed.failures.attemptsOf(flow) > 0
-              || (anyIsLive && isBehind(flow)))) {
-        owed.put(Subject.of(flow), new Owed(nextOf(flow), feed.lane.end()));
+    boolean anyIsLive = delivery.senders().stream().anyMatch(sender -> !isBehind(sender));
+    for (SliceSender sender : delivery.senders()) {
+      if (delivery.senders().size() > 1
+          && (sender instanceof ReplaySender
+              || delivery.failures.attemptsOf(sender) > 0
+              || (anyIsLive && isBehind(sender)))) {
+        owed.put(Subject.of(sender), new Owed(nextOf(sender), delivery.lane.end()));
       }
     }
-    long furthest = feed.flows().stream().mapToLong(Flow::handled).max().orElseThrow();
-    for (ParkedSubKey parked : feed.cursor().parking().subKeys()) {
+    long furthest = delivery.senders().stream().mapToLong(SliceSender::handled).max().orElseThrow();
+    for (ParkedSubKey parked : delivery.cursor().parking().subKeys()) {
       // The rest count for the slice. A position takes a hash, and most have nothing to count.
       long limit =
-          parked.offset() < furthest ? feed.flowAt(parked.subKey().position()).handled() : 0;
+          parked.offset() < furthest ? delivery.flowAt(parked.subKey().position()).handled() : 0;
       if (parked.offset() < limit) {
         owed.put(Subject.of(parked), new Owed(parked.offset(), limit));
       }
@@ -98,23 +100,27 @@ final class Lag {
     return owed;
   }
 
-  private boolean isBehind(Flow flow) {
-    long next = nextOf(flow);
-    return next < feed.lane.end()
-        && term.logMillis() - feed.lane.index().millisAt(next) > BEHIND_MILLIS;
+  private boolean isBehind(SliceSender sender) {
+    long next = nextOf(sender);
+    return next < delivery.lane.end()
+        && context.logMillis() - delivery.lane.index().millisAt(next) > BEHIND_MILLIS;
   }
 
   long messages() {
-    List<Flow> flows = feed.flows();
-    double total = flows.stream().mapToDouble(flow -> flow.share.value()).sum();
+    List<SliceSender> senders = delivery.senders();
+    double total = senders.stream().mapToDouble(sender -> sender.share.value()).sum();
     double lag = 0;
-    for (Flow flow : flows) {
-      long counted = counted(Subject.of(flow), flow.handled());
-      double share = total == 0 ? 1 : flow.share.value() / total;
-      boolean whole = counted > 0 && counts.get(Subject.of(flow)).hasEndedAPassOver(flow.handled());
-      lag += whole ? counted : Math.max((double) counted, (feed.lane.end() - nextOf(flow)) * share);
+    for (SliceSender sender : senders) {
+      long counted = counted(Subject.of(sender), sender.handled());
+      double share = total == 0 ? 1 : sender.share.value() / total;
+      boolean whole =
+          counted > 0 && counts.get(Subject.of(sender)).hasEndedAPassOver(sender.handled());
+      lag +=
+          whole
+              ? counted
+              : Math.max((double) counted, (delivery.lane.end() - nextOf(sender)) * share);
     }
-    for (ParkedSubKey parked : feed.cursor().parking().subKeys()) {
+    for (ParkedSubKey parked : delivery.cursor().parking().subKeys()) {
       lag += counts.isEmpty() ? 0 : counted(Subject.of(parked), parked.offset());
       lag += parked.state() == ParkedSubKey.State.PARKED ? 0 : parked.letters() - parked.replayed();
     }
@@ -123,17 +129,17 @@ final class Lag {
 
   /** The age of the oldest of those that are in the lane. */
   long millis() {
-    long now = term.logMillis();
-    long offset = feed.flows().stream().mapToLong(this::nextOf).min().orElseThrow();
-    long oldest = offset < feed.lane.end() ? feed.backlog.millisAt(offset) : now;
-    for (ParkedSubKey parked : feed.cursor().parking().subKeys()) {
+    long now = context.logMillis();
+    long offset = delivery.senders().stream().mapToLong(this::nextOf).min().orElseThrow();
+    long oldest = offset < delivery.lane.end() ? delivery.backlog.millisAt(offset) : now;
+    for (ParkedSubKey parked : delivery.cursor().parking().subKeys()) {
       if (!counts.isEmpty() && counted(Subject.of(parked), parked.offset()) > 0) {
-        oldest = Math.min(oldest, feed.lane.index().millisAt(parked.offset()));
+        oldest = Math.min(oldest, delivery.lane.index().millisAt(parked.offset()));
       }
     }
     // The times of two eras cannot be subtracted, so that age is a lower bound.
-    return Era.of(oldest) < Era.of(term.lanes().clock().timeMillis())
-        ? term.clock().uptimeMillis() - term.lanes().times().eraUptimeMillis()
+    return Era.of(oldest) < Era.of(context.lanes().clock().timeMillis())
+        ? context.clock().uptimeMillis() - context.lanes().times().eraUptimeMillis()
         : Math.max(0, Era.timeOfDay(now) - Era.timeOfDay(oldest));
   }
 
@@ -142,7 +148,7 @@ final class Lag {
   }
 
   /** What lies before the group's start will be skipped, and is not lag. */
-  private long nextOf(Flow flow) {
-    return Math.max(flow.handled(), feed.start.offset());
+  private long nextOf(SliceSender sender) {
+    return Math.max(sender.handled(), delivery.start.offset());
   }
 }

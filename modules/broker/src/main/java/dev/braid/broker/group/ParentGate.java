@@ -3,7 +3,7 @@ package dev.braid.broker.group;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Parking;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Parents first. A lane's feed waits until its group has finished each parent; and a parent is not
- * finished until it was itself released, so that covers every ancestor.
+ * Parents first. A lane's delivery waits until its group has finished each parent; and a parent is
+ * not finished until it was itself released, so that covers every ancestor.
  *
  * <p>The child's leader asks, and the parent's answers at the moment of the commit. The question is
  * repeated only in case it was lost, or a leader changed; so neither log need remember it.
@@ -27,31 +27,32 @@ final class ParentGate {
   private static final long ASK_NANOS = 100 * Clock.MILLISECOND;
   private static final long ASK_FOR_STOPPED_GROUP_NANOS = Clock.SECOND;
 
-  /** Finds a lane's feed for a group; or null. */
+  /** Finds a lane's delivery for a group; or null. */
   interface Lookup {
-    Feed of(long lane, int group);
+    LaneDelivery of(long lane, int group);
   }
 
-  private final Term term;
+  private final LeaderContext context;
   private final Lookup feeds;
 
   /** By parent: unanswered questions, and the node that asked each. */
   private final Map<Long, Map<PeerMessage.Await, Integer>> questions = new HashMap<>();
 
-  ParentGate(Term term, Lookup feeds) {
-    this.term = term;
+  ParentGate(LeaderContext context, Lookup feeds) {
+    this.context = context;
     this.feeds = feeds;
   }
 
-  void ask(Feed child) {
-    if (child.isReleased() || term.nanos() < child.askParentsAt) {
+  void ask(LaneDelivery child) {
+    if (child.isReleased() || context.nanos() < child.askParentsAt) {
       return;
     }
     child.askParentsAt =
-        term.nanos() + (child.team().isLive() ? ASK_NANOS : ASK_FOR_STOPPED_GROUP_NANOS);
+        context.nanos() + (child.members().isLive() ? ASK_NANOS : ASK_FOR_STOPPED_GROUP_NANOS);
     Range range = child.group.awaitedBy(child.lane.info());
     for (long parent : child.inheritance.worthAsking(child.waitingFor, child.cursor().parking())) {
-      term.node()
+      context
+          .node()
           .peers()
           .sendToLeader(
               new PeerMessage.Await(
@@ -76,10 +77,10 @@ final class ParentGate {
 
   /** Answers if it can, and says whether the question may be forgotten. */
   private boolean settle(PeerMessage.Await question, int from) {
-    Feed parent = feeds.of(question.parent(), question.group());
+    LaneDelivery parent = feeds.of(question.parent(), question.group());
     boolean finished =
         parent == null
-            ? term.lanes().isGone(question.parent()) && !isGroupDeleted(question.group())
+            ? context.lanes().isGone(question.parent()) && !isGroupDeleted(question.group())
             : parent.hasFinished(question.range());
     if (finished) {
       long child = question.child();
@@ -87,9 +88,9 @@ final class ParentGate {
       var answer =
           new PeerMessage.Finished(
               Ids.logOf(child), question.parent(), question.group(), child, parked, parent == null);
-      term.node().peers().send(from, answer);
+      context.node().peers().send(from, answer);
     }
-    // With no feed, the log has yet to adopt the group, or has dropped it.
+    // With no delivery, the log has yet to adopt the group, or has dropped it.
     return finished || parent == null;
   }
 
@@ -98,7 +99,7 @@ final class ParentGate {
    * does not wait for a group that was deleted; and the child's log may not yet know of either.
    */
   private boolean isGroupDeleted(int group) {
-    Command.Adopt catalog = term.lanes().catalog();
+    Command.Adopt catalog = context.lanes().catalog();
     return group <= catalog.lastId() && catalog.group(group).isEmpty();
   }
 
@@ -108,7 +109,7 @@ final class ParentGate {
    * parent may have passed some to a later leader of this log, so only a commit shows that it had
    * none.
    */
-  void onFinished(Feed child, PeerMessage.Finished finished) {
+  void onFinished(LaneDelivery child, PeerMessage.Finished finished) {
     if (!child.waitingFor.contains(finished.parent())) {
       return;
     }
@@ -124,31 +125,32 @@ final class ParentGate {
         .ifPresent(release -> commit(child, release));
   }
 
-  private void commit(Feed child, Command.Release release) {
+  private void commit(LaneDelivery child, Command.Release release) {
     if (release.partOf().isEmpty()) {
-      term.mark("group.released");
-      term.proposals().add(release);
+      context.mark("group.released");
+      context.proposals().add(release);
       child.pump();
       answer(child.lane.id());
     } else {
-      term.mark("group.parked_too_much");
+      context.mark("group.parked_too_much");
       LOG.warn(
           "group {} has parked more in the parents of lane {} than that can hold. It goes on once"
               + " enough of the sub-keys that are listed in that lane have been released",
           child.group.name(),
           child.lane.id());
-      term.proposals().hurry(release, _ -> child.inheritance.onPartCommitted());
+      context.proposals().hurry(release, _ -> child.inheritance.onPartCommitted());
     }
   }
 
   /** Tells a parent that it may be retired, once its child no longer needs to ask it. */
   void onAwaitInherited(int from, PeerMessage.AwaitInherited question) {
-    Feed child = feeds.of(question.child(), question.group());
+    LaneDelivery child = feeds.of(question.child(), question.group());
     if (child == null
-        ? term.lanes().isGone(question.child())
+        ? context.lanes().isGone(question.child())
         : child.cursor().released() || child.cursor().inheritedFrom().contains(question.parent())) {
       long parent = question.parent();
-      term.node()
+      context
+          .node()
           .peers()
           .send(
               from,

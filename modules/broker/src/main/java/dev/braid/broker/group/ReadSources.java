@@ -1,7 +1,7 @@
 package dev.braid.broker.group;
 
-import dev.braid.broker.lane.Stretch;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.storage.Stretch;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
@@ -23,7 +23,7 @@ final class ReadSources {
   private static final long MOMENT_NANOS = 200 * Clock.MILLISECOND;
   private static final long LONG_NANOS = 5 * Clock.SECOND;
 
-  private final Term term;
+  private final LeaderContext context;
   private final Map<Integer, Long> shunnedUntil = new HashMap<>();
 
   /** The followers whose last read failed. */
@@ -31,14 +31,17 @@ final class ReadSources {
 
   private long ownReadNanos;
 
-  ReadSources(Term term) {
-    this.term = term;
+  ReadSources(LeaderContext context) {
+    this.context = context;
   }
 
-  /** The same for every pack, so that a later one finds the stretch in that node's page cache. */
+  /**
+   * The same for every shared scan, so that a later one finds the stretch in that node's page
+   * cache.
+   */
   int choose(Stretch stretch, boolean followersToo) {
     List<Integer> nodes =
-        Stream.concat(Stream.of(term.node().id()), followersToo ? followers() : Stream.empty())
+        Stream.concat(Stream.of(context.node().id()), followersToo ? followers() : Stream.empty())
             .filter(node -> !isShunned(node))
             .toList();
     return nodes.isEmpty() ? Ids.NO_NODE : nodes.get((int) (stretch.number() % nodes.size()));
@@ -46,7 +49,7 @@ final class ReadSources {
 
   void onSucceeded(int node, long askedAt) {
     failing.remove(node);
-    ownReadNanos = isFollower(node) ? ownReadNanos : term.nanos() - askedAt;
+    ownReadNanos = isFollower(node) ? ownReadNanos : context.nanos() - askedAt;
   }
 
   void onFailed(int node) {
@@ -59,7 +62,7 @@ final class ReadSources {
   /** Whether a read is no longer worth waiting for. */
   boolean isOverdue(int node, long askedAt) {
     return isFollower(node)
-        && (isShunned(node) || term.nanos() - askedAt > ownReadNanos + PATIENCE_NANOS);
+        && (isShunned(node) || context.nanos() - askedAt > ownReadNanos + PATIENCE_NANOS);
   }
 
   /** Pages that were sent have not arrived, perhaps because a worker cannot hear a follower. */
@@ -68,18 +71,18 @@ final class ReadSources {
   }
 
   private Stream<Integer> followers() {
-    return term.replica().keepingUp().stream().map(ReplicaId::node);
+    return context.replica().keepingUp().stream().map(ReplicaId::node);
   }
 
   private boolean isFollower(int node) {
-    return node != term.node().id();
+    return node != context.node().id();
   }
 
   private void shun(int node, long nanos) {
-    shunnedUntil.put(node, term.nanos() + nanos);
+    shunnedUntil.put(node, context.nanos() + nanos);
   }
 
   private boolean isShunned(int node) {
-    return term.nanos() < shunnedUntil.getOrDefault(node, Long.MIN_VALUE);
+    return context.nanos() < shunnedUntil.getOrDefault(node, Long.MIN_VALUE);
   }
 }

@@ -1,6 +1,6 @@
 package dev.braid.broker.group;
 
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,91 +36,92 @@ final class Rebalancer {
   /** In one round, all the logs together make one move for this many workers. */
   private static final int WORKERS_PER_MOVE = 4;
 
-  private final Term term;
+  private final LeaderContext context;
   private final Balancer balancer;
   private final Random random;
   private long nextRoundAt;
 
-  Rebalancer(Term term, Balancer balancer) {
-    this.term = term;
+  Rebalancer(LeaderContext context, Balancer balancer) {
+    this.context = context;
     this.balancer = balancer;
-    this.random = term.node().host().random();
+    this.random = context.node().host().random();
   }
 
-  void tick(List<Feed> feeds) {
-    if (term.nanos() < nextRoundAt || feeds.isEmpty()) {
+  void tick(List<LaneDelivery> deliveries) {
+    if (context.nanos() < nextRoundAt || deliveries.isEmpty()) {
       return;
     }
-    nextRoundAt = term.nanos() + PERIOD_NANOS + random.nextLong(PERIOD_NANOS);
-    List<Flow> flows = movable(feeds);
+    nextRoundAt = context.nanos() + PERIOD_NANOS + random.nextLong(PERIOD_NANOS);
+    List<SliceSender> senders = movable(deliveries);
     int moves = 0;
-    for (Flow flow : flows) {
-      moves += isAllowed(flow, moves) && moveWhole(flow) ? 1 : 0;
+    for (SliceSender sender : senders) {
+      moves += isAllowed(sender, moves) && moveWhole(sender) ? 1 : 0;
     }
-    for (Flow flow : flows) {
-      moves += isAllowed(flow, moves) && moveHalf(flow) ? 1 : 0;
+    for (SliceSender sender : senders) {
+      moves += isAllowed(sender, moves) && moveHalf(sender) ? 1 : 0;
     }
   }
 
   /** Those of the most strained workers first. */
-  private List<Flow> movable(List<Feed> feeds) {
-    List<Flow> flows =
-        feeds.stream()
-            .filter(feed -> !feed.lane.isSealed() && !sharesReads(feed))
-            .flatMap(feed -> feed.flows().stream())
-            .filter(flow -> !flow.hasStraggler() && flow.member() != null)
-            .filter(flow -> term.nanos() - flow.createdAt >= PERIOD_NANOS)
+  private List<SliceSender> movable(List<LaneDelivery> deliveries) {
+    List<SliceSender> senders =
+        deliveries.stream()
+            .filter(delivery -> !delivery.lane.isSealed() && !sharesReads(delivery))
+            .flatMap(delivery -> delivery.senders().stream())
+            .filter(sender -> !sender.hasStraggler() && sender.member() != null)
+            .filter(sender -> context.nanos() - sender.createdAt >= PERIOD_NANOS)
             .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(flows, random);
-    flows.sort(Comparator.comparingDouble(flow -> -Math.max(STRAINED, flow.member().load())));
-    return flows;
+    Collections.shuffle(senders, random);
+    senders.sort(Comparator.comparingDouble(sender -> -Math.max(STRAINED, sender.member().load())));
+    return senders;
   }
 
   /** Workers that share a backlog on disk look idle while they wait for each other. */
-  private static boolean sharesReads(Feed feed) {
-    return feed.flows().size() > 1 && feed.flows().stream().anyMatch(Flow::needsDisk);
+  private static boolean sharesReads(LaneDelivery delivery) {
+    return delivery.senders().size() > 1
+        && delivery.senders().stream().anyMatch(SliceSender::needsDisk);
   }
 
-  private boolean isAllowed(Flow flow, int moves) {
-    int logs = term.directory().logs().size();
-    return moves <= flow.feed.team().live().size() / (WORKERS_PER_MOVE * logs)
-        && flow.isActive()
-        && flow.member() != null;
+  private boolean isAllowed(SliceSender sender, int moves) {
+    int logs = context.metadata().logs().size();
+    return moves <= sender.delivery.members().live().size() / (WORKERS_PER_MOVE * logs)
+        && sender.isActive()
+        && sender.member() != null;
   }
 
-  private boolean moveWhole(Flow flow) {
-    Member from = flow.member();
-    double load = balancer.loadOf(flow);
+  private boolean moveWhole(SliceSender sender) {
+    Member from = sender.member();
+    double load = balancer.loadOf(sender);
     if (from.slices() < 2) {
       return false;
     }
-    Optional<Member> to = relief(flow, load).or(() -> withFewerSlices(flow, load));
+    Optional<Member> to = relief(sender, load).or(() -> withFewerSlices(sender, load));
     if (to.isPresent()) {
-      from.promise(-load, -1, term.nanos());
-      to.get().promise(load, 1, term.nanos());
-      term.mark("group.moved");
-      flow.feed.move(flow, to.get().id());
+      from.promise(-load, -1, context.nanos());
+      to.get().promise(load, 1, context.nanos());
+      context.mark("group.moved");
+      sender.delivery.move(sender, to.get().id());
     }
     return to.isPresent();
   }
 
-  private boolean moveHalf(Flow flow) {
-    double load = balancer.loadOf(flow);
-    if (flow.member().load() <= FULL || load < LEAST_TO_HALVE) {
+  private boolean moveHalf(SliceSender sender) {
+    double load = balancer.loadOf(sender);
+    if (sender.member().load() <= FULL || load < LEAST_TO_HALVE) {
       return false;
     }
-    return relief(flow, load / 2).filter(to -> balancer.halve(flow, to)).isPresent();
+    return relief(sender, load / 2).filter(to -> balancer.halve(sender, to)).isPresent();
   }
 
-  /** A worker that should take this much load from the flow's. */
-  private Optional<Member> relief(Flow flow, double load) {
-    double from = flow.member().load();
+  /** A worker that should take this much load from the sender's. */
+  private Optional<Member> relief(SliceSender sender, double load) {
+    double from = sender.member().load();
     if (from <= STRAINED || load == 0) {
       return Optional.empty();
     }
     double limit = from > FULL ? Math.max(FULL, Math.min(1, from) - CLEARLY) : from - CLEARLY;
     List<Member> fit =
-        flow.feed.team().live().stream().filter(it -> it.busy() + load < limit).toList();
+        sender.delivery.members().live().stream().filter(it -> it.busy() + load < limit).toList();
     return fit.isEmpty()
         ? Optional.empty()
         : random
@@ -134,14 +135,15 @@ final class Rebalancer {
    * backlog would only fill the other worker, and {@link Failures} chooses where a failing message
    * goes.
    */
-  private Optional<Member> withFewerSlices(Flow flow, double load) {
-    Member from = flow.member();
-    if (flow.workNanos() >= PERIOD_NANOS || flow.feed.isStuck()) {
+  private Optional<Member> withFewerSlices(SliceSender sender, double load) {
+    Member from = sender.member();
+    if (sender.workNanos() >= PERIOD_NANOS || sender.delivery.isStuck()) {
       return Optional.empty();
     }
-    return flow.feed
-        .team()
-        .light(term.directory().logs().size(), random)
+    return sender
+        .delivery
+        .members()
+        .light(context.metadata().logs().size(), random)
         .filter(to -> random.nextInt(from.slices()) < (from.slices() - to.slices()) / 2)
         .filter(to -> to.busy() < Math.min(Balancer.IDLE, from.load() - load + CLEARLY / 3));
   }

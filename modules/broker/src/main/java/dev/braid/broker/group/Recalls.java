@@ -1,7 +1,7 @@
 package dev.braid.broker.group;
 
-import dev.braid.broker.cluster.Directory;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.GroupInfo;
 import java.util.LinkedHashMap;
@@ -14,49 +14,49 @@ import java.util.Map;
  * without waiting out a lease.
  */
 final class Recalls {
-  private final Term term;
-  private final Map<Long, Flow> byGrant = new LinkedHashMap<>();
+  private final LeaderContext context;
+  private final Map<Long, SliceSender> byGrant = new LinkedHashMap<>();
 
   /** An earlier leader may have leased slices that this one never saw. */
   private final long inheritedUntil;
 
-  Recalls(Term term) {
-    this.term = term;
-    this.inheritedUntil = term.nanos() + Limits.LEASE_WAIT_NANOS;
+  Recalls(LeaderContext context) {
+    this.context = context;
+    this.inheritedUntil = context.nanos() + Limits.LEASE_WAIT_NANOS;
   }
 
-  void add(Flow flow) {
-    if (!flow.isVacant()) {
-      byGrant.put(flow.grant, flow);
+  void add(SliceSender sender) {
+    if (!sender.isVacant()) {
+      byGrant.put(sender.grant, sender);
     }
   }
 
   void onReturn(long worker, long grant) {
-    byGrant.computeIfPresent(grant, (_, flow) -> flow.worker == worker ? null : flow);
+    byGrant.computeIfPresent(grant, (_, sender) -> sender.worker == worker ? null : sender);
   }
 
   /** Asks again, in case a request or its answer was lost. */
   void tick() {
-    byGrant.values().forEach(Flow::watchWorker);
-    byGrant.values().removeIf(Flow::isVacant);
-    byGrant.values().forEach(Flow::revoke);
+    byGrant.values().forEach(SliceSender::watchWorker);
+    byGrant.values().removeIf(SliceSender::isVacant);
+    byGrant.values().forEach(SliceSender::revoke);
   }
 
   /** The versions of the departures that this log has adopted, and whose workers have let go. */
   List<Long> ended() {
-    if (term.nanos() < inheritedUntil) {
+    if (context.nanos() < inheritedUntil) {
       return List.of();
     }
     List<GroupInfo> held =
         byGrant.values().stream()
-            .filter(flow -> flow.feed.cursor() == null)
-            .map(flow -> flow.feed.group)
+            .filter(sender -> sender.delivery.cursor() == null)
+            .map(sender -> sender.delivery.group)
             .distinct()
             .toList();
-    return term.directory().departures().stream()
-        .filter(it -> it.version() <= term.lanes().catalog().version())
+    return context.metadata().departures().stream()
+        .filter(it -> it.version() <= context.lanes().catalog().version())
         .filter(it -> held.stream().noneMatch(it::isOf))
-        .map(Directory.Departure::version)
+        .map(ClusterMetadata.Departure::version)
         .toList();
   }
 }

@@ -1,6 +1,6 @@
 package dev.braid.broker.group;
 
-import dev.braid.broker.lane.Stretch;
+import dev.braid.broker.storage.Stretch;
 
 /** The share of a lane's messages that fall in one slice: a first guess, then a moving average. */
 final class ShareEstimate {

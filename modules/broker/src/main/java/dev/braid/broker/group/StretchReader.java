@@ -2,9 +2,9 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
-import dev.braid.broker.lane.PageReader;
-import dev.braid.broker.lane.PageRequest;
-import dev.braid.broker.lane.Pages;
+import dev.braid.broker.storage.PageReader;
+import dev.braid.broker.storage.PageRequest;
+import dev.braid.broker.storage.Pages;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Page;
@@ -20,11 +20,11 @@ import java.util.function.Consumer;
  */
 public final class StretchReader {
   private final Replica replica;
-  private final Roster roster;
+  private final WorkerRegistry registry;
 
-  public StretchReader(Replica replica, Roster roster) {
+  public StretchReader(Replica replica, WorkerRegistry registry) {
     this.replica = replica;
-    this.roster = roster;
+    this.registry = registry;
   }
 
   /** The lane is null if this replica does not have it. */
@@ -45,11 +45,11 @@ public final class StretchReader {
   }
 
   private PeerMessage.WasRead send(PeerMessage.ReadFor read, Pages pages) {
-    Team team = roster.team(read.group());
+    GroupMembers members = registry.members(read.group());
     List<Integer> bytes = new ArrayList<>();
     for (int i = 0; i < read.takers().size(); i++) {
       PeerMessage.Taker taker = read.takers().get(i);
-      Member member = team.member(taker.worker());
+      Member member = members.member(taker.worker());
       bytes.add(
           member != null && member.client().isWritable()
               ? send(member, taker.grant(), pages.byRange().get(i))

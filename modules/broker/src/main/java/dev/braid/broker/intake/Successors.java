@@ -1,7 +1,7 @@
 package dev.braid.broker.intake;
 
 import dev.braid.broker.lane.Lane;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.ReplicaId;
@@ -31,15 +31,15 @@ final class Successors {
   /** Lanes that left a log together, and where they went. */
   record Companions(List<Lane> lanes, Routes successors) {}
 
-  private final Term term;
+  private final LeaderContext context;
   private final Map<Long, Routes> recent = new HashMap<>();
   private final Map<Long, Optional<Companions>> companions = new HashMap<>();
   private final Map<Long, Reply.Moved> merges = new HashMap<>();
   private final Map<Long, Routes> families = new HashMap<>();
   private long staleAt;
 
-  Successors(Term term) {
-    this.term = term;
+  Successors(LeaderContext context) {
+    this.context = context;
   }
 
   /** Skips the generations that this node knows to be sealed. */
@@ -51,7 +51,7 @@ final class Successors {
   /** A retired lane's range is forgotten, but it lay within that of its starting lane. */
   Routes ofRetired(int topic, long position) {
     expire();
-    Collection<LaneInfo> lanes = term.directory().lineage().openLanesAround(topic, position);
+    Collection<LaneInfo> lanes = context.metadata().lineage().openLanesAround(topic, position);
     return families.computeIfAbsent(
         lanes.iterator().next().id(),
         _ ->
@@ -62,12 +62,12 @@ final class Successors {
   }
 
   private void expire() {
-    if (term.nanos() >= staleAt) {
+    if (context.nanos() >= staleAt) {
       recent.clear();
       families.clear();
       companions.clear();
       merges.clear();
-      staleAt = term.nanos() + FRESH_NANOS;
+      staleAt = context.nanos() + FRESH_NANOS;
     }
   }
 
@@ -99,7 +99,7 @@ final class Successors {
 
   private Optional<Companions> findCompanions(Lane moved) {
     List<Lane> lanes =
-        term.lanes().all().stream()
+        context.lanes().all().stream()
             .filter(lane -> lane != moved && lane.info().topic() == moved.info().topic())
             .filter(
                 lane ->
@@ -125,10 +125,11 @@ final class Successors {
     for (int steps = 0; !todo.isEmpty(); steps++) {
       Routes.ToLane next = todo.pop();
       Optional<Seal> seal =
-          term.lanes()
+          context
+              .lanes()
               .find(next.lane())
               .flatMap(Lane::seal)
-              .or(() -> term.directory().lineage().sealOf(next.lane()));
+              .or(() -> context.metadata().lineage().sealOf(next.lane()));
       if (seal.isEmpty() || steps > MAX_STEPS) {
         found.add(next);
         continue;
@@ -146,19 +147,20 @@ final class Successors {
   private Routes routesTo(List<Routes.ToLane> lanes) {
     List<Routes.ToLog> logs =
         lanes.stream().map(lane -> Ids.logOf(lane.lane())).distinct().map(this::routeTo).toList();
-    return term.directory().routing().to(lanes, logs);
+    return context.metadata().routing().to(lanes, logs);
   }
 
   private Routes.ToLog routeTo(int log) {
-    return log == term.log()
+    return log == context.log()
         ? new Routes.ToLog(
             log,
-            term.number(),
-            term.node().id(),
-            term.replica().voters().stream().map(ReplicaId::node).toList())
-        : term.directory()
+            context.number(),
+            context.node().id(),
+            context.replica().voters().stream().map(ReplicaId::node).toList())
+        : context
+            .metadata()
             .routing()
             .toLog(log)
-            .orElse(new Routes.ToLog(log, 0, Ids.NO_NODE, List.of(term.node().id())));
+            .orElse(new Routes.ToLog(log, 0, Ids.NO_NODE, List.of(context.node().id())));
   }
 }

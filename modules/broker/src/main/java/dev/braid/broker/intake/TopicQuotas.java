@@ -4,7 +4,7 @@ import dev.braid.broker.HeapBudget;
 import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicInfo;
@@ -68,7 +68,7 @@ final class TopicQuotas {
     }
   }
 
-  private final Term term;
+  private final LeaderContext context;
   private final Int2ObjectHashMap<Usage> byTopic = new Int2ObjectHashMap<>();
   private final RefusedBytes refused = new RefusedBytes();
   private long recountAt;
@@ -78,8 +78,8 @@ final class TopicQuotas {
   private long laneBytes;
   private DeduplicationShares shares;
 
-  TopicQuotas(Term term) {
-    this.term = term;
+  TopicQuotas(LeaderContext context) {
+    this.context = context;
     this.shares = divideRoom();
   }
 
@@ -87,19 +87,19 @@ final class TopicQuotas {
   String objection(Lane lane, long producer, boolean isNamed) {
     Usage usage = byTopic.get(lane.info().topic());
     if (usage != null && usage.storedBytes >= quotaNow(usage)) {
-      term.mark("intake.over_quota");
-      return "topic " + usage.topic.name() + " is at its quota of bytes in log " + term.log();
+      context.mark("intake.over_quota");
+      return "topic " + usage.topic.name() + " is at its quota of bytes in log " + context.log();
     } else if (!isNamed && !mayRemember(lane, producer, usage)) {
-      term.mark("intake.too_many_producers");
+      context.mark("intake.too_many_producers");
       String name = usage == null ? "#" + lane.info().topic() : usage.topic.name();
-      return "topic " + name + " has too many producers in log " + term.log();
+      return "topic " + name + " has too many producers in log " + context.log();
     }
     return null;
   }
 
   /** It follows the free space at once. If there is none, the intake says that instead. */
   private long quotaNow(Usage usage) {
-    long free = term.replica().quorumBytes();
+    long free = context.replica().quorumBytes();
     long regrowth = usage.trimmed ? Math.min(segmentBytes(), free) : 0;
     long grown = usage.baselineBytes + free / GROWTH_DIVISOR + regrowth;
     return free == 0 || isAlone()
@@ -108,17 +108,17 @@ final class TopicQuotas {
   }
 
   private boolean isAlone() {
-    return term.lanes().catalog().topics().size() < 2;
+    return context.lanes().catalog().topics().size() < 2;
   }
 
   private long largeBytes(long free) {
-    long kept = segmentBytes() * SEGMENTS_FOR_REGROWTH * term.node().tuning().replicasPerNode();
+    long kept = segmentBytes() * SEGMENTS_FOR_REGROWTH * context.node().tuning().replicasPerNode();
     double firstSegment = Math.min((double) segmentBytes(), (double) BYTES_PER_FREE_BYTE * free);
     return (long) Math.max(firstSegment, (double) BYTES_PER_FREE_BYTE * (free - kept));
   }
 
   private long segmentBytes() {
-    return term.node().settings().log().segmentBytes();
+    return context.node().settings().log().segmentBytes();
   }
 
   /**
@@ -127,17 +127,17 @@ final class TopicQuotas {
    */
   private void reviewBaseline(Usage usage, long free) {
     int topic = usage.topic.id();
-    OptionalLong committed = term.lanes().baselines().of(topic);
+    OptionalLong committed = context.lanes().baselines().of(topic);
     long most = usage.storedBytes + free / GROWTH_DIVISOR;
     usage.baselineBytes = Math.min(committed.orElse(usage.storedBytes), most);
     boolean large = usage.storedBytes >= largeBytes(free) && !isAlone();
     if (free == 0) {
       return;
     } else if (!large && committed.isPresent()) {
-      term.proposals().add(new Command.Baseline(topic, Command.Baseline.NONE));
+      context.proposals().add(new Command.Baseline(topic, Command.Baseline.NONE));
     } else if (large && committed.orElse(Long.MAX_VALUE) > most + free / GROWTH_DIVISOR) {
-      term.mark("intake.baseline_set");
-      term.proposals().add(new Command.Baseline(topic, usage.baselineBytes));
+      context.mark("intake.baseline_set");
+      context.proposals().add(new Command.Baseline(topic, usage.baselineBytes));
     }
   }
 
@@ -165,7 +165,7 @@ final class TopicQuotas {
   /** Its producers may be known only to its parent's log. */
   private boolean isRecentChild(Lane lane) {
     return !lane.info().parents().isEmpty()
-        && lane.birth().timeMillis() >= term.lanes().forgottenBeforeMillis();
+        && lane.birth().timeMillis() >= context.lanes().forgottenBeforeMillis();
   }
 
   /** Counted before it is committed, so that a burst cannot overshoot by a second's worth. */
@@ -182,23 +182,23 @@ final class TopicQuotas {
   }
 
   void tick() {
-    refused.tick(term.nanos());
-    if (term.nanos() >= recountAt || catalogVersion != term.lanes().catalog().version()) {
-      recountAt = term.nanos() + RECOUNT_NANOS;
-      catalogVersion = term.lanes().catalog().version();
+    refused.tick(context.nanos());
+    if (context.nanos() >= recountAt || catalogVersion != context.lanes().catalog().version()) {
+      recountAt = context.nanos() + RECOUNT_NANOS;
+      catalogVersion = context.lanes().catalog().version();
       byTopic.clear();
-      long now = term.clock().now().uptimeMillis();
-      term.lanes().all().forEach(lane -> count(lane, now));
+      long now = context.clock().now().uptimeMillis();
+      context.lanes().all().forEach(lane -> count(lane, now));
       byTopic.values().forEach(usage -> usage.storedBytes += refused.of(usage.topic.id()));
       byTopic.values().forEach(usage -> usage.quotaBytes = quotaOf(usage));
-      byTopic.values().forEach(usage -> reviewBaseline(usage, term.replica().quorumBytes()));
+      byTopic.values().forEach(usage -> reviewBaseline(usage, context.replica().quorumBytes()));
       oldestFirst =
           byTopic.values().stream().sorted(Comparator.comparingInt(it -> it.topic.id())).toList();
       for (int rank = 0; rank < oldestFirst.size(); rank++) {
         oldestFirst.get(rank).rank = rank;
       }
       mostReplicas = countMostReplicas();
-      laneBytes = LaneCount.of(term.lanes().all()).heapBytes();
+      laneBytes = LaneCount.of(context.lanes().all()).heapBytes();
     }
     shares = divideRoom();
   }
@@ -208,25 +208,25 @@ final class TopicQuotas {
    * topics out.
    */
   private DeduplicationShares divideRoom() {
-    HeapBudget heap = term.node().settings().heap();
+    HeapBudget heap = context.node().settings().heap();
     return new DeduplicationShares(
         heap.deduplicationBytes(mostReplicas, laneBytes),
         heap.deduplicationBytes(mostReplicas - 1),
-        term.lanes().deduplicationBytes(),
+        context.lanes().deduplicationBytes(),
         oldestFirst.stream().mapToLong(it -> it.anyLane.sequences().bytes()).toArray());
   }
 
   long watermarkBytes() {
-    return term.node().settings().heap().watermarkBytes(mostReplicas);
+    return context.node().settings().heap().watermarkBytes(mostReplicas);
   }
 
   /** On any node of this log. Followers cannot refuse, and hold other logs' state too. */
   private int countMostReplicas() {
     Int2IntCounterMap replicas = new Int2IntCounterMap(0);
-    for (LogInfo log : term.directory().logsOfLanes()) {
+    for (LogInfo log : context.metadata().logsOfLanes()) {
       log.replicas().forEach(replica -> replicas.incrementAndGet(replica.node()));
     }
-    return term.directory().log(term.log()).stream()
+    return context.metadata().log(context.log()).stream()
         .flatMap(log -> log.replicas().stream())
         .mapToInt(replica -> replicas.get(replica.node()))
         .max()
@@ -236,14 +236,18 @@ final class TopicQuotas {
   private long quotaOf(Usage usage) {
     TopicSettings settings = usage.topic.settings();
     boolean held = usage.lagMillis > 0 && settings.isExceededBy(usage.lagMillis, usage.storedBytes);
-    long share = (long) ((double) HELD_BYTES_PER_FREE_BYTE * term.replica().quorumBytes());
+    long share = (long) ((double) HELD_BYTES_PER_FREE_BYTE * context.replica().quorumBytes());
     return held ? Math.min(settings.quotaBytes(), share) : settings.quotaBytes();
   }
 
   private void count(Lane lane, long now) {
     int id = lane.info().topic();
     if (!byTopic.containsKey(id)) {
-      term.lanes().catalog().topic(id).ifPresent(topic -> byTopic.put(id, new Usage(topic, lane)));
+      context
+          .lanes()
+          .catalog()
+          .topic(id)
+          .ifPresent(topic -> byTopic.put(id, new Usage(topic, lane)));
     }
     Usage usage = byTopic.get(id);
     if (usage != null) {
@@ -259,7 +263,7 @@ final class TopicQuotas {
             usage ->
                 new NodeReport.OfQuota(
                     usage.topic.id(),
-                    term.log(),
+                    context.log(),
                     usage.storedBytes,
                     quotaNow(usage),
                     usage.anyLane.sequences().bytes(),

@@ -1,12 +1,12 @@
 package dev.braid.broker.lane;
 
 import dev.braid.log.Segment;
-import dev.braid.log.disk.Files;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Format;
+import dev.braid.protocol.port.Files;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +24,7 @@ import java.util.function.Predicate;
  * row  = checksum:4 lane:8 segment:4 nodeAt:4 nodeBytes:4 recordBytes:4
  * </pre>
  */
-final class IndexFile {
+public final class IndexFile {
   private static final int HEADER_BYTES = 8;
   private static final int ROW_BYTES = 28;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
@@ -36,10 +36,10 @@ final class IndexFile {
   private static final int UNUSED = 0;
 
   /** A run, and the earlier runs of its lane that it links to. See {@link LaneIndex}. */
-  record Node(Run.Summary run, List<Run.Summary> children) {}
+  public record Node(Run.Summary run, List<Run.Summary> children) {}
 
   /** A run to be written. */
-  record Content(long lane, Node node, List<byte[]> blocks) {
+  public record Content(long lane, Node node, List<byte[]> blocks) {
     /** Records that were sent to a lane, and are in none of its runs. */
     static Content unused(long lane, long bytes) {
       Run.Summary empty = new Run.Summary(UNUSED, 0, 0, 0, 0, 0, 0, 0, bytes);
@@ -48,8 +48,8 @@ final class IndexFile {
   }
 
   /** A compacted segment may hold several runs of a lane, each under its original number. */
-  record Row(long lane, int segment, int nodeAt, int nodeBytes, int recordBytes) {
-    boolean isUnused() {
+  public record Row(long lane, int segment, int nodeAt, int nodeBytes, int recordBytes) {
+    public boolean isUnused() {
       return segment == UNUSED;
     }
   }
@@ -58,14 +58,14 @@ final class IndexFile {
   private final Segment segment;
   private final String name;
 
-  IndexFile(Files files, Segment segment) {
+  public IndexFile(Files files, Segment segment) {
     this.files = files;
     this.segment = segment;
     this.name = segment.indexFile();
   }
 
   /** The file's bytes, in order; none if it has no runs. It fills in the blocks' checksums. */
-  static List<byte[]> encode(int segment, List<Content> runs) {
+  public static List<byte[]> encode(int segment, List<Content> runs) {
     if (runs.isEmpty()) {
       return List.of();
     }
@@ -109,7 +109,7 @@ final class IndexFile {
   }
 
   /** Reads the whole table, and so checks all of it. */
-  List<Row> rows() {
+  public List<Row> rows() {
     List<Row> rows = new ArrayList<>();
     for (int i = 0, count = rowCount(); i < count; i++) {
       rows.add(row(i));
@@ -118,7 +118,7 @@ final class IndexFile {
   }
 
   /** The run that a lane has under a segment number. */
-  StoredRun find(long lane, int number) {
+  public StoredRun find(long lane, int number) {
     for (int low = 0, high = rowCount(); low < high; ) {
       int middle = (low + high) >>> 1;
       Row row = row(middle);
@@ -133,7 +133,7 @@ final class IndexFile {
   }
 
   /** The first of a lane's runs that passes a test. It reads the whole table. */
-  Optional<StoredRun> first(long lane, Predicate<Run.Summary> test) {
+  public Optional<StoredRun> first(long lane, Predicate<Run.Summary> test) {
     return rows().stream()
         .filter(row -> row.lane == lane && !row.isUnused())
         .map(this::open)
@@ -141,7 +141,7 @@ final class IndexFile {
         .findFirst();
   }
 
-  StoredRun open(Row row) {
+  public StoredRun open(Row row) {
     Node node = NODE.read(stamped(row.nodeAt, row.nodeBytes));
     if (node.run.segment() != row.segment || node.run.bytes() != row.recordBytes) {
       throw unreadable();

@@ -3,7 +3,7 @@ package dev.braid.broker.lane;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.Segment;
-import dev.braid.log.disk.Files;
+import dev.braid.protocol.port.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -76,7 +76,7 @@ public final class LaneIndex {
   }
 
   /** The part of that which is in closed runs. */
-  long closedBytes() {
+  public long closedBytes() {
     return oldest == null
         ? 0
         : roots.getLast().bytesBefore() + roots.getLast().bytes() - oldest.bytesBefore();
@@ -104,7 +104,7 @@ public final class LaneIndex {
   }
 
   /** The roots, as they were before it had runs in this segment or later ones, which are recent. */
-  List<Run.Summary> rootsBelow(int segment) {
+  public List<Run.Summary> rootsBelow(int segment) {
     List<Run.Summary> earlier = new ArrayList<>(roots);
     while (!earlier.isEmpty() && earlier.getLast().segment() >= segment) {
       Run.Summary last = earlier.removeLast();
@@ -130,7 +130,7 @@ public final class LaneIndex {
   }
 
   /** Whether it still holds the run that it had in a closed segment. */
-  boolean retains(int segment) {
+  public boolean retains(int segment) {
     return oldest != null && oldest.segment() <= segment;
   }
 
@@ -184,7 +184,7 @@ public final class LaneIndex {
   }
 
   /** The run that holds an offset; or null, if its index is only on disk. */
-  Run recentRun(long offset) {
+  public Run recentRun(long offset) {
     check(start <= offset && offset < end, "the offset is in the lane", offset, end);
     for (int i = recent.size() - 1; i >= 0; i--) {
       if (recent.get(i).firstOffset() <= offset) {
@@ -195,7 +195,7 @@ public final class LaneIndex {
   }
 
   /** The run that holds an offset, if that is known without a read. */
-  Optional<Run.Summary> knownRun(long offset) {
+  public Optional<Run.Summary> knownRun(long offset) {
     return Optional.ofNullable(recentRun(offset))
         .map(Run::summary)
         .or(() -> firstOnHeap(run -> run.contains(offset)));
@@ -205,7 +205,8 @@ public final class LaneIndex {
    * Prepares a search, to be run off the loop, for the first run that passes a test. Every later
    * run must pass it too. Empty if none does.
    */
-  Optional<Function<Files, StoredRun>> search(Predicate<Run.Summary> test, List<Segment> segments) {
+  public Optional<Function<Files, StoredRun>> search(
+      Predicate<Run.Summary> test, List<Segment> segments) {
     long from = start;
     Predicate<Run.Summary> passes = run -> run.endOffset() > from && test.test(run);
     Run.Summary candidate = firstOnHeap(passes).orElse(null);
@@ -254,7 +255,7 @@ public final class LaneIndex {
    * An offset before which every message is older than this. It ignores which closed runs are still
    * in memory, so every replica agrees.
    */
-  long offsetBefore(long millis) {
+  public long offsetBefore(long millis) {
     return Stream.of(oldestClosed().stream(), roots.stream(), openRun().stream())
         .flatMap(Function.identity())
         .filter(run -> run.firstMillis() < millis)

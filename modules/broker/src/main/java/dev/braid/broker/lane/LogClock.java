@@ -10,7 +10,7 @@ package dev.braid.broker.lane;
  *     wall clock can hasten or delay it.
  */
 public record LogClock(long timeMillis, long uptimeMillis) {
-  static final LogClock ZERO = new LogClock(0, 0);
+  public static final LogClock ZERO = new LogClock(0, 0);
 
   /** A log that is ahead of the cluster's time runs at half speed, until that has caught up. */
   public LogClock advance(long clusterMillis, long newUptimeMillis) {

@@ -15,8 +15,8 @@ import java.util.List;
  * </pre>
  */
 public final class Run {
-  static final int BLOCK_ITEMS = 512;
-  static final int ITEM_BYTES = 24;
+  public static final int BLOCK_ITEMS = 512;
+  public static final int ITEM_BYTES = 24;
   static final int BLOCK_BYTES = 4 + BLOCK_ITEMS * ITEM_BYTES;
 
   /**
@@ -26,11 +26,11 @@ public final class Run {
   static final int MOST_MILLIS = Integer.MAX_VALUE;
 
   /** Where an item's fields are. */
-  static final int AT = 8;
+  public static final int AT = 8;
 
-  static final int LENGTH = 12;
-  static final int MILLIS = 16;
-  static final int CHECKSUM = 20;
+  public static final int LENGTH = 12;
+  public static final int MILLIS = 16;
+  public static final int CHECKSUM = 20;
 
   /**
    * What is true of a run wherever it is stored.
@@ -52,12 +52,12 @@ public final class Run {
     }
 
     /** The time of an item, from its {@link #MILLIS}. */
-    long millisOf(int sinceFirst) {
+    public long millisOf(int sinceFirst) {
       return sinceFirst == MOST_MILLIS ? lastMillis : firstMillis + sinceFirst;
     }
 
     /** About when one of its messages was stored. */
-    long millisAt(long offset) {
+    public long millisAt(long offset) {
       return firstMillis + (lastMillis - firstMillis) * (offset - firstOffset) / count;
     }
 
@@ -81,7 +81,7 @@ public final class Run {
   /** See {@link LaneIndex}. Null until its segment closes. */
   private List<Summary> children;
 
-  Run(int segment, long firstOffset, long bytesBefore, LogClock first) {
+  public Run(int segment, long firstOffset, long bytesBefore, LogClock first) {
     this.segment = segment;
     this.firstOffset = firstOffset;
     this.bytesBefore = bytesBefore;
@@ -89,7 +89,7 @@ public final class Run {
     this.last = first;
   }
 
-  Summary summary() {
+  public Summary summary() {
     return new Summary(
         segment,
         firstOffset,
@@ -102,7 +102,7 @@ public final class Run {
         bytes);
   }
 
-  int segment() {
+  public int segment() {
     return segment;
   }
 
@@ -115,11 +115,11 @@ public final class Run {
     return firstOffset;
   }
 
-  static int itemAt(int item) {
+  public static int itemAt(int item) {
     return 4 + item % BLOCK_ITEMS * ITEM_BYTES;
   }
 
-  void add(long position, int at, int length, LogClock clock, int checksum) {
+  public void add(long position, int at, int length, LogClock clock, int checksum) {
     int itemAt = itemAt(count);
     if (count % BLOCK_ITEMS == 0) {
       blocks.add(new byte[count == 0 ? itemAt(8) : BLOCK_BYTES]);
@@ -158,7 +158,7 @@ public final class Run {
   }
 
   /** One of an item's four-byte fields, by its place in the item. */
-  int field(long offset, int place) {
+  public int field(long offset, int place) {
     int item = (int) (offset - firstOffset);
     return ByteBuffer.wrap(blocks.get(item / BLOCK_ITEMS)).getInt(itemAt(item) + place);
   }

@@ -8,9 +8,9 @@ import java.util.function.IntFunction;
  *
  * @param blocks by number. It may read the disk, and throw {@link UnreadableException}
  */
-record StoredRun(IndexFile.Node node, String logFile, IntFunction<byte[]> blocks) {
+public record StoredRun(IndexFile.Node node, String logFile, IntFunction<byte[]> blocks) {
   /** The blocks in memory that cover a range of a run's offsets. */
-  static StoredRun of(Run run, long from, long to) {
+  public static StoredRun of(Run run, long from, long to) {
     Run.Summary summary = run.summary();
     int first = (int) (from - summary.firstOffset()) / Run.BLOCK_ITEMS;
     int last =
@@ -22,7 +22,7 @@ record StoredRun(IndexFile.Node node, String logFile, IntFunction<byte[]> blocks
         number -> blocks.get(number - first));
   }
 
-  Run.Summary summary() {
+  public Run.Summary summary() {
     return node.run();
   }
 }

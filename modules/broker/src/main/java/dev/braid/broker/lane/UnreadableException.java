@@ -1,13 +1,13 @@
 package dev.braid.broker.lane;
 
 /** A file of a segment is damaged, or has been dropped or compacted since the read began. */
-final class UnreadableException extends RuntimeException {
+public final class UnreadableException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  final int segment;
-  final String file;
+  public final int segment;
+  public final String file;
 
-  UnreadableException(int segment, String file) {
+  public UnreadableException(int segment, String file) {
     super(file, null, false, false);
     this.segment = segment;
     this.file = file;

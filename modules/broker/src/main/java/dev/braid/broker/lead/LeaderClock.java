@@ -44,7 +44,7 @@ public final class LeaderClock {
    * Begins the next era, once the clocks have stayed far behind the log. Otherwise it waits for
    * them.
    */
-  void tick() {
+  public void tick() {
     long millis = lanes.clock().timeMillis();
     node.clock().onEra(Era.of(millis));
     if (millis - node.clock().logMillis() <= MOST_AHEAD_MILLIS) {

@@ -1,6 +1,6 @@
 package dev.braid.broker.node;
 
-import dev.braid.broker.access.Pass;
+import dev.braid.broker.access.Authorizer;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
@@ -11,14 +11,14 @@ import java.util.function.Supplier;
  * Whoever waits for the answer to one call. Room for a large answer is checked when it is made, and
  * not only when it is asked for: thousands of calls may wait for one reply from a peer or a disk.
  */
-record Caller(Connection connection, Pass pass, long call) {
+record Caller(Connection connection, Authorizer authorizer, long call) {
   private static final Result NO_ROOM =
       Result.Failed.of(Problem.Code.UNAVAILABLE, "earlier replies are still unread");
 
   void answer(Result result) {
     boolean fits = !(result instanceof Result.Messages) || connection.isWritable();
     connection.send(
-        Reply.CODEC.encode(new Reply.Answer(call, fits ? pass.censor(result) : NO_ROOM)));
+        Reply.CODEC.encode(new Reply.Answer(call, fits ? authorizer.censor(result) : NO_ROOM)));
   }
 
   /** For an answer that is dear to make, and that changes nothing. */

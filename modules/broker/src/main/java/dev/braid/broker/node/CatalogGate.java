@@ -1,6 +1,6 @@
 package dev.braid.broker.node;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.LogMessage;
@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
- * Keeps a catalog out of this node's logs until the node has saved it. The saved directory then
+ * Keeps a catalog out of this node's logs until the node has saved it. The saved metadata then
  * names the history of every adoption on the disk, and has all that is needed to recover it.
  *
  * <p>A leader adopts only the {@link #saved} catalog, and names it beside the entries that it
@@ -21,23 +21,23 @@ import java.util.stream.Stream;
 final class CatalogGate {
   private record Held(int from, PeerMessage.OfLog message) {}
 
-  private final Directory directory;
+  private final ClusterMetadata metadata;
 
   /** The latest for each log. Its leader sends again whatever is dropped. */
   private final Map<Integer, Held> held = new TreeMap<>();
 
-  private Directory.Image saved;
+  private ClusterMetadata.Image saved;
   private History.Point savedCatalog = History.Point.START;
 
-  /** The directory has given way to another history, and the disk still has the old one. */
+  /** The metadata has given way to another history, and the disk still has the old one. */
   private boolean forked;
 
-  CatalogGate(Directory directory) {
-    this.directory = directory;
-    this.saved = directory.image();
+  CatalogGate(ClusterMetadata metadata) {
+    this.metadata = metadata;
+    this.saved = metadata.image();
   }
 
-  Directory.Image saved() {
+  ClusterMetadata.Image saved() {
     return saved;
   }
 
@@ -58,14 +58,14 @@ final class CatalogGate {
     History.Point needed = message.catalog();
     if (needed.version() == 0
         || needed.equals(savedCatalog)
-        || (!forked && needed.version() <= savedCatalog.version() && directory.knows(needed))) {
+        || (!forked && needed.version() <= savedCatalog.version() && metadata.knows(needed))) {
       return true;
     }
     held.put(message.log(), new Held(from, message));
     return false;
   }
 
-  /** The nodes whose messages wait, and which have the directory that they wait for. */
+  /** The nodes whose messages wait, and which have the metadata that they wait for. */
   Stream<Integer> senders() {
     return held.values().stream().map(Held::from);
   }
@@ -81,7 +81,9 @@ final class CatalogGate {
 
   /** Hands back all that is held, to be tried again. */
   void onSaved(
-      Directory.Image image, History.Point catalog, BiConsumer<Integer, PeerMessage.OfLog> retry) {
+      ClusterMetadata.Image image,
+      History.Point catalog,
+      BiConsumer<Integer, PeerMessage.OfLog> retry) {
     saved = image;
     savedCatalog = catalog;
     forked = false;

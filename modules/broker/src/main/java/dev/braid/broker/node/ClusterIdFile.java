@@ -1,14 +1,14 @@
 package dev.braid.broker.node;
 
-import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
 import dev.braid.log.store.SmallFile;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
 
 /**
  * The ID of a cluster that has been restored. The controller's log knows only the ID of the
- * founding, so each node keeps this one twice: here, and in its {@link SavedDirectory}. To declare
- * a restore is to replace this file, which wins if the two differ.
+ * founding, so each node keeps this one twice: here, and in its {@link SavedMetadata}. To declare a
+ * restore is to replace this file, which wins if the two differ.
  */
 public record ClusterIdFile(long id) {
   public static final String FILE = "cluster";

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Holds a read until this node's copy of the directory reflects every command that was answered
+ * Holds a read until this node's copy of the metadata reflects every command that was answered
  * before the read arrived. It asks a majority of the controller's replicas, as in Paxos Quorum
  * Reads (Charapko et al., 2019), so it needs no leader and no commit. The reads that arrive
  * together share one question.
@@ -43,7 +43,7 @@ final class LinearizableReads {
 
   /** Runs {@code giveUp} instead of {@code proceed} if no majority replies in time. */
   void await(Runnable proceed, Runnable giveUp) {
-    if (waiting.size() >= MAX_WAITING || node.directory().version() == 0) {
+    if (waiting.size() >= MAX_WAITING || node.metadata().version() == 0) {
       giveUp.run();
       return;
     }
@@ -54,8 +54,8 @@ final class LinearizableReads {
   }
 
   private void ask() {
-    PeerMessage question = new PeerMessage.QuorumRead(++asked, node.directory().version());
-    node.directory()
+    PeerMessage question = new PeerMessage.QuorumRead(++asked, node.metadata().version());
+    node.metadata()
         .log(Ids.CONTROLLER_LOG)
         .ifPresent(log -> log.replicas().forEach(it -> node.peers().send(it.node(), question)));
     if (!retrying) {
@@ -75,7 +75,7 @@ final class LinearizableReads {
   }
 
   void onReply(int from, PeerMessage.QuorumReply reply) {
-    if (reply.id() > asked || reply.version() > node.directory().version()) {
+    if (reply.id() > asked || reply.version() > node.metadata().version()) {
       return;
     }
     replies.put(from, reply);

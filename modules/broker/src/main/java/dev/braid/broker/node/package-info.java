@@ -1,5 +1,5 @@
 /**
  * Puts a node together: its replicas, its leaders' duties, its sessions, and its copy of the
- * directory.
+ * metadata.
  */
 package dev.braid.broker.node;

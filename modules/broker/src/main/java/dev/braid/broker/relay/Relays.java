@@ -29,7 +29,7 @@ public final class Relays {
   private final ForwardingRoom room;
 
   /** By principal, then by node. */
-  private final Map<String, Int2ObjectHashMap<Outlet>> outlets = new TreeMap<>();
+  private final Map<String, Int2ObjectHashMap<RelaySender>> senders = new TreeMap<>();
 
   private final Long2ObjectHashMap<Consumer<byte[]>> clients = new Long2ObjectHashMap<>();
 
@@ -48,12 +48,12 @@ public final class Relays {
     if (relay.request().length > Limits.REQUEST_BYTES - WRAPPING_BYTES) {
       throw new MalformedException("a request is too large to relay");
     }
-    Outlet outlet = outletTo(principal, relay.node());
-    if (outlet == null) {
+    RelaySender sender = outletTo(principal, relay.node());
+    if (sender == null) {
       return;
-    } else if (!outlet.isBackedUp()) {
+    } else if (!sender.isBackedUp()) {
       clients.put(client, replies);
-      outlet.send(new PeerMessage.Relayed(client, relay.request()));
+      sender.send(new PeerMessage.Relayed(client, relay.request()));
     } else if (Request.CODEC.decode(relay.request()) instanceof Request.Write write) {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
@@ -65,7 +65,7 @@ public final class Relays {
   public void onDetoured(
       int from, PeerMessage.Detoured detoured, BiConsumer<Client, Request> handler) {
     if (detoured.message() instanceof PeerMessage.Relayed relayed) {
-      Inlet.ofDetour(node, from, detoured, handler).onRelayed(relayed);
+      RelayReceiver.ofDetour(node, from, detoured, handler).onRelayed(relayed);
     } else if (outletsOf(detoured.principal()).containsKey(from)) {
       outletsOf(detoured.principal()).get(from).onDetoured(detoured);
     }
@@ -73,18 +73,18 @@ public final class Relays {
 
   /** Whether a node that this one relays to may be gone. */
   public boolean isSilent(String principal, int to) {
-    Outlet outlet = outletsOf(principal).get(to);
-    return outlet != null && outlet.isSilent();
+    RelaySender sender = outletsOf(principal).get(to);
+    return sender != null && sender.isSilent();
   }
 
   public Reply.Reached reach(String principal, int to) {
-    Outlet outlet = outletsOf(principal).get(to);
-    return outlet == null ? new Reply.Reached(to, 0, 0, Long.MAX_VALUE) : outlet.reach();
+    RelaySender sender = outletsOf(principal).get(to);
+    return sender == null ? new Reply.Reached(to, 0, 0, Long.MAX_VALUE) : sender.reach();
   }
 
   /** Detours would otherwise leave a relay connected to every node. */
   public void closeIdle() {
-    outlets.values().forEach(byNode -> byNode.values().removeIf(Outlet::closeIfIdle));
+    senders.values().forEach(byNode -> byNode.values().removeIf(RelaySender::closeIfIdle));
   }
 
   public void forget(long client) {
@@ -92,16 +92,16 @@ public final class Relays {
   }
 
   /** Null if no such node is known. */
-  private Outlet outletTo(String principal, int to) {
-    Int2ObjectHashMap<Outlet> byNode = outletsOf(principal);
-    if (!byNode.containsKey(to) && node.directory().node(to).isPresent()) {
-      byNode.put(to, new Outlet(node, to, principal, room, this::onReply));
+  private RelaySender outletTo(String principal, int to) {
+    Int2ObjectHashMap<RelaySender> byNode = outletsOf(principal);
+    if (!byNode.containsKey(to) && node.metadata().node(to).isPresent()) {
+      byNode.put(to, new RelaySender(node, to, principal, room, this::onReply));
     }
     return byNode.get(to);
   }
 
-  private Int2ObjectHashMap<Outlet> outletsOf(String principal) {
-    return outlets.computeIfAbsent(principal, _ -> new Int2ObjectHashMap<>());
+  private Int2ObjectHashMap<RelaySender> outletsOf(String principal) {
+    return senders.computeIfAbsent(principal, _ -> new Int2ObjectHashMap<>());
   }
 
   private void onReply(PeerMessage.RelayedBack back) {

@@ -1,8 +1,8 @@
 package dev.braid.broker.relay;
 
-import dev.braid.broker.cluster.MissedDials;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.health.MissedDials;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.port.Connection;

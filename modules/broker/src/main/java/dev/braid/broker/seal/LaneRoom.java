@@ -1,10 +1,10 @@
 package dev.braid.broker.seal;
 
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.broker.lane.Lane;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.Optional;
@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 
 /** Whether this log and the cluster have room for a seal's children. */
 final class LaneRoom {
-  private final Term term;
+  private final LeaderContext context;
 
   /** The children of the seals that this log has begun. */
   private LaneCount underWay = LaneCount.NONE;
@@ -22,8 +22,8 @@ final class LaneRoom {
 
   private long version = -1;
 
-  LaneRoom(Term term) {
-    this.term = term;
+  LaneRoom(LeaderContext context) {
+    this.context = context;
   }
 
   /** Returns what to give back once the seal has ended. */
@@ -40,15 +40,15 @@ final class LaneRoom {
 
   /**
    * Why a command may not give a lane so many children, if it may not. The log's own lanes are
-   * counted too, since the directory hears of no seal while the controller is down.
+   * counted too, since the metadata hears of no seal while the controller is down.
    */
   Optional<String> objectionToCommand(Lane parent, int children, Tenant tenant) {
     LaneCount added = LaneCount.of(children, parent.cursors().size());
     if (!LaneCount.LOG_CAPACITY.minus(here(_ -> true)).minus(underWay).fits(added)) {
-      return Optional.of("log " + term.log() + " has no room for more lanes");
+      return Optional.of("log " + context.log() + " has no room for more lanes");
     }
-    LaneCount unheard = here(lane -> !term.directory().lineage().hasLane(lane.id()));
-    return tenant.room(term.directory()).minus(unheard).minus(underWay).fits(added)
+    LaneCount unheard = here(lane -> !context.metadata().lineage().hasLane(lane.id()));
+    return tenant.room(context.metadata()).minus(unheard).minus(underWay).fits(added)
         ? Optional.empty()
         : Optional.of("the cluster has no room for more lanes" + tenant.note());
   }
@@ -58,19 +58,19 @@ final class LaneRoom {
    * much as its seals have taken, sealed lanes included, so that the greediest stops first.
    */
   boolean isLeftForHeat(Lane parent, TopicInfo topic) {
-    Directory directory = term.directory();
-    if (version != directory.version()) {
-      version = directory.version();
-      leftForHeat = LaneCount.capacityOf(directory).withReserve().minus(LaneCount.allIn(directory));
+    ClusterMetadata metadata = context.metadata();
+    if (version != metadata.version()) {
+      version = metadata.version();
+      leftForHeat = LaneCount.capacityOf(metadata).withReserve().minus(LaneCount.allIn(metadata));
     }
-    int extraLanes = directory.lineage().count(topic.id()) - topic.startingLanes();
-    int lanes = Math.max(0, extraLanes) + Splits.MAX_WAYS;
+    int extraLanes = metadata.lineage().count(topic.id()) - topic.startingLanes();
+    int lanes = Math.max(0, extraLanes) + SplitPolicy.MAX_WAYS;
     return leftForHeat.minus(underWay).fits(LaneCount.of(lanes, parent.cursors().size()));
   }
 
-  /** Whether a lane may be moved by hand to that log, as far as the directory knows. */
+  /** Whether a lane may be moved by hand to that log, as far as the metadata knows. */
   boolean isLeftIn(int log, Lane moving) {
-    LaneCount left = LaneCount.LOG_CAPACITY.minus(LaneCount.openIn(term.directory(), log));
+    LaneCount left = LaneCount.LOG_CAPACITY.minus(LaneCount.openIn(context.metadata(), log));
     return left.fits(LaneCount.of(1, moving.cursors().size()));
   }
 
@@ -92,6 +92,6 @@ final class LaneRoom {
   }
 
   private LaneCount here(Predicate<Lane> counted) {
-    return LaneCount.of(term.lanes().all().stream().filter(counted).toList());
+    return LaneCount.of(context.lanes().all().stream().filter(counted).toList());
   }
 }

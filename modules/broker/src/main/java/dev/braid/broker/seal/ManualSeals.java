@@ -2,7 +2,7 @@ package dev.braid.broker.seal;
 
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.broker.lane.Lane;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Seal;
@@ -19,22 +19,27 @@ import java.util.stream.IntStream;
 public final class ManualSeals {
   private static final String RULES =
       "a split is 2 to "
-          + Splits.MAX_WAYS
+          + SplitPolicy.MAX_WAYS
           + " ways, of more than one position; a move is to another log; a"
           + " merge is of 2 to "
           + Limits.MERGE_LANES
           + " adjacent lanes from one starting lane";
 
-  private final Term term;
-  private final Splits splits;
-  private final Merges merges;
+  private final LeaderContext context;
+  private final SplitPolicy splitPolicy;
+  private final MergePolicy mergePolicy;
   private final Sealer sealer;
   private final LaneRoom room;
 
-  ManualSeals(Term term, Splits splits, Merges merges, Sealer sealer, LaneRoom room) {
-    this.term = term;
-    this.splits = splits;
-    this.merges = merges;
+  ManualSeals(
+      LeaderContext context,
+      SplitPolicy splitPolicy,
+      MergePolicy mergePolicy,
+      Sealer sealer,
+      LaneRoom room) {
+    this.context = context;
+    this.splitPolicy = splitPolicy;
+    this.mergePolicy = mergePolicy;
     this.sealer = sealer;
     this.room = room;
   }
@@ -44,7 +49,7 @@ public final class ManualSeals {
     if (operation instanceof Operation.MergeLanes merge) {
       ids.addAll(merge.others());
     }
-    List<Lane> lanes = ids.stream().map(term.lanes()::get).toList();
+    List<Lane> lanes = ids.stream().map(context.lanes()::get).toList();
     if (lanes.stream().anyMatch(lane -> lane == null || lane.isSealed())) {
       done.accept(notOpen(ids));
     } else if (lanes.stream().anyMatch(sealer::isSealing)) {
@@ -82,29 +87,30 @@ public final class ManualSeals {
   private Optional<Plan> planFor(Operation.OnLane operation, List<Lane> lanes) {
     String reason = "asked for by an operator";
     return switch (operation) {
-      case Operation.SplitLane split when split.ways() >= 2 && split.ways() <= Splits.MAX_WAYS ->
-          splits.byHand(lanes.getFirst(), split.ways(), reason);
+      case Operation.SplitLane split
+          when split.ways() >= 2 && split.ways() <= SplitPolicy.MAX_WAYS ->
+          splitPolicy.byHand(lanes.getFirst(), split.ways(), reason);
       case Operation.MoveLane move
-          when move.log() != term.log()
+          when move.log() != context.log()
               && move.log() != Ids.CONTROLLER_LOG
-              && term.directory().log(move.log()).isPresent() ->
-          Optional.of(merges.move(lanes.getFirst(), move.log(), reason));
+              && context.metadata().log(move.log()).isPresent() ->
+          Optional.of(mergePolicy.move(lanes.getFirst(), move.log(), reason));
       case Operation.MergeLanes _
           when lanes.size() > 1
               && lanes.size() <= Limits.MERGE_LANES
               && IntStream.range(1, lanes.size())
                   .allMatch(i -> MergeRows.adjoins(lanes.get(i - 1).info(), lanes.get(i).info())) ->
-          Optional.of(merges.mergeByHand(lanes, reason));
+          Optional.of(mergePolicy.mergeByHand(lanes, reason));
       default -> Optional.empty();
     };
   }
 
   private Result notOpen(List<Long> ids) {
     boolean soon =
-        ids.stream().anyMatch(id -> Ids.logOf(id) == term.log() && term.lanes().mayCome(id));
+        ids.stream().anyMatch(id -> Ids.logOf(id) == context.log() && context.lanes().mayCome(id));
     return Result.Failed.of(
         soon ? Problem.Code.UNAVAILABLE : Problem.Code.INVALID,
-        "not an open lane of log " + term.log() + " among " + ids);
+        "not an open lane of log " + context.log() + " among " + ids);
   }
 
   private static Result resultOf(Operation.OnLane operation, long firstChild) {

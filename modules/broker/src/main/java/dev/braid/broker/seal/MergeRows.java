@@ -96,7 +96,7 @@ final class MergeRows {
       heat += lane.heat();
       parked += lane.parked();
       if (rows.isEmpty()
-          || heat > Merges.MERGED
+          || heat > MergePolicy.MERGED
           || rows.getLast().size() == Limits.MERGE_LANES
           || parked > Parking.MAX_SUB_KEYS
           || !adjoins(rows.getLast().getLast().lane(), lane.lane())

@@ -1,6 +1,7 @@
 package dev.braid.broker.seal;
 
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.load.LogDelay;
 import dev.braid.protocol.port.Clock;
 import java.util.function.DoubleSupplier;
 
@@ -18,38 +19,38 @@ final class MoveAdmission {
   /** A lane with this share of the ceiling makes no difference, and may be needed for a merge. */
   private static final double TRICKLE = 0.01;
 
-  private final Term term;
+  private final LeaderContext context;
   private final LogDelay delay;
   private final DoubleSupplier logMessagesPerSecond;
   private double arriving;
   private double tooMuch = Double.POSITIVE_INFINITY;
   private long tooMuchAt;
 
-  MoveAdmission(Term term, LogDelay delay, DoubleSupplier logMessagesPerSecond) {
-    this.term = term;
+  MoveAdmission(LeaderContext context, LogDelay delay, DoubleSupplier logMessagesPerSecond) {
+    this.context = context;
     this.delay = delay;
     this.logMessagesPerSecond = logMessagesPerSecond;
-    this.tooMuchAt = term.nanos();
+    this.tooMuchAt = context.nanos();
   }
 
   void onTooMuch(double messagesPerSecond) {
     tooMuch = messagesPerSecond;
-    tooMuchAt = term.nanos();
+    tooMuchAt = context.nanos();
   }
 
   /** Lanes ask together, as they fall quiet together, so each that is let in counts at once. */
   boolean admit(double messagesPerSecond) {
     double load = logMessagesPerSecond.getAsDouble() + arriving;
-    double ceiling = tooMuch / 2 * (1 + (double) (term.nanos() - tooMuchAt) / FORGETTING_NANOS);
+    double ceiling = tooMuch / 2 * (1 + (double) (context.nanos() - tooMuchAt) / FORGETTING_NANOS);
     if (delay.wasBehindLately()
-        || load > BUSY_LOG * term.tuning().laneMessagesPerSecond()
+        || load > BUSY_LOG * context.tuning().laneMessagesPerSecond()
         || (load + messagesPerSecond > ceiling && messagesPerSecond > TRICKLE * ceiling)) {
-      term.mark("seal.move_declined");
+      context.mark("seal.move_declined");
       return false;
     }
     delay.onLaneMovingIn();
     arriving += messagesPerSecond;
-    term.schedule(ARRIVING_NANOS, () -> arriving -= messagesPerSecond);
+    context.schedule(ARRIVING_NANOS, () -> arriving -= messagesPerSecond);
     return true;
   }
 }

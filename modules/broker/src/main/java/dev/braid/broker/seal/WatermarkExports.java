@@ -5,7 +5,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.NamedProducers;
 import dev.braid.broker.lane.Transfer;
 import dev.braid.broker.lane.WatermarkTable;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.port.Clock;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class WatermarkExports {
 
   private record Asker(int node, int log, long parent) {}
 
-  private final Term term;
+  private final LeaderContext context;
   private final NamedProducers producers;
 
   /** One request at most for each transfer that another log has outstanding. */
@@ -31,9 +31,9 @@ public final class WatermarkExports {
 
   private boolean resting;
 
-  public WatermarkExports(Term term) {
-    this.term = term;
-    this.producers = term.lanes().namedProducers();
+  public WatermarkExports(LeaderContext context) {
+    this.context = context;
+    this.producers = context.lanes().namedProducers();
   }
 
   public void onFetch(int from, PeerMessage.FetchWatermarks fetch) {
@@ -56,8 +56,8 @@ public final class WatermarkExports {
 
   /** A frozen parent will not do: a deposed leader may know only of a merge that was called off. */
   private boolean isComplete(Transfer wanted) {
-    Lane parent = term.lanes().get(wanted.parent());
-    return (parent == null ? term.lanes().isGone(wanted.parent()) : parent.isSealed())
+    Lane parent = context.lanes().get(wanted.parent());
+    return (parent == null ? context.lanes().isGone(wanted.parent()) : parent.isSealed())
         && before(wanted).stream().allMatch(Transfer::isPartlyDone);
   }
 
@@ -71,22 +71,23 @@ public final class WatermarkExports {
 
   private void serve(int node, PeerMessage.FetchWatermarks fetch) {
     Transfer wanted = fetch.transfer();
-    long now = term.lanes().clock().uptimeMillis();
+    long now = context.lanes().clock().uptimeMillis();
     WatermarkTable.Page page =
         producers
             .table()
             .export(wanted.topic(), wanted.range(), fetch.from(), PRODUCERS_PER_PAGE, now);
     List<Integer> missing =
         before(wanted).stream().flatMap(it -> it.owners().stream()).distinct().toList();
-    term.mark("named.page_exported");
-    term.node()
+    context.mark("named.page_exported");
+    context
+        .node()
         .peers()
         .send(
             node,
             new PeerMessage.WatermarkPage(
                 fetch.fromLog(), wanted.parent(), fetch.from(), page, missing));
     resting = true;
-    term.schedule(
+    context.schedule(
         PAGE_NANOS,
         () -> {
           resting = false;

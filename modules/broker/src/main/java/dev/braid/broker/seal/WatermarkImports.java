@@ -4,7 +4,7 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.NamedProducers;
 import dev.braid.broker.lane.Transfer;
-import dev.braid.broker.lead.Term;
+import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
 import java.util.LinkedHashMap;
@@ -45,7 +45,7 @@ public final class WatermarkImports {
     }
   }
 
-  private final Term term;
+  private final LeaderContext context;
   private final NamedProducers producers;
   private final IntPredicate ownerHasRoom;
 
@@ -56,9 +56,9 @@ public final class WatermarkImports {
   private int retries;
   private long retryAt = Long.MIN_VALUE;
 
-  public WatermarkImports(Term term, IntPredicate ownerHasRoom) {
-    this.term = term;
-    this.producers = term.lanes().namedProducers();
+  public WatermarkImports(LeaderContext context, IntPredicate ownerHasRoom) {
+    this.context = context;
+    this.producers = context.lanes().namedProducers();
     this.ownerHasRoom = ownerHasRoom;
   }
 
@@ -73,8 +73,8 @@ public final class WatermarkImports {
             producers.transfers().stream().map(Transfer::parent).collect(Collectors.toSet()));
     producers.transfers().stream().filter(it -> !it.isPartlyDone()).forEach(this::begin);
     List<Transfer> partial = producers.transfers().stream().filter(Transfer::isPartlyDone).toList();
-    if (!partial.isEmpty() && term.nanos() >= retryAt) {
-      retryAt = term.nanos() + RETRY_NANOS;
+    if (!partial.isEmpty() && context.nanos() >= retryAt) {
+      retryAt = context.nanos() + RETRY_NANOS;
       begin(partial.get(retries++ % partial.size()));
     }
     ask();
@@ -85,7 +85,7 @@ public final class WatermarkImports {
   }
 
   private void ask() {
-    long now = term.nanos();
+    long now = context.nanos();
     long asked = fetches.values().stream().filter(it -> now < it.askedUntil).count();
     List<Fetch> due =
         fetches.values().stream()
@@ -96,11 +96,12 @@ public final class WatermarkImports {
       long parent = fetch.transfer.parent();
       fetch.askedUntil = now + ASK_AGAIN_NANOS;
       fetches.putLast(parent, fetch);
-      term.node()
+      context
+          .node()
           .peers()
           .sendToLeader(
               new PeerMessage.FetchWatermarks(
-                  Ids.logOf(parent), term.log(), fetch.transfer, fetch.next));
+                  Ids.logOf(parent), context.log(), fetch.transfer, fetch.next));
     }
   }
 
@@ -116,7 +117,9 @@ public final class WatermarkImports {
     byte[] news = producers.table().newsIn(answer.page(), owner -> takes(fetch, owner));
     if (news.length > 0) {
       uncommitted++;
-      term.proposals().hurry(new Command.AddWatermarks(answer.parent(), news), _ -> onCommitted());
+      context
+          .proposals()
+          .hurry(new Command.AddWatermarks(answer.parent(), news), _ -> onCommitted());
     }
     if (fetch.hasLastPage) {
       end(fetch);
@@ -142,9 +145,9 @@ public final class WatermarkImports {
     if (fetch.transfer.isPartlyDone()) {
       fetch.missing.retainAll(fetch.transfer.owners());
     }
-    term.mark(fetch.missing.isEmpty() ? "named.transferred" : "named.transferred_in_part");
+    context.mark(fetch.missing.isEmpty() ? "named.transferred" : "named.transferred_in_part");
     long parent = fetch.transfer.parent();
     var end = new Command.EndTransfer(parent, List.copyOf(fetch.missing));
-    term.proposals().hurry(end, _ -> fetches.remove(parent));
+    context.proposals().hurry(end, _ -> fetches.remove(parent));
   }
 }

@@ -8,7 +8,7 @@ class HistoryTest {
   /** The node asked at version 2, and has moved on before the answer comes. */
   @Test
   void aLateUpdateIsComparedAsFarAsBothGo() {
-    Directory own = withTerms(7, 8);
+    ClusterMetadata own = withTerms(7, 8);
 
     assertThat(updateFrom(withTerms(7, 9, 10)).forksFrom(own)).isTrue();
     assertThat(updateFrom(withTerms(7, 8, 10)).forksFrom(own)).isFalse();
@@ -16,17 +16,17 @@ class HistoryTest {
     assertThat(updateFrom(withTerms(7, 9)).forksFrom(withTerms(7))).isFalse();
   }
 
-  private static PeerMessage.Update updateFrom(Directory source) {
+  private static PeerMessage.Update updateFrom(ClusterMetadata source) {
     return PeerMessage.Update.from(source, 2, 1);
   }
 
   /** Each has two versions. */
-  private static Directory withTerms(long... nonces) {
-    Directory directory = new Directory();
+  private static ClusterMetadata withTerms(long... nonces) {
+    ClusterMetadata metadata = new ClusterMetadata();
     for (long nonce : nonces) {
-      directory.apply(new Change.TermBegun(nonce));
-      directory.apply(new Change.NodeRemoved(99));
+      metadata.apply(new Change.TermBegun(nonce));
+      metadata.apply(new Change.NodeRemoved(99));
     }
-    return directory;
+    return metadata;
   }
 }

@@ -43,14 +43,14 @@ class RedialTest {
   }
 
   private void keepSending(PeerMessage message, boolean refusing) {
-    Directory directory = new Directory();
+    ClusterMetadata metadata = new ClusterMetadata();
     for (int id = 1; id <= NODES; id++) {
-      directory.apply(new Change.NodeChanged(new NodeStatus(node(id), true, false)));
+      metadata.apply(new Change.NodeChanged(new NodeStatus(node(id), true, false)));
     }
-    directory.apply(new Change.LogPlaced(1, List.of(new ReplicaId(1, 1), new ReplicaId(2, 1))));
+    metadata.apply(new Change.LogPlaced(1, List.of(new ReplicaId(1, 1), new ReplicaId(2, 1))));
     Host host = new Host(loop, (to, listener) -> dial(to, listener, refusing), new Random(1));
     Peers peers =
-        new Peers(host, node(1), List.of(), directory, new ClusterClock(loop, 1), _ -> {}, _ -> {});
+        new Peers(host, node(1), List.of(), metadata, new ClusterClock(loop, 1), _ -> {}, _ -> {});
     for (int step = 0; step < 10 * SECONDS; step++) {
       for (int id = NODES; id > 1; id--) {
         peers.send(id, message);

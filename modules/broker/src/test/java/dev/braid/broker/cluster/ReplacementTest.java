@@ -14,44 +14,44 @@ class ReplacementTest {
   private static final ReplicaId OUTGOING = new ReplicaId(3, 1);
   private static final ReplicaId NEWCOMER = new ReplicaId(4, 3);
 
-  private final Directory directory = new Directory();
+  private final ClusterMetadata metadata = new ClusterMetadata();
 
   ReplacementTest() {
-    directory.apply(new Change.LogPlaced(1, List.of(A, B, OUTGOING)));
-    directory.apply(new Change.LogLed(1, 1, 1, 0, List.of(A, B, OUTGOING)));
-    directory.apply(new Change.LogPlaced(1, List.of(A, B, NEWCOMER)));
-    directory.apply(new Change.LogPlaced(1, List.of(A, B, OUTGOING)));
+    metadata.apply(new Change.LogPlaced(1, List.of(A, B, OUTGOING)));
+    metadata.apply(new Change.LogLed(1, 1, 1, 0, List.of(A, B, OUTGOING)));
+    metadata.apply(new Change.LogPlaced(1, List.of(A, B, NEWCOMER)));
+    metadata.apply(new Change.LogPlaced(1, List.of(A, B, OUTGOING)));
   }
 
   @Test
   void aNewcomerThatVotesAlreadyIsKeptWhenItsNodeIsChosenAgain() {
-    directory.apply(new Change.LogPlaced(1, List.of(A, B, new ReplicaId(NEWCOMER.node(), 5))));
+    metadata.apply(new Change.LogPlaced(1, List.of(A, B, new ReplicaId(NEWCOMER.node(), 5))));
 
-    directory.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
+    metadata.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
 
     assertThat(log().replicas()).containsExactly(A, B, NEWCOMER);
   }
 
   @Test
   void aVoterThatWasAlreadyRemovedReturnsAsANewReplica() {
-    directory.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
+    metadata.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
 
-    assertThat(log().wanted()).containsExactly(A, B, new ReplicaId(3, directory.version()));
+    assertThat(log().wanted()).containsExactly(A, B, new ReplicaId(3, metadata.version()));
   }
 
   @Test
   void anAccountThatIsOvertakenDoesNotUnseatTheNewcomer() {
-    directory.apply(new Change.LogPlaced(1, List.of(A, B, NEWCOMER)));
-    directory.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
-    directory.restore(directory.image(), List.of(), directory.arbitrations().all(), List.of());
+    metadata.apply(new Change.LogPlaced(1, List.of(A, B, NEWCOMER)));
+    metadata.apply(new Change.LogLed(1, 1, 1, 30, List.of(A, B, NEWCOMER)));
+    metadata.restore(metadata.image(), List.of(), metadata.arbitrations().all(), List.of());
 
-    directory.apply(new Change.LogLed(1, 1, 1, 20, List.of(A, B, OUTGOING)));
+    metadata.apply(new Change.LogLed(1, 1, 1, 20, List.of(A, B, OUTGOING)));
 
     assertThat(log().wanted()).containsExactly(A, B, NEWCOMER);
     assertThat(log().isSettled()).isTrue();
   }
 
   private LogInfo log() {
-    return directory.log(1).orElseThrow();
+    return metadata.log(1).orElseThrow();
   }
 }

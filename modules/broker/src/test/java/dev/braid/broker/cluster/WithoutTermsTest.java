@@ -23,7 +23,7 @@ class WithoutTermsTest {
 
   @Test
   void aDirectoryThatRanOnWithoutTermsDoesNotFollowOnFromARestoredOne() {
-    Directory missed = backup(ADDED, OTHER);
+    ClusterMetadata missed = backup(ADDED, OTHER);
 
     assertThat(update(missed, PeerMessage.Update.WHOLE).forksFrom(backup(TERM))).isTrue();
     assertThat(update(missed, 4).forksFrom(backup(TERM))).isTrue();
@@ -31,8 +31,8 @@ class WithoutTermsTest {
 
   @Test
   void inAnUpgradeANodeThatIsBehindCatchesUpFromAnyThatItKnows() {
-    Directory behind = backup();
-    for (Directory ahead : List.of(backup(ADDED), backup(ADDED, TERM))) {
+    ClusterMetadata behind = backup();
+    for (ClusterMetadata ahead : List.of(backup(ADDED), backup(ADDED, TERM))) {
       for (long since : List.of(PeerMessage.Update.WHOLE, behind.version())) {
         assertThat(fence(behind).accepts(node(2, ahead), update(ahead, since))).isTrue();
         assertThat(update(ahead, since).forksFrom(behind)).isFalse();
@@ -44,7 +44,7 @@ class WithoutTermsTest {
 
   @Test
   void anEmptyDirectoryFollowsAnyHistory() {
-    Directory empty = new Directory();
+    ClusterMetadata empty = new ClusterMetadata();
     Fence fence = fence(empty);
     fence.onSeedIn(1);
 
@@ -55,8 +55,8 @@ class WithoutTermsTest {
 
   @Test
   void aTermThatIsNotKnownIsNotTakenForNone() {
-    Directory old = backup(TERM);
-    Directory cut = backup(TERM);
+    ClusterMetadata old = backup(TERM);
+    ClusterMetadata cut = backup(TERM);
     for (int i = 0; i < 1_024; i++) {
       cut.apply(new Change.TermBegun(100 + i));
     }
@@ -67,25 +67,25 @@ class WithoutTermsTest {
     assertThat(update(backup(TERM, OTHER, OTHER), 5).forksFrom(old)).isFalse();
   }
 
-  private static Fence fence(Directory directory) {
-    return new Fence(directory, List.of());
+  private static Fence fence(ClusterMetadata metadata) {
+    return new Fence(metadata, List.of());
   }
 
-  private static PeerMessage.Introduce node(int id, Directory directory) {
+  private static PeerMessage.Introduce node(int id, ClusterMetadata metadata) {
     NodeInfo info = new NodeInfo(id, new Address("node" + id, 1), "", "m" + id);
-    return new PeerMessage.Introduce(info, 1, 1, 0, directory.point());
+    return new PeerMessage.Introduce(info, 1, 1, 0, metadata.point());
   }
 
-  private static PeerMessage.Update update(Directory source, long since) {
+  private static PeerMessage.Update update(ClusterMetadata source, long since) {
     return PeerMessage.Update.from(source, since, 1);
   }
 
-  private static Directory backup(Change... since) {
-    Directory directory = new Directory();
-    directory.apply(new Change.Founded(1, 3, 3));
-    directory.apply(new Change.NodeAdmitted(2, 1));
-    directory.apply(new Change.LogPlaced(1, List.of(new ReplicaId(2, 0))));
-    List.of(since).forEach(directory::apply);
-    return directory;
+  private static ClusterMetadata backup(Change... since) {
+    ClusterMetadata metadata = new ClusterMetadata();
+    metadata.apply(new Change.Founded(1, 3, 3));
+    metadata.apply(new Change.NodeAdmitted(2, 1));
+    metadata.apply(new Change.LogPlaced(1, List.of(new ReplicaId(2, 0))));
+    List.of(since).forEach(metadata::apply);
+    return metadata;
   }
 }

@@ -3,7 +3,7 @@ package dev.braid.broker.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.cluster.Change;
-import dev.braid.broker.cluster.Directory;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeStatus;
@@ -17,39 +17,38 @@ import org.junit.jupiter.api.Test;
 class PlacementTest {
   private static final Set<Integer> LOST = Set.of(4, 5);
 
-  private final Directory directory = new Directory();
+  private final ClusterMetadata metadata = new ClusterMetadata();
 
   PlacementTest() {
-    directory.apply(new Change.Founded(1, 3, 5));
+    metadata.apply(new Change.Founded(1, 3, 5));
     for (int id = 1; id <= 5; id++) {
       NodeInfo info = new NodeInfo(id, new Address("n" + id, 7000), "z", "m" + id);
-      directory.apply(new Change.NodeChanged(new NodeStatus(info, !LOST.contains(id), false)));
+      metadata.apply(new Change.NodeChanged(new NodeStatus(info, !LOST.contains(id), false)));
     }
     form(1, replicasOn(1, 4, 5));
     form(2, replicasOn(1, 2, 4));
-    directory.apply(new Change.LogPlaced(1, replicasOn(1, 4, 3)));
+    metadata.apply(new Change.LogPlaced(1, replicasOn(1, 4, 3)));
   }
 
   @Test
   void aNodeFillsOneReplicaAtATime() {
-    assertThat(new Placement(directory, 0, LOST, Set.of(), new StalledRepairs()).decide())
-        .isEmpty();
+    assertThat(new Placement(metadata, 0, LOST, Set.of(), new StalledRepairs()).decide()).isEmpty();
   }
 
   @Test
   void aLogWithNoLeaderHoldsUpNoOtherRepair() {
-    new Placement(directory, 0, LOST, Set.of(1), new StalledRepairs())
+    new Placement(metadata, 0, LOST, Set.of(1), new StalledRepairs())
         .decide()
-        .forEach(directory::apply);
+        .forEach(metadata::apply);
 
-    assertThat(directory.log(2).orElseThrow().wanted())
+    assertThat(metadata.log(2).orElseThrow().wanted())
         .extracting(ReplicaId::node)
         .containsExactly(1, 2, 3);
   }
 
   private void form(int log, List<ReplicaId> voters) {
-    directory.apply(new Change.LogPlaced(log, voters));
-    directory.apply(new Change.LogLed(log, 1, 1, 0, voters));
+    metadata.apply(new Change.LogPlaced(log, voters));
+    metadata.apply(new Change.LogLed(log, 1, 1, 0, voters));
   }
 
   private static List<ReplicaId> replicasOn(int... nodes) {

@@ -26,7 +26,7 @@ public final class Call implements Link.Listener {
   private static final int REDIRECTS_WITHOUT_PAUSE = 2;
 
   /** A client believes that it is denied once this many nodes have said so. */
-  static final int REFUSALS_TO_BELIEVE = 3;
+  public static final int REFUSALS_TO_BELIEVE = 3;
 
   private final Host host;
   private final Contact contact;

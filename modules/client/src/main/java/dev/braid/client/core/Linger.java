@@ -13,8 +13,8 @@ import java.util.List;
  * machines pays a little latency to leave them free for the rest. Nobody else waits, and nor does
  * that key while no leader is busy, or its sends are too far apart to meet.
  */
-final class Linger {
-  static final long NANOS = 20 * Clock.MILLISECOND;
+public final class Linger {
+  public static final long NANOS = 20 * Clock.MILLISECOND;
   private static final int FULL_FRAMES = 8;
   private static final int FULL_BYTES = 16 << 10;
 

@@ -25,13 +25,13 @@ final class EarlyElection {
   private static final long TURN_NANOS = 30 * Clock.MILLISECOND;
 
   private final ReplicaContext context;
-  private final Timekeeper timekeeper;
+  private final RaftScheduler scheduler;
   private final RaftNodeImpl node;
   private final RaftState state;
 
-  EarlyElection(ReplicaContext context, Timekeeper timekeeper, RaftNodeImpl node) {
+  EarlyElection(ReplicaContext context, RaftScheduler scheduler, RaftNodeImpl node) {
     this.context = context;
-    this.timekeeper = timekeeper;
+    this.scheduler = scheduler;
     this.node = node;
     this.state = node.state();
   }
@@ -55,7 +55,7 @@ final class EarlyElection {
             .filter(voter -> !voter.equals(leader))
             .toList();
     if (heirs.contains(context.self())) {
-      inThisTerm(afterNanos, timekeeper::skipLeaderTimeout);
+      inThisTerm(afterNanos, scheduler::skipLeaderTimeout);
       inThisTerm(
           afterNanos + SETTLE_NANOS + heirs.indexOf(context.self()) * TURN_NANOS, this::stand);
     }
@@ -77,6 +77,6 @@ final class EarlyElection {
             step.run();
           }
         };
-    context.loop().schedule(afterNanos, () -> timekeeper.execute(due));
+    context.loop().schedule(afterNanos, () -> scheduler.execute(due));
   }
 }

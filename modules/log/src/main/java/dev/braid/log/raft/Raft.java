@@ -72,7 +72,7 @@ public final class Raft {
   private final Tail tail;
 
   private final Owner owner;
-  private final Timekeeper timekeeper;
+  private final RaftScheduler scheduler;
   private final RaftStorage storage;
   private final RaftNodeImpl node;
   private final RaftState state;
@@ -94,7 +94,7 @@ public final class Raft {
     this.owner = owner;
     this.followers =
         new Followers(context, tail, archive, this::mustWaitForEntries, this::onUnreadable);
-    this.timekeeper = new Timekeeper(context, this::afterTasks, this::node);
+    this.scheduler = new RaftScheduler(context, this::afterTasks, this::node);
     this.storage = new RaftStorage(tail, this::commitIndex, this::commit);
     this.outgoing = new Outgoing(context, this, owner, tail, storage, followers);
     int restored = tail.entriesAfter(archive.latest().point().index()).size();
@@ -103,9 +103,9 @@ public final class Raft {
             RaftNode.newBuilder()
                 .setGroupId(context.log())
                 .setRestoredState(storage.restore(context.self(), archive.latest()))
-                .setConfig(Timekeeper.config(context.settings(), restored))
-                .setClock(timekeeper)
-                .setExecutor(timekeeper)
+                .setConfig(RaftScheduler.config(context.settings(), restored))
+                .setClock(scheduler)
+                .setExecutor(scheduler)
                 .setRandom(context.host().random())
                 .setStore(storage)
                 .setStateMachine(storage)
@@ -113,9 +113,9 @@ public final class Raft {
                 .setRaftNodeReportListener(this::onReport)
                 .build();
     this.state = node.state();
-    timekeeper.observe(state.term(), true, false);
+    scheduler.observe(state.term(), true, false);
     this.ringGuard = new RingGuard(state.log());
-    this.earlyElection = new EarlyElection(context, timekeeper, node);
+    this.earlyElection = new EarlyElection(context, scheduler, node);
   }
 
   private RaftNodeImpl node() {
@@ -145,7 +145,7 @@ public final class Raft {
 
   public void stop() {
     stopped = true;
-    timekeeper.stop();
+    scheduler.stop();
   }
 
   /** Whether it has stopped itself, and should be replaced by a new one on the same log. */
@@ -175,7 +175,7 @@ public final class Raft {
 
   /** Whether it has voted for another in an election that may yet be won. */
   boolean awaitsItsCandidate() {
-    return votedFor().isPresent() && timekeeper.isElecting();
+    return votedFor().isPresent() && scheduler.isElecting();
   }
 
   public long commitIndex() {
@@ -311,18 +311,18 @@ public final class Raft {
    */
   private void catchUpWith(int term) {
     context.marks().hit("log.term_learned_on_trial");
-    timekeeper.execute(() -> node.toFollower(Math.max(term, state.term())));
+    scheduler.execute(() -> node.toFollower(Math.max(term, state.term())));
   }
 
   private void hand(ReplicaId from, LogMessage.OfRaft message, List<Entry> entries) {
     RaftMessage translated =
         Translation.incoming(context.log(), new Endpoint(from), message, entries);
-    timekeeper.execute(
+    scheduler.execute(
         () -> {
           storage.arriving = entries;
           outgoing.inAnswerTo(message, state.term());
           node.handle(translated);
-          timekeeper.execute(() -> storage.arriving = List.of());
+          scheduler.execute(() -> storage.arriving = List.of());
         });
   }
 
@@ -337,7 +337,7 @@ public final class Raft {
     if (tail.syncDelayNanos() > Followers.QUIET_NANOS) {
       context.send(from, new LogMessage.Syncing(state.term()));
     }
-    timekeeper.onLeaderHeard();
+    scheduler.onLeaderHeard();
     hand(from, append, entries);
   }
 
@@ -345,7 +345,7 @@ public final class Raft {
   private void onSyncing(ReplicaId from, LogMessage.Syncing syncing) {
     if (isLeader() && syncing.term() == state.term()) {
       Optional.ofNullable(state.leaderState().getFollowerStateOrNull(new Endpoint(from)))
-          .ifPresent(progress -> progress.responseReceived(-1, timekeeper.millis()));
+          .ifPresent(progress -> progress.responseReceived(-1, scheduler.millis()));
     }
   }
 
@@ -375,7 +375,7 @@ public final class Raft {
     if (!isLeader() || state.remoteMembers().size() < 3 || isAtRest()) {
       return false;
     }
-    long since = timekeeper.millis() - Timekeeper.LEADER_TIMEOUT_SECONDS * 1_000L;
+    long since = scheduler.millis() - RaftScheduler.LEADER_TIMEOUT_SECONDS * 1_000L;
     return 1 + Followers.votersHeardSince(state, since) < state.leaderElectionQuorumSize();
   }
 
@@ -386,7 +386,7 @@ public final class Raft {
         && matchIndex(from) < tail.last().index()
         && !followers.isWithheldFrom(from)) {
       // The answer to a resend frees the follower, but MicroRaft would wait for a heartbeat.
-      timekeeper.execute(() -> node.sendAppendEntriesRequest(new Endpoint(from)));
+      scheduler.execute(() -> node.sendAppendEntriesRequest(new Endpoint(from)));
     }
   }
 
@@ -403,10 +403,10 @@ public final class Raft {
               : Math.min(mismatched.commitIndex(), tail.last().index());
       progress.matchIndex(Math.min(progress.matchIndex(), shared));
       progress.nextIndex(shared + 1);
-      progress.responseReceived(mismatched.flow(), timekeeper.millis());
+      progress.responseReceived(mismatched.flow(), scheduler.millis());
       follower(from).sentAt = 0;
       follower(from).onAnswer(mismatched.flow());
-      timekeeper.execute(() -> node.sendAppendEntriesRequest(new Endpoint(from)));
+      scheduler.execute(() -> node.sendAppendEntriesRequest(new Endpoint(from)));
     }
   }
 
@@ -425,14 +425,14 @@ public final class Raft {
       context.marks().hit("log.ring_grown");
       stopForRestart();
     } else if (lacksMajority()) {
-      context.loop().execute(() -> timekeeper.execute(this::stepDown)); // Not within a proposal.
+      context.loop().execute(() -> scheduler.execute(this::stepDown)); // Not within a proposal.
     }
-    timekeeper.observe(state.term(), state.leader() != null, isLeader());
+    scheduler.observe(state.term(), state.leader() != null, isLeader());
     if (isLeader()
         && tail.durableIndex() < tail.last().index()
         && syncAskedUpTo != tail.last().index()) {
       syncAskedUpTo = tail.last().index();
-      tail.whenDurable(() -> timekeeper.execute(this::countOwnCopy));
+      tail.whenDurable(() -> scheduler.execute(this::countOwnCopy));
     } else if (!isLeader()) {
       syncAskedUpTo = 0;
     }
@@ -459,7 +459,7 @@ public final class Raft {
       promotion = null; // A later leader may have counted this copy.
     } else if (isLeader() && matchIndex(promotion.learner()) >= promotion.entry().index()) {
       promotion = null;
-      timekeeper.execute(node::broadcastAppendEntriesRequest);
+      scheduler.execute(node::broadcastAppendEntriesRequest);
     } else if (!isLeader() || promotion.hasTimedOut(context.nanos())) {
       check(tail.last().equals(promotion.entry()), "nothing follows a withheld promotion");
       check(commitIndex() < promotion.entry().index(), "a withheld promotion is uncommitted");

@@ -1,7 +1,7 @@
 package dev.braid.log.replica;
 
-import dev.braid.log.disk.Files;
 import dev.braid.log.store.Recovery;
+import dev.braid.protocol.port.Files;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -24,7 +24,7 @@ final class Leadership {
   private final Raft raft;
   private final Tail tail;
   private final FollowerProgress followers;
-  private final HandOver handOver;
+  private final LeadershipTransfer transfer;
   private final Membership membership;
   private long lastIndexAtTick;
   private boolean quorumHasRoom = true;
@@ -40,13 +40,13 @@ final class Leadership {
     this.tail = tail;
     this.lastIndexAtTick = tail.last().index();
     this.followers = new FollowerProgress(context, raft);
-    this.handOver = new HandOver(context, raft, tail, followers);
+    this.transfer = new LeadershipTransfer(context, raft, tail, followers);
     this.membership = new Membership(context, raft, followers);
   }
 
   /** While it is, nothing may be proposed. */
   boolean isHandingOver() {
-    return handOver.isUnderWay();
+    return transfer.isUnderWay();
   }
 
   FollowerProgress followers() {
@@ -112,19 +112,19 @@ final class Leadership {
   /** The commit index or a follower's progress may have changed. */
   void onChange(Members members) {
     membership.stepIfAtRest(members);
-    if (handOver.isUnderWay()) {
-      handOver.tryToFinish();
+    if (transfer.isUnderWay()) {
+      transfer.tryToFinish();
     }
   }
 
   void tick(Members members, List<ReplicaId> wanted, Standing own, boolean slowDisk) {
     followers.tick(members, lastIndexAtTick);
-    handOver.observeLoad(lastIndexAtTick);
+    transfer.observeLoad(lastIndexAtTick);
     lastIndexAtTick = tail.last().index();
     membership.setWanted(wanted);
-    if (handOver.isUnderWay()) {
-      handOver.abandonIfLate();
-    } else if (!handOver.beginIfWorthwhile(members, wanted, own, slowDisk)) {
+    if (transfer.isUnderWay()) {
+      transfer.abandonIfLate();
+    } else if (!transfer.beginIfWorthwhile(members, wanted, own, slowDisk)) {
       membership.step(members);
     }
   }

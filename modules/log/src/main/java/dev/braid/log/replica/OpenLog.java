@@ -7,7 +7,6 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Standing;
-import dev.braid.log.disk.Folder;
 import dev.braid.log.raft.Raft;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
@@ -17,6 +16,7 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Folder;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -67,7 +67,7 @@ final class OpenLog implements Raft.Owner {
   final FileServer server;
   final StateMachine machine;
   private final ReplicaContext context;
-  private final Inquiry inquiry;
+  private final RestartCheck restartCheck;
   private final Owner owner;
   private Raft raft;
   private long joinedAt;
@@ -89,7 +89,7 @@ final class OpenLog implements Raft.Owner {
       Tail tail,
       Folder bulk,
       Checkpoint checkpoint,
-      Inquiry inquiry,
+      RestartCheck restartCheck,
       StateMachine machine,
       Owner owner) {
     this.context = context;
@@ -98,7 +98,7 @@ final class OpenLog implements Raft.Owner {
     this.scrubber = new Scrubber(context, archive, machine);
     this.server = new FileServer(context, archive, machine, scrubber::suspect);
     this.applier = new Applier(tail, archive, machine, this::onChange, this::onUnreadable);
-    this.inquiry = inquiry;
+    this.restartCheck = restartCheck;
     this.machine = machine;
     this.owner = owner;
   }
@@ -118,7 +118,7 @@ final class OpenLog implements Raft.Owner {
 
   /** Starts to take part, once the inquiry is over. */
   void join() {
-    tail.setTerm(Math.max(tail.term(), inquiry.term()));
+    tail.setTerm(Math.max(tail.term(), restartCheck.term()));
     joinedAt = context.nanos();
     raft = new Raft(context, tail, archive, this);
     raft.start();
@@ -230,7 +230,7 @@ final class OpenLog implements Raft.Owner {
       applier.members().voters().forEach(it -> raft.follower(it).setAwaited(server.isStalled()));
     }
     machine.compact(space());
-    if (leader().isPresent() && applier.isDone() && inquiry.isCoveredBy(tail.last())) {
+    if (leader().isPresent() && applier.isDone() && restartCheck.isCoveredBy(tail.last())) {
       machine.audit();
     }
     if (leadership != null) {
@@ -402,7 +402,7 @@ final class OpenLog implements Raft.Owner {
             && !wanted.isEmpty()
             && !wanted.getFirst().equals(candidate)
             && context.nanos() - joinedAt < HEAD_START_NANOS;
-    return inquiry.isCoveredBy(last) && !tooEager;
+    return restartCheck.isCoveredBy(last) && !tooEager;
   }
 
   @Override
@@ -432,12 +432,12 @@ final class OpenLog implements Raft.Owner {
 
   @Override
   public boolean isIntact() {
-    return !inquiry.isLossMarked();
+    return !restartCheck.isLossMarked();
   }
 
   @Override
   public long nonce() {
-    return inquiry.nonce();
+    return restartCheck.nonce();
   }
 
   private boolean isDiskSlow() {

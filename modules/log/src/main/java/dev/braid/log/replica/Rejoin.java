@@ -24,7 +24,7 @@ final class Rejoin {
   final DiskTrust trust;
   final EpochFile epochs;
   final Pledges pledges;
-  private Inquiry inquiry;
+  private RestartCheck restartCheck;
 
   /** The term that was found on a disk that has no log. */
   private int termWhileEmpty;
@@ -47,12 +47,12 @@ final class Rejoin {
     inquireAnew();
   }
 
-  Inquiry inquiry() {
-    return inquiry;
+  RestartCheck restartCheck() {
+    return restartCheck;
   }
 
   void inquireAnew() {
-    inquiry = new Inquiry(context, trust, epochs, pledges);
+    restartCheck = new RestartCheck(context, trust, epochs, pledges);
   }
 
   void load(Recovery recovery) {
@@ -94,10 +94,10 @@ final class Rejoin {
   /** What it may still be waiting for once it has joined. */
   Optional<String> describeJoined(OpenLog open) {
     boolean stuck =
-        !inquiry.isCoveredBy(open.tail.last())
+        !restartCheck.isCoveredBy(open.tail.last())
             && open.leader().isEmpty()
             && open.applier.views().getLast().voters().contains(context.self());
-    return pledges.describe().or(() -> inquiry.describeCatchingUp().filter(_ -> stuck));
+    return pledges.describe().or(() -> restartCheck.describeCatchingUp().filter(_ -> stuck));
   }
 
   /** Why it has yet to join, in an operator's words. */
@@ -105,7 +105,7 @@ final class Rejoin {
     String cause = views.isEmpty() ? "has no log" : trust.isLost() ? "lost data" : "restarted";
     return cause
         + ", "
-        + inquiry.describe(views, directive)
+        + restartCheck.describe(views, directive)
         + pledges.describe().map(it -> "; it " + it).orElse("");
   }
 }

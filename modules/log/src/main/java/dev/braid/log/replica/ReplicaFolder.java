@@ -2,12 +2,12 @@ package dev.braid.log.replica;
 
 import dev.braid.log.DiskSpace;
 import dev.braid.log.Segment;
-import dev.braid.log.disk.Disk;
-import dev.braid.log.disk.Folder;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Recovery;
 import dev.braid.log.store.Recovery.SavedEpochs;
 import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.port.Disk;
+import dev.braid.protocol.port.Folder;
 import java.util.List;
 
 /**

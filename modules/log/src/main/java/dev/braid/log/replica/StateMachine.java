@@ -2,11 +2,11 @@ package dev.braid.log.replica;
 
 import dev.braid.log.DiskSpace;
 import dev.braid.log.Segment;
-import dev.braid.log.disk.Files;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.RewriteBudget;
+import dev.braid.protocol.port.Files;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;

@@ -4,9 +4,9 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.Members;
 import dev.braid.log.Segment;
-import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
 import dev.braid.protocol.codec.Format;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -5,12 +5,12 @@ import static dev.braid.protocol.Invariant.check;
 import dev.braid.log.Members;
 import dev.braid.log.Point;
 import dev.braid.log.Segment;
-import dev.braid.log.disk.Files;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.port.Files;
 import java.util.List;
 import java.util.Optional;
 

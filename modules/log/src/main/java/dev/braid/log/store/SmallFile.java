@@ -1,13 +1,13 @@
 package dev.braid.log.store;
 
-import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
 import java.util.Optional;
 import java.util.function.Function;
 

@@ -4,7 +4,7 @@ import dev.braid.log.Epochs;
 import dev.braid.log.Members;
 import dev.braid.log.Point;
 import dev.braid.log.Segment;
-import dev.braid.log.disk.Files;
+import dev.braid.protocol.port.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package dev.braid.log.store;
 
-import dev.braid.log.disk.Files;
+import dev.braid.protocol.port.Files;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;

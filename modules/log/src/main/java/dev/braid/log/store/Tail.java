@@ -6,7 +6,7 @@ import dev.braid.log.LogSettings;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
-import dev.braid.log.disk.Folder;
+import dev.braid.protocol.port.Folder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.braid.broker.node.SavedDirectory;
+import dev.braid.broker.node.SavedMetadata;
 import dev.braid.protocol.model.Ids;
 import dev.braid.server.memory.Kernel;
 import java.io.IOException;
@@ -72,8 +72,8 @@ final class DataFolder implements AutoCloseable {
   private void requireOwner(int node) {
     try {
       if (node != Ids.NO_NODE) {
-        SavedDirectory.requireOwner(
-            Files.readAllBytes(path.resolve(SavedDirectory.FOLDER, SavedDirectory.FILE)), node);
+        SavedMetadata.requireOwner(
+            Files.readAllBytes(path.resolve(SavedMetadata.FOLDER, SavedMetadata.FILE)), node);
       }
     } catch (IOException missingOrDamaged) {
       // The node recovers that file from its peers.

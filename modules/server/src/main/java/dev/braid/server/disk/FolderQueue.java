@@ -1,7 +1,7 @@
 package dev.braid.server.disk;
 
-import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
 import dev.braid.server.memory.Kernel;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

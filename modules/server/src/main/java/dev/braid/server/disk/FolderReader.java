@@ -1,6 +1,6 @@
 package dev.braid.server.disk;
 
-import dev.braid.log.disk.Files;
+import dev.braid.protocol.port.Files;
 import dev.braid.server.disk.OpenFiles.Handle;
 import dev.braid.server.memory.Kernel;
 import java.io.IOException;

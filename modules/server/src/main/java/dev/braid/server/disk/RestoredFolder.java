@@ -1,8 +1,8 @@
 package dev.braid.server.disk;
 
 import dev.braid.broker.node.ClusterIdFile;
-import dev.braid.broker.node.SavedDirectory;
-import dev.braid.log.disk.Folder;
+import dev.braid.broker.node.SavedMetadata;
+import dev.braid.protocol.port.Folder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -40,7 +40,7 @@ final class RestoredFolder implements AutoCloseable {
 
   /** Fails if a node runs on the folder, or if none ever has. */
   RestoredFolder(Path path) throws IOException {
-    if (!Files.isDirectory(path.resolve(SavedDirectory.FOLDER))) {
+    if (!Files.isDirectory(path.resolve(SavedMetadata.FOLDER))) {
       throw new IllegalArgumentException(
           path
               + " is not a node's data folder, or you may not read it."
@@ -48,11 +48,11 @@ final class RestoredFolder implements AutoCloseable {
     }
     this.path = path;
     this.disk = FileDisk.open(path, 0, Runnable::run, failure::completeExceptionally);
-    this.folder = disk.open(SavedDirectory.FOLDER);
+    this.folder = disk.open(SavedMetadata.FOLDER);
   }
 
   Identity identity() {
-    Optional<SavedDirectory> saved = await(done -> folder.read(SavedDirectory::read, done));
+    Optional<SavedMetadata> saved = await(done -> folder.read(SavedMetadata::read, done));
     long declared = this.<Long>await(done -> folder.read(ClusterIdFile::read, done));
     return saved
         .map(
@@ -80,7 +80,7 @@ final class RestoredFolder implements AutoCloseable {
 
   /** Root may declare the restore, and a node that could not read the file would ignore it. */
   private void giveFilesToOwner() throws IOException {
-    Path parent = path.resolve(SavedDirectory.FOLDER);
+    Path parent = path.resolve(SavedMetadata.FOLDER);
     UserPrincipal owner = Files.getOwner(parent);
     for (Path file : List.of(parent.resolve(ClusterIdFile.FILE), path.resolve(DataFolder.LOCK))) {
       var view =

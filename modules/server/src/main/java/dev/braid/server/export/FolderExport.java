@@ -4,7 +4,7 @@ import dev.braid.broker.export.Export;
 import dev.braid.broker.export.Findings;
 import dev.braid.broker.export.StoppedFolder;
 import dev.braid.broker.node.Replicas;
-import dev.braid.broker.node.SavedDirectory;
+import dev.braid.broker.node.SavedMetadata;
 import dev.braid.protocol.model.Delivery;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -61,7 +61,7 @@ public final class FolderExport {
     StoppedFolder folder = new StoppedFolder(path.toString(), new TreeMap<>());
     new ReadOnlyFiles(path)
         .list().stream()
-            .filter(Replicas.FOLDER.asMatchPredicate().or(SavedDirectory.FOLDER::equals))
+            .filter(Replicas.FOLDER.asMatchPredicate().or(SavedMetadata.FOLDER::equals))
             .forEach(name -> folder.folders().put(name, new ReadOnlyFiles(path.resolve(name))));
     if (folder.folders().isEmpty()) {
       throw new IllegalArgumentException(

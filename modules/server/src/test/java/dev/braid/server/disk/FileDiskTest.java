@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.braid.log.disk.Folder;
+import dev.braid.protocol.port.Folder;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
@@ -320,7 +320,7 @@ class FileDiskTest {
     return read(files -> files.readAll(file)).map(bytes -> new String(bytes, UTF_8)).orElse("-");
   }
 
-  private <T> T read(Function<dev.braid.log.disk.Files, T> task) {
+  private <T> T read(Function<dev.braid.protocol.port.Files, T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
     folder.read(task, result::complete);
     return result.join();

@@ -3,6 +3,8 @@ package dev.braid.broker.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.braid.broker.storage.PageRequest;
+import dev.braid.broker.storage.Scan;
 import dev.braid.fuzz.Corpus;
 import dev.braid.fuzz.Decoders;
 import dev.braid.fuzz.FixedFiles;

@@ -2,8 +2,8 @@ package dev.braid.sim.world;
 
 import static dev.braid.protocol.Invariant.check;
 
-import dev.braid.log.disk.Disk;
-import dev.braid.log.disk.Folder;
+import dev.braid.protocol.port.Disk;
+import dev.braid.protocol.port.Folder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package dev.braid.sim.world;
 
 import static dev.braid.protocol.Invariant.check;
 
-import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

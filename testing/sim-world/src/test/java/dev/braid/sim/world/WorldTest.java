@@ -6,8 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.braid.log.disk.Folder;
 import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Folder;
 import dev.braid.protocol.port.Host;
 import java.util.ArrayList;
 import java.util.HashSet;

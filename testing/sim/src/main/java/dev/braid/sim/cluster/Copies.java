@@ -1,8 +1,8 @@
 package dev.braid.sim.cluster;
 
-import dev.braid.log.disk.Files;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.port.Files;
 import dev.braid.sim.check.Marker;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.Sent;

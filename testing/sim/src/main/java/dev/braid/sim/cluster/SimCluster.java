@@ -7,7 +7,7 @@ import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.HandlerLimits;
+import dev.braid.client.core.worker.HandlerLimits;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Delivery;

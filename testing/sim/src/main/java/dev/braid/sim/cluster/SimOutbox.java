@@ -4,10 +4,10 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.NamedProducerCore;
-import dev.braid.client.core.NumberedSend;
-import dev.braid.client.core.ProducerBudget;
-import dev.braid.client.core.ProducerCore;
+import dev.braid.client.core.producer.NamedProducerCore;
+import dev.braid.client.core.producer.NumberedSend;
+import dev.braid.client.core.producer.ProducerBudget;
+import dev.braid.client.core.producer.ProducerCore;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Records;

@@ -2,9 +2,9 @@ package dev.braid.sim.cluster;
 
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.ProducerBudget;
-import dev.braid.client.core.ProducerCore;
-import dev.braid.client.core.Send;
+import dev.braid.client.core.producer.ProducerBudget;
+import dev.braid.client.core.producer.ProducerCore;
+import dev.braid.client.core.producer.Send;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Host;

@@ -1,9 +1,9 @@
 package dev.braid.sim.cluster;
 
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.HandlerCall;
-import dev.braid.client.core.HandlerLimits;
-import dev.braid.client.core.WorkerCore;
+import dev.braid.client.core.worker.HandlerCall;
+import dev.braid.client.core.worker.HandlerLimits;
+import dev.braid.client.core.worker.WorkerCore;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.port.Clock;

@@ -4,12 +4,12 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.HandlerCall;
-import dev.braid.client.core.MapFetcher;
-import dev.braid.client.core.ProducerBudget;
-import dev.braid.client.core.ProducerCore;
-import dev.braid.client.core.Send;
-import dev.braid.client.core.WorkerCore;
+import dev.braid.client.core.producer.MapFetcher;
+import dev.braid.client.core.producer.ProducerBudget;
+import dev.braid.client.core.producer.ProducerCore;
+import dev.braid.client.core.producer.Send;
+import dev.braid.client.core.worker.HandlerCall;
+import dev.braid.client.core.worker.WorkerCore;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;

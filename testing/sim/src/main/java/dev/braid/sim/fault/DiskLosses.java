@@ -1,7 +1,7 @@
 package dev.braid.sim.fault;
 
-import dev.braid.log.disk.Files;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Files;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimDisk;

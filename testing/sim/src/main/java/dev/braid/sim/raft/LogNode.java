@@ -31,7 +31,11 @@ final class LogNode implements Connection.Listener {
 
   /** What all the nodes have in common. */
   record Setting(
-      List<Machine> machines, LogSettings log, Directory directory, Referee referee, Marks marks) {}
+      List<Machine> machines,
+      LogSettings log,
+      ClusterMetadata directory,
+      Referee referee,
+      Marks marks) {}
 
   private final int id;
   private final Setting setting;
@@ -67,7 +71,7 @@ final class LogNode implements Connection.Listener {
   }
 
   private void tick() {
-    Directory directory = setting.directory;
+    ClusterMetadata directory = setting.directory;
     if (host.random().nextInt(4) == 0) {
       version = host.random().nextInt(version, directory.version() + 1);
     }
@@ -93,7 +97,7 @@ final class LogNode implements Connection.Listener {
     tally = new Tally(setting.referee, machine);
     var context =
         new ReplicaContext(
-            Directory.LOG,
+            ClusterMetadata.LOG,
             replicaId,
             host,
             setting.log,

@@ -34,7 +34,7 @@ public final class LogScenario implements Target {
   private final List<Machine> machines = new ArrayList<>();
   private final Map<Integer, LogNode> nodes = new TreeMap<>();
   private final Marks marks = new Marks();
-  private final Directory directory;
+  private final ClusterMetadata directory;
   private final Referee referee;
   private final LogNode.Setting setting;
   private final int mostBodyBytes;
@@ -47,7 +47,7 @@ public final class LogScenario implements Target {
     int size = dice.pick(List.of(1, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5));
     List<ReplicaId> founders =
         IntStream.rangeClosed(1, Math.min(size, 3)).mapToObj(id -> new ReplicaId(id, 0)).toList();
-    directory = new Directory(founders);
+    directory = new ClusterMetadata(founders);
     referee = new Referee(Math.min(size, 2));
     setting = new LogNode.Setting(machines, drawSettings(), directory, referee, marks);
     mostBodyBytes = (int) dice.scale(16, 2_000);

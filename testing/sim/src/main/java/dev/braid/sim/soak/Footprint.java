@@ -1,7 +1,7 @@
 package dev.braid.sim.soak;
 
-import dev.braid.log.disk.Files;
 import dev.braid.log.store.Checkpoint;
+import dev.braid.protocol.port.Files;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.SimDisk;
 import java.util.EnumMap;

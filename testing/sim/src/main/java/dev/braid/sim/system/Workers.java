@@ -3,7 +3,7 @@ package dev.braid.sim.system;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
-import dev.braid.client.core.HandlerLimits;
+import dev.braid.client.core.worker.HandlerLimits;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -19,13 +19,13 @@ import java.util.function.Consumer;
 
 /** Groups of different speeds, whose workers batch, join, leave, pause, hang, throw and crash. */
 final class Workers {
-  private record Team(
+  private record GroupMembers(
       SimGroup group, long costNanos, Consumer<SimWorker> handler, List<SimWorker> workers) {}
 
   private final SimCluster cluster;
   private final World world;
   private final Dice dice;
-  private final List<Team> teams = new ArrayList<>();
+  private final List<GroupMembers> teams = new ArrayList<>();
   private final List<SimWorker> joining = new ArrayList<>();
   private double throwChance;
 
@@ -47,14 +47,15 @@ final class Workers {
 
   /** With a handler that the caller sets up for each worker. */
   void form(SimGroup group, Consumer<SimWorker> handler) {
-    Team team = new Team(group, dice.scale(20_000, 5 * MILLISECOND), handler, new ArrayList<>());
+    GroupMembers team =
+        new GroupMembers(group, dice.scale(20_000, 5 * MILLISECOND), handler, new ArrayList<>());
     teams.add(team);
     for (int i = dice.between(0, 4); i > 0; i--) {
       hire(team);
     }
   }
 
-  private void hire(Team team) {
+  private void hire(GroupMembers team) {
     HandlerLimits limits =
         new HandlerLimits(
             dice.pick(List.of(1, 1, 5, 500)),
@@ -71,7 +72,7 @@ final class Workers {
     world.repeatUntil(end, gapNanos, dice, () -> change(dice.pick(teams)));
   }
 
-  private void change(Team team) {
+  private void change(GroupMembers team) {
     if (team.workers.isEmpty() || (team.workers.size() < 5 && dice.chance(0.4))) {
       hire(team);
       return;
@@ -88,7 +89,7 @@ final class Workers {
   /** Leaves every group with a worker that works. */
   void settle() {
     throwChance = 0;
-    for (Team team : teams) {
+    for (GroupMembers team : teams) {
       // One that has yet to join may be about to time out, so it gets a colleague.
       team.workers.stream().filter(worker -> !worker.isReady()).forEach(joining::add);
       team.workers.removeIf(worker -> worker.isStopped() || !worker.isReady());
@@ -135,12 +136,12 @@ final class Workers {
 
   /** For a group that was deleted and created again. Its old workers are left to find out. */
   void replace(SimGroup group) {
-    Team team = teamOf(group);
+    GroupMembers team = teamOf(group);
     team.workers.clear();
     hire(team);
   }
 
-  private Team teamOf(SimGroup group) {
+  private GroupMembers teamOf(SimGroup group) {
     return teams.stream().filter(team -> team.group == group).findFirst().orElseThrow();
   }
 }

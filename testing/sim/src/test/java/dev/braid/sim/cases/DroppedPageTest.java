@@ -4,7 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.client.core.HandlerLimits;
+import dev.braid.client.core.worker.HandlerLimits;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.sim.check.Sent;

@@ -5,7 +5,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.client.core.HandlerLimits;
+import dev.braid.client.core.worker.HandlerLimits;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;

@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.client.SendException;
 import dev.braid.client.core.Contact;
-import dev.braid.client.core.NamedProducerCore;
-import dev.braid.client.core.NumberedSend;
-import dev.braid.client.core.ProducerBudget;
-import dev.braid.client.core.ProducerCore;
+import dev.braid.client.core.producer.NamedProducerCore;
+import dev.braid.client.core.producer.NumberedSend;
+import dev.braid.client.core.producer.ProducerBudget;
+import dev.braid.client.core.producer.ProducerCore;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.port.Host;

@@ -4,7 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.client.core.HandlerLimits;
+import dev.braid.client.core.worker.HandlerLimits;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.HandlerHealth;
@@ -26,9 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  * <p>Trigger: any worker in the cluster is slow to return a slice that its leader has dropped or
  * rejoined, or never returns it. Then any group is sought, or deleted and created again.
  *
- * <p>Cause: a log has one {@code Recalls} for all its groups, and {@code Feeds.hasRecalledAll} is
- * one flag. {@code Adoptions.endedLeases} ends no departure until every log has raised it, so
- * {@code Directory.mayStart} stays false.
+ * <p>Cause: a log has one {@code Recalls} for all its groups, and {@code
+ * DeliveryManager.hasRecalledAll} is one flag. {@code Adoptions.endedLeases} ends no departure
+ * until every log has raised it, so {@code ClusterMetadata.mayStart} stays false.
  */
 class SeekBesideAnotherGroupTest {
   private static final String OTHER = "exports";

@@ -23,10 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  * <p>Trigger: a handler with concurrent calls of 100 ms, and steady traffic that loads its workers
  * lightly. Some call is then always under way.
  *
- * <p>Cause: {@code Feed.rejoin} stops the lane for 20 ms, and gives up unless every joining slice
- * has handled all that it was sent by then. That seldom happens, and {@code Balancer} tries the
- * same run again for ever. At 32 isolated slices {@code Failures.decide} isolates no more, and at
- * 64 {@code DeadLetters.beginReplay} begins no more replays.
+ * <p>Cause: {@code LaneDelivery.rejoin} stops the lane for 20 ms, and gives up unless every joining
+ * slice has handled all that it was sent by then. That seldom happens, and {@code Balancer} tries
+ * the same run again for ever. At 32 isolated slices {@code Failures.decide} isolates no more, and
+ * at 64 {@code DeadLetters.beginReplay} begins no more replays.
  */
 class SlowCallRejoinTest {
   private final Shop shop = Shop.byHand(3, 1);

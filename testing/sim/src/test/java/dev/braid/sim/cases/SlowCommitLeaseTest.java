@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  *
  * <p>Cause: a lease may answer only a status that came before the committed entry was proposed, and
  * {@code Member.heardBy} remembers only the last two. A worker sends one every 250 ms, so both are
- * too new, and {@code Flow.renew} grants no lease until a commit happens to be quick.
+ * too new, and {@code SliceSender.renew} grants no lease until a commit happens to be quick.
  */
 class SlowCommitLeaseTest {
   @ParameterizedTest(name = "syncs of {0} ms")

@@ -26,10 +26,11 @@ import org.junit.jupiter.api.Test;
  * leader rejoins the pieces and revokes them. The worker goes on sending statuses, and ignores
  * those revocations.
  *
- * <p>Cause: {@code Recalls} keeps a rejoined flow until it is vacant, and {@code Flow.watchWorker}
- * extends its hold at every status. {@code Recalls.areDone} is one answer for all of a log's
- * groups, and {@code Adoptions.endedLeases} ends no departure until every log has given it. So
- * {@code Directory.mayStart} stays false, even for a topic that has no lane in that log.
+ * <p>Cause: {@code Recalls} keeps a rejoined flow until it is vacant, and {@code
+ * SliceSender.watchWorker} extends its hold at every status. {@code Recalls.areDone} is one answer
+ * for all of a log's groups, and {@code Adoptions.endedLeases} ends no departure until every log
+ * has given it. So {@code ClusterMetadata.mayStart} stays false, even for a topic that has no lane
+ * in that log.
  */
 class UnreturnedSliceTest {
   private static final String SECRET = "secret";

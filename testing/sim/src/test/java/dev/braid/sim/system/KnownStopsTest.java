@@ -60,7 +60,8 @@ class KnownStopsTest {
 
   @Test
   void aWaitBesideAPledgeThatIsNotUsedIsNot() throws ReflectiveOperationException {
-    Mutant deaf = new Mutant().replace("log.replica.Inquiry", "isOfTheLatestProcess", Mutant.NO);
+    Mutant deaf =
+        new Mutant().replace("log.replica.RestartCheck", "isOfTheLatestProcess", Mutant.NO);
 
     assertThat(play(deaf, "restart late in the outage")).isEqualTo(CAUGHT);
   }
@@ -72,7 +73,7 @@ class KnownStopsTest {
 
   @Test
   void aWaitForEntriesThatARunningReplicaHasIsNot() throws ReflectiveOperationException {
-    ClassDesc inquiry = ClassDesc.of("dev.braid.log.replica.Inquiry");
+    ClassDesc inquiry = ClassDesc.of("dev.braid.log.replica.RestartCheck");
     // The mutant borrows a flag to remember that it has used a pledge.
     Consumer<CodeBuilder> remember =
         code -> code.aload(0).iconst_1().putfield(inquiry, "warned", CD_boolean);
@@ -83,9 +84,9 @@ class KnownStopsTest {
                 .ifThen(then -> then.iconst_0().ireturn());
     Mutant blaming =
         new Mutant()
-            .replace("log.replica.Inquiry", "isAheadOfAllOthers", Mutant.YES)
-            .prepend("log.replica.Inquiry", "isOfTheLatestProcess", remember)
-            .prepend("log.replica.Inquiry", "isCoveredBy", neverOnAPledge);
+            .replace("log.replica.RestartCheck", "isAheadOfAllOthers", Mutant.YES)
+            .prepend("log.replica.RestartCheck", "isOfTheLatestProcess", remember)
+            .prepend("log.replica.RestartCheck", "isCoveredBy", neverOnAPledge);
 
     assertThat(play(blaming, "the pledger is level")).isEqualTo(CAUGHT);
   }

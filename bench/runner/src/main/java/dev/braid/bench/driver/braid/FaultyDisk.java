@@ -1,9 +1,9 @@
 package dev.braid.bench.driver.braid;
 
 import dev.braid.bench.history.Time;
-import dev.braid.log.disk.Disk;
-import dev.braid.log.disk.Files;
-import dev.braid.log.disk.Folder;
+import dev.braid.protocol.port.Disk;
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
 import dev.braid.protocol.port.Loop;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.braid.bench.driver.braid;
 
 import dev.braid.bench.driver.Servers;
-import dev.braid.log.disk.Disk;
 import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.port.Network;
 import dev.braid.server.Decorators;

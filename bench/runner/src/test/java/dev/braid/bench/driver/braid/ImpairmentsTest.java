@@ -3,11 +3,11 @@ package dev.braid.bench.driver.braid;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.bench.history.Time;
-import dev.braid.log.disk.Disk;
-import dev.braid.log.disk.Folder;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Disk;
+import dev.braid.protocol.port.Folder;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Request;
 import dev.braid.sim.world.World;

@@ -1,0 +1,53 @@
+package dev.braid.broker.access;
+
+import dev.braid.broker.cluster.Tenant;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.Optional;
+
+/** What one connection may do. Its defaults are for a node without credentials: anything. */
+public interface Authorizer {
+  Authorizer FREE = new Authorizer() {};
+
+  /** Why this hello is not welcome, if it is not. */
+  default Optional<Problem> greet(Request.Hello hello, Optional<String> certifiedName) {
+    return Optional.empty();
+  }
+
+  /** Why this request may not be carried out, if it may not. */
+  default Optional<Problem> check(Request request) {
+    return Optional.empty();
+  }
+
+  /** Why its hello would no longer be welcome, now that the rules have changed. */
+  default Optional<Problem> revocation() {
+    return Optional.empty();
+  }
+
+  /** Whether it has sent so much that it should be closed. */
+  default boolean isFlooding() {
+    return false;
+  }
+
+  /** As much of a result as it may see. */
+  default Result censor(Result result) {
+    return result;
+  }
+
+  /** Empty for a node, or where anyone may do anything. */
+  default String principal() {
+    return "";
+  }
+
+  default Tenant tenant() {
+    return Tenant.UNLIMITED;
+  }
+
+  /** What replaces a node's pass when it carries a tunnel; empty if the principal has no seat. */
+  default Optional<Authorizer> forTunnelOf(String principal) {
+    return Optional.of(FREE);
+  }
+
+  default void onClosed() {}
+}

@@ -1,0 +1,393 @@
+package dev.braid.broker.access;
+
+import dev.braid.broker.cluster.Tenant;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Holds one connection to the rules. An append like the last costs four comparisons.
+ *
+ * <p>A relayed request is judged here, by the node that knows who sent it. Nodes trust each other.
+ */
+final class RuleAuthorizer implements Authorizer {
+  /** A worker's progress costs one point. An allowed append is free, since the intake paces it. */
+  private static final int POINTS_PER_SECOND = 50_000;
+
+  private static final int REQUEST_POINTS = 10;
+
+  /** What is left to each connection once its principal's have together spent their share. */
+  private static final int FRUGAL_POINTS_PER_SECOND = 5_000;
+
+  /** Every producer and worker starts with a cheap call. The others may cost milliseconds. */
+  private static final int CHEAP_CALL_POINTS = 2;
+
+  private static final int DEAR_CALL_POINTS = 50;
+  private static final int TUNNEL_POINTS = 10;
+  private static final int PRODUCER_END_BYTE = 12;
+  private static final Optional<Problem> ALLOWED = Optional.empty();
+
+  private final AccessControl access;
+  private final Connection connection;
+  private final RateLimit requests = new RateLimit(POINTS_PER_SECOND);
+  private Optional<String> certifiedName = Optional.empty();
+  private String token = "";
+  private String principal = "";
+  private AccessControl.Share share;
+  private boolean flooding;
+  private boolean tunnelled;
+
+  /** The one producer or worker that it may act as, or 0. */
+  private long provenId;
+
+  /** Its last status. Only that group's slices take its progress. */
+  private Request.Status joined;
+
+  // What these rules have been found to allow.
+  private Rules rules;
+  private Integer producingTo;
+  private boolean mayJoin;
+
+  /** Null unless it has claimed a name. */
+  private Integer owner;
+
+  RuleAuthorizer(AccessControl access, Connection connection) {
+    this.access = access;
+    this.connection = connection;
+  }
+
+  @Override
+  public Optional<Problem> greet(Request.Hello hello, Optional<String> name) {
+    if (hello.node() != Ids.NO_NODE) {
+      return name.filter(it -> Identities.isNode(it, hello.node())).isPresent()
+          ? ALLOWED
+          : audit(deny("only the certificate of node " + hello.node() + " may speak for it"));
+    }
+    certifiedName = name;
+    token = hello.token();
+    rules = access.rules();
+    principal = rules.principal(certifiedName, token).orElse("");
+    if (principal.isEmpty()) {
+      return audit(deny(token.isEmpty() ? "a certificate or a token is needed" : "unknown token"));
+    } else if (!rules.knows(principal)) {
+      return audit(deny("no rule names " + principal));
+    }
+    connection.chargeTo(principal);
+    share = access.seat(principal).orElse(null);
+    return share != null
+        ? ALLOWED
+        : audit(defer(principal + " has too many connections, or is flooding"));
+  }
+
+  @Override
+  public Optional<Problem> check(Request sent) {
+    Request request = sent instanceof Request.Relay relay ? unwrap(relay) : sent;
+    Optional<Problem> problem = rules == access.rules() ? ALLOWED : recheck();
+    if (problem.isEmpty()) {
+      problem = judge(request);
+    }
+    if (problem.isPresent() || !(request instanceof Request.Write)) {
+      charge(request instanceof Request.Progress ? 1 : REQUEST_POINTS);
+    }
+    return audit(flooding ? defer(principal + " is flooding this connection") : problem);
+  }
+
+  private void charge(int points) {
+    long now = access.nanos();
+    boolean isPlenty = share.requests.spend(points, now);
+    if (!requests.spend(points, now)
+        || (!isPlenty && requests.spent() > FRUGAL_POINTS_PER_SECOND)) {
+      flooding = true;
+      share.onFlood(now);
+    }
+  }
+
+  /** The rules have changed. Until it passes them, they are tried again at every request. */
+  private Optional<Problem> recheck() {
+    if (!access.rules().principal(certifiedName, token).equals(Optional.of(principal))) {
+      return deny("the token of " + principal + " has been revoked");
+    }
+    rules = access.rules();
+    producingTo = null;
+    mayJoin = false;
+    return ALLOWED;
+  }
+
+  private Optional<Problem> judge(Request request) {
+    return switch (request) {
+      case Request.Append append -> judgeAppend(append);
+      case Request.Numbered numbered -> judgeNumbered(numbered);
+      case Request.Relay relay -> judge(unwrap(relay));
+      case Request.Status status -> judgeStatus(status);
+      case Request.Progress _, Request.Return _, Request.Failed _ -> judgeProgress();
+      case Request.Call call -> judgeCall(call.operation());
+      case Request.Prove prove -> prove(Identities.idOf(prove.secret()));
+      case Request.Claim claim -> claim(claim);
+      case Request.Tunnel _ -> judgeTunnel();
+      case Request.Hello _, Request.Locate _, Request.Reach _, Request.Receiving _ -> ALLOWED;
+    };
+  }
+
+  /** It costs this node a handshake, and a connection, which takes a second seat. */
+  private Optional<Problem> judgeTunnel() {
+    if (tunnelled) {
+      throw new MalformedException("a second tunnel");
+    }
+    joined = null;
+    tunnelled =
+        share.calls.spend(TUNNEL_POINTS, access.nanos()) && access.seat(principal).isPresent();
+    return tunnelled ? ALLOWED : defer(principal + " is opening too many tunnels");
+  }
+
+  @Override
+  public String principal() {
+    return principal;
+  }
+
+  @Override
+  public Tenant tenant() {
+    return rules.tenant(principal);
+  }
+
+  @Override
+  public Optional<Authorizer> forTunnelOf(String worker) {
+    connection.chargeTo(worker);
+    principal = worker;
+    share = access.seat(worker).orElse(null);
+    return share == null ? Optional.empty() : Optional.of(new TunnelAuthorizer(this));
+  }
+
+  Optional<Problem> checkTunnelled(Request.Call call) {
+    rules = access.rules();
+    return audit(judgeCall(call.operation()));
+  }
+
+  private Optional<Problem> claim(Request.Claim claim) {
+    owner = Identities.ownerOf(principal);
+    return prove(Identities.ofNamedProducer(principal, claim.topic(), claim.name()));
+  }
+
+  private Optional<Problem> judgeNumbered(Request.Numbered numbered) {
+    return owner != null && owner == numbered.numbering().owner()
+        ? judgeAppend(numbered.append())
+        : deny(principal + " has not claimed this message's name");
+  }
+
+  private Optional<Problem> prove(long id) {
+    if (provenId != 0) {
+      throw new MalformedException("a second proof");
+    }
+    provenId = id;
+    return ALLOWED;
+  }
+
+  private static Request unwrap(Request.Relay relay) {
+    Request request = Request.CODEC.decode(relay.request());
+    if (!(request instanceof Request.Write || request instanceof Request.Locate)) {
+      throw new MalformedException("only an append or a locate can be relayed");
+    }
+    return request;
+  }
+
+  private Optional<Problem> judgeAppend(Request.Append append) {
+    if (append.record().length < PRODUCER_END_BYTE) {
+      throw new MalformedException("a record ends before its ID");
+    } else if (provenId == 0 || Records.producer(append.record(), 0) != provenId) {
+      return deny(principal + " has not proved that it is this message's producer");
+    } else if (producingTo != null && producingTo == append.topic()) {
+      return ALLOWED;
+    }
+    Optional<TopicInfo> topic = access.metadata().topic(append.topic());
+    Optional<Problem> problem =
+        topic.isPresent() ? needById(Action.PRODUCE, topic.get()) : unknown(append.topic());
+    producingTo = problem.isEmpty() ? append.topic() : null;
+    return problem;
+  }
+
+  private Optional<Problem> unknown(int topic) {
+    return topic <= access.metadata().lastId()
+        ? Optional.of(new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic was deleted"))
+        : defer("this node has yet to hear of topic " + topic);
+  }
+
+  private Optional<Problem> judgeStatus(Request.Status status) {
+    if (provenId == 0 || status.worker() != provenId) {
+      return deny(principal + " has not proved that it is this worker");
+    }
+    joined = status;
+    mayJoin = false;
+    Optional<TopicInfo> topic = access.metadata().topic(status.topic());
+    if (topic.isEmpty()) {
+      // Then the group is unknown too, and that will be the answer. But a tunnel's far end may
+      // know both.
+      return tunnelled ? defer("this node knows of no topic " + status.topic()) : ALLOWED;
+    }
+    Optional<Problem> problem =
+        needToJoin(topic.get().name(), shownName(topic.get()), status.group());
+    mayJoin = problem.isEmpty();
+    return problem;
+  }
+
+  /** A log may hold lanes of a topic that its node has yet to hear of, and so cannot judge. */
+  private Optional<Problem> judgeProgress() {
+    if (joined == null) {
+      return deny(principal + " has not said which worker it is");
+    } else if (mayJoin) {
+      return ALLOWED;
+    }
+    return joined.topic() > access.metadata().lastId()
+        ? unknown(joined.topic())
+        : judgeStatus(joined);
+  }
+
+  private Optional<Problem> judgeCall(Operation operation) {
+    boolean cheap =
+        operation instanceof Operation.FetchMap
+            || operation instanceof Operation.IdentifyProducer
+            || operation instanceof Operation.EnsureGroup;
+    if (!connection.isWritable()
+        || !share.calls.spend(cheap ? CHEAP_CALL_POINTS : DEAR_CALL_POINTS, access.nanos())) {
+      return defer(principal + " is making too many calls");
+    }
+    return switch (operation) {
+      case Operation.FetchMap it ->
+          rules.allowsSeeing(principal, it.topic()) ? ALLOWED : mayNot("use topic " + it.topic());
+      case Operation.IdentifyProducer it -> need(Action.PRODUCE, it.topic());
+      case Operation.DescribeCluster _ -> ALLOWED; // It is censored.
+      case Operation.Inspect _ ->
+          access.metadata().topics().stream().anyMatch(this::administers)
+              ? ALLOWED
+              : need(Action.OBSERVE, Rules.ALL); // It is censored.
+      case Operation.Vouch _, Operation.DrainNode _ -> need(Action.ADMINISTER, Rules.ALL);
+      case Operation.CreateTopic it -> need(Action.ADMINISTER, it.topic());
+      case Operation.AlterTopic it -> need(Action.ADMINISTER, it.topic());
+      case Operation.DeleteTopic it -> need(Action.ADMINISTER, it.topic());
+      case Operation.SeekGroup it -> need(Action.ADMINISTER, it.topic());
+      case Operation.DeleteGroup it -> need(Action.ADMINISTER, it.topic());
+      case Operation.LimitGroup it -> need(Action.ADMINISTER, it.topic());
+      case Operation.EnsureGroup it ->
+          need(Action.ADMINISTER, it.topic())
+              .flatMap(_ -> needToJoin(it.topic(), it.topic(), it.group()));
+      case Operation.SetDeadLetters it ->
+          need(Action.ADMINISTER, it.topic())
+              .or(() -> need(Action.ADMINISTER, it.deadLetterTopic()));
+      case Operation.OnCursor it -> needOnLane(Action.ADMINISTER, it.lane());
+      case Operation.ReadLane it -> needOnLane(Action.CONSUME, it.lane());
+      case Operation.SplitLane it -> needOnLane(Action.ADMINISTER, it.lane());
+      case Operation.MoveLane it -> needOnLane(Action.ADMINISTER, it.lane());
+      case Operation.MergeLanes it ->
+          Stream.concat(Stream.of(it.lane()), it.others().stream())
+              .flatMap(lane -> needOnLane(Action.ADMINISTER, lane).stream())
+              .findFirst();
+    };
+  }
+
+  private Optional<Problem> needOnLane(Action action, long lane) {
+    if (rules.allows(principal, action, Rules.ALL)) {
+      return ALLOWED;
+    }
+    Optional<TopicInfo> topic =
+        access
+            .metadata()
+            .lineage()
+            .lane(lane)
+            .map(LaneInfo::topic)
+            .flatMap(access.metadata()::topic);
+    return topic.isPresent()
+        ? needById(action, topic.get())
+        : defer("this node knows of no lane " + lane);
+  }
+
+  private Optional<Problem> needById(Action action, TopicInfo topic) {
+    return rules.allows(principal, action, topic.name())
+        ? ALLOWED
+        : mayNot(action + " topic " + shownName(topic));
+  }
+
+  /** A refusal must not reveal the name of a topic that was asked for by an ID. */
+  private String shownName(TopicInfo topic) {
+    return rules.allowsSeeing(principal, topic.name()) ? topic.name() : "#" + topic.id();
+  }
+
+  private Optional<Problem> need(Action action, String topic) {
+    return rules.allows(principal, action, topic)
+        ? ALLOWED
+        : mayNot(action + (topic.equals(Rules.ALL) ? " the whole cluster" : " topic " + topic));
+  }
+
+  private Optional<Problem> needToJoin(String topic, String shownName, String group) {
+    return rules.allowsJoining(principal, topic, group)
+        ? ALLOWED
+        : mayNot("consume topic " + shownName + " in group " + group);
+  }
+
+  private Optional<Problem> mayNot(String what) {
+    return deny(principal + " may not " + what);
+  }
+
+  private static Optional<Problem> deny(String why) {
+    return Optional.of(new Problem(Problem.Code.DENIED, why));
+  }
+
+  private static Optional<Problem> defer(String why) {
+    return Optional.of(new Problem(Problem.Code.UNAVAILABLE, why));
+  }
+
+  private Optional<Problem> audit(Optional<Problem> problem) {
+    if (problem.isPresent()) {
+      access.audit(connection, problem.get());
+    }
+    return problem;
+  }
+
+  @Override
+  public Optional<Problem> revocation() {
+    boolean known =
+        access.rules().principal(certifiedName, token).filter(access.rules()::knows).isPresent();
+    return share == null || known ? ALLOWED : audit(deny(principal + " has been revoked"));
+  }
+
+  @Override
+  public boolean isFlooding() {
+    return flooding;
+  }
+
+  @Override
+  public Result censor(Result result) {
+    return switch (result) {
+      case Result.Cluster(ClusterView view) when !rules.allowsSeeing(principal, Rules.ALL) ->
+          new Result.Cluster(view.only(topic -> rules.allowsSeeing(principal, topic.name())));
+      case Result.Report(NodeReport report)
+          when !rules.allows(principal, Action.OBSERVE, Rules.ALL) ->
+          new Result.Report(report.only(access.metadata().view().only(this::administers)));
+      default -> result;
+    };
+  }
+
+  private boolean administers(TopicInfo topic) {
+    return rules.allows(principal, Action.ADMINISTER, topic.name());
+  }
+
+  @Override
+  public void onClosed() {
+    if (share != null) {
+      access.unseat(share);
+      if (tunnelled) {
+        access.unseat(share);
+      }
+      share = null;
+    }
+  }
+}

@@ -1,0 +1,465 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** All the reading of one log's lanes, for one term. */
+public final class DeliveryManager {
+  private static final long COMMIT_NANOS = 200 * Clock.MILLISECOND;
+
+  /** A group that is further behind than this is not keeping up. */
+  private static final long KEEPING_UP_NANOS = 100 * Clock.MILLISECOND;
+
+  /**
+   * What the slowest live group makes of a lane.
+   *
+   * @param spareWorkers how many of its workers could take more
+   */
+  public record Readers(long costNanos, int spareWorkers) {
+    public static final Readers NONE = new Readers(0, Integer.MAX_VALUE);
+  }
+
+  private final LeaderContext context;
+  private final WorkerRegistry registry;
+  private final ParentGate gate;
+  private final Balancer balancer;
+  private final Rebalancer rebalancer;
+  private final Recalls recalls;
+  private final BacklogThrottle throttle;
+  private final DeadLetterTopics deadLetterTopics;
+  private final Map<Long, Map<Integer, LaneDelivery>> byLane = new TreeMap<>();
+  private final Map<Long, SliceSender> byGrant = new LinkedHashMap<>();
+
+  private final Frontier frontier = new Frontier();
+
+  /** The deliveries that have parked sub-keys, which are not yet their children's. */
+  private final Set<LaneDelivery> parking = new LinkedHashSet<>();
+
+  private long commitAt;
+  private boolean leasesDue;
+
+  public DeliveryManager(
+      LeaderContext context, WorkerRegistry registry, ToDoubleFunction<Lane> messagesPerSecond) {
+    this.context = context;
+    this.registry = registry;
+    this.gate = new ParentGate(context, this::feedOf);
+    this.recalls = new Recalls(context);
+    this.throttle = new BacklogThrottle(context);
+    this.deadLetterTopics = new DeadLetterTopics(context);
+    this.balancer = new Balancer(context, messagesPerSecond);
+    this.rebalancer = new Rebalancer(context, balancer);
+  }
+
+  private LaneDelivery feedOf(long lane, int group) {
+    return byLane.getOrDefault(lane, Map.of()).get(group);
+  }
+
+  private Collection<LaneDelivery> feedsOf(long lane) {
+    return byLane.getOrDefault(lane, Map.of()).values();
+  }
+
+  /** At each tick: the delay that this log's producers see outside its commits. */
+  public void onQueueing(int millis) {
+    throttle.onQueueing(millis);
+  }
+
+  /** The entry in flight has just been committed. */
+  public void onCommitted() {
+    throttle.onCommit(context.nanos() - context.proposals().confirmedAt());
+  }
+
+  /** The term has begun. */
+  public void start() {
+    sync(context.lanes().all().stream().map(Lane::id).toList(), true);
+    for (PeerMessage.Hung hung : registry.hungIn(context.log())) {
+      LaneDelivery delivery = feedOf(hung.lane(), hung.group().id());
+      if (delivery != null) {
+        delivery.failures.inherit(hung);
+      }
+    }
+    advance();
+    send();
+  }
+
+  public void onApplied() {
+    Set<Long> changed = context.lanes().changedLanes();
+    sync(changed, false);
+    // Before the frontier drops them: this entry may be the one that finished them.
+    Lane answered = null;
+    for (LaneDelivery delivery : frontier.active()) {
+      if (delivery.lane.isSealed() && delivery.lane != answered) { // Once for all its groups.
+        answered = delivery.lane;
+        gate.answer(delivery.lane.id());
+      }
+    }
+    if (!changed.isEmpty()) {
+      advance();
+    }
+    send();
+  }
+
+  private void send() {
+    if (leasesDue) {
+      renewLeases();
+    }
+    for (LaneDelivery delivery : frontier.active()) {
+      delivery.pump();
+    }
+    for (LaneDelivery delivery : parking) {
+      if (delivery.isWaitedOn()) {
+        delivery.deadLetters.pump();
+      }
+    }
+  }
+
+  private void sync(Collection<Long> lanes, boolean inherited) {
+    for (long lane : lanes) {
+      endFeedsOf(lane);
+      context.lanes().find(lane).ifPresent(it -> syncFeedsOf(it, inherited));
+      gate.answer(lane);
+    }
+  }
+
+  private void endFeedsOf(long lane) {
+    for (LaneDelivery delivery : List.copyOf(feedsOf(lane))) {
+      if (context.lanes().get(lane) == null || delivery.cursor() == null) {
+        LaneDelivery.end(delivery.senders(), byGrant, recalls);
+        frontier.remove(delivery);
+        parking.remove(delivery);
+        byLane.get(lane).remove(delivery.group.id());
+      }
+    }
+    byLane.remove(lane, Map.of());
+  }
+
+  private void syncFeedsOf(Lane lane, boolean inherited) {
+    for (GroupInfo group : context.lanes().catalog().groups()) {
+      if (lane.cursor(group.id()) != null && feedOf(lane.id(), group.id()) == null) {
+        LaneDelivery delivery =
+            new LaneDelivery(context, registry, throttle, deadLetterTopics, lane, group);
+        byLane.computeIfAbsent(lane.id(), _ -> new LinkedHashMap<>()).put(group.id(), delivery);
+        frontier.add(delivery);
+      }
+    }
+    for (LaneDelivery delivery : feedsOf(lane.id())) {
+      delivery.sync(byGrant, recalls, inherited);
+      frontier.update(delivery);
+      if (delivery.cursor().parking().awaitsChildren()) {
+        parking.add(delivery);
+      } else {
+        parking.remove(delivery);
+      }
+    }
+  }
+
+  private void advance() {
+    frontier.advance();
+    leasesDue = true;
+    for (LaneDelivery delivery : frontier.active()) {
+      gate.ask(delivery);
+      delivery.senders().stream().filter(delivery::isDone).forEach(delivery::commit);
+    }
+  }
+
+  private void renewLeases() {
+    Map<Member, Reply.Lease> leases = new LinkedHashMap<>();
+    leasesDue = false;
+    for (LaneDelivery delivery : frontier.active()) {
+      for (SliceSender sender : delivery.senders()) {
+        long stamp = sender.renew();
+        if (stamp != 0) {
+          Reply.Lease lease =
+              leases.computeIfAbsent(
+                  sender.member(),
+                  _ -> new Reply.Lease(stamp, new ArrayList<>(), new ArrayList<>()));
+          lease.grants().add(sender.grant);
+          lease.rates().add((int) Math.round(balancer.rateOf(sender)));
+        }
+        leasesDue |= sender.awaitsFirstLease();
+      }
+    }
+    leases.forEach((member, lease) -> member.client().send(lease));
+    if (leasesDue) {
+      context.proposals().want();
+    }
+  }
+
+  public void tick() {
+    long now = context.nanos();
+    boolean commit = now >= commitAt;
+    commitAt = commit ? now + COMMIT_NANOS : commitAt;
+    List<LaneDelivery> byWork = frontier.byWork(); // The furthest behind chooses its helpers first.
+    recalls.tick();
+    frontier.takeTurns(gate::ask);
+    for (LaneDelivery delivery : byWork) {
+      delivery.senders().forEach(SliceSender::watchWorker);
+      gate.ask(delivery);
+      balancer.tend(delivery);
+      delivery.lag.tick();
+      delivery.chase();
+      delivery.pump();
+      for (SliceSender sender : delivery.senders()) {
+        if (commit) {
+          sender.flushIfIdle();
+          delivery.commit(sender);
+        }
+        leasesDue |=
+            sender.worker != 0 && sender.member() != null && (commit || sender.awaitsFirstLease());
+      }
+    }
+    parking.forEach(delivery -> delivery.deadLetters.pump());
+    if (leasesDue) {
+      context.proposals().want(); // A commit shows that this node still leads.
+    }
+    rebalancer.tick(frontier.active());
+  }
+
+  /**
+   * The slice under a grant, if the worker holds it in the group that its status names; or null.
+   * Its rights have been checked for that group only.
+   */
+  private SliceSender heldBy(Request.Status joined, long grant) {
+    SliceSender sender = byGrant.get(grant);
+    boolean isHeld =
+        sender != null
+            && sender.worker == joined.worker()
+            && sender.delivery.group.topic() == joined.topic()
+            && sender.delivery.group.name().equals(joined.group())
+            && !sender.isReplaced();
+    return isHeld ? sender : null;
+  }
+
+  public void onProgress(Request.Status joined, Request.Progress progress) {
+    SliceSender sender = heldBy(joined, progress.grant());
+    if (sender != null) {
+      sender.onProgress(progress.handled(), progress.consumed(), progress.received());
+      sender.delivery.failures.onProgress(sender);
+      if (progress.received() == Request.Progress.SEND_AGAIN) {
+        sender.resendTimer.onAskedFor(sender.credit.endOfFirstInFlight());
+      }
+      proceed(sender);
+    }
+  }
+
+  public void onReturn(Request.Status joined, Request.Return returned) {
+    recalls.onReturn(joined.worker(), returned.grant());
+    SliceSender sender = heldBy(joined, returned.grant());
+    if (sender != null) {
+      sender.onReturn(returned);
+      if (returned.timedOutBelow() > sender.nextOffset()) {
+        sender.delivery.failures.onTimeout(sender, returned.timedOutBelow());
+      } else if (sender.successors().isEmpty()) {
+        sender.delivery.failures.onEviction(sender);
+      }
+      sender.delivery.move(sender, 0);
+      proceed(sender);
+    }
+  }
+
+  public void onFailed(Request.Status joined, Request.Failed failed) {
+    SliceSender sender = heldBy(joined, failed.grant());
+    if (sender != null) {
+      sender.delivery.failures.onFailure(sender, failed);
+    }
+  }
+
+  public void perform(Operation.OnCursor operation, Consumer<Result> done) {
+    LaneDelivery delivery = feedOf(operation.lane(), operation.group());
+    if (delivery == null) {
+      done.accept(
+          Result.Failed.of(
+              Problem.Code.UNKNOWN_GROUP,
+              "group " + operation.group() + " does not read lane " + operation.lane()));
+      return;
+    }
+    switch (operation) {
+      case Operation.SkipMessage skip -> delivery.failures.skip(skip.id(), done);
+      case Operation.DeadLetterMessage it -> delivery.failures.deadLetter(it.id(), done);
+      case Operation.ReleaseSubKey release -> delivery.deadLetters.release(release, done);
+    }
+  }
+
+  private void proceed(SliceSender sender) {
+    if (sender.delivery.isDone(sender)) {
+      sender.delivery.commit(sender);
+    }
+    sender.delivery.proceed(sender);
+    sender.delivery.pump(sender);
+  }
+
+  /** The versions of the departures whose workers can no longer be handling a slice of this log. */
+  public List<Long> recalled() {
+    return recalls.ended();
+  }
+
+  public void onAwait(int from, PeerMessage.Await question) {
+    gate.onAwait(from, question);
+  }
+
+  public void onFinished(PeerMessage.Finished finished) {
+    LaneDelivery child = feedOf(finished.child(), finished.group());
+    if (child != null) {
+      gate.onFinished(child, finished);
+    }
+  }
+
+  /**
+   * Dead letters for this log's lanes go to its {@code intake}, and are read by its {@code reader}.
+   */
+  public void onDeadLetters(
+      int from,
+      PeerMessage.OfDeadLetters message,
+      BiConsumer<Client, Request.Append> intake,
+      BiConsumer<Operation.ReadLane, Consumer<Result>> reader) {
+    switch (message) {
+      case PeerMessage.AwaitInherited question -> gate.onAwaitInherited(from, question);
+      case PeerMessage.Inherited it ->
+          Optional.ofNullable(feedOf(it.parent(), it.group()))
+              .ifPresent(delivery -> delivery.deadLetters.onInherited(it.child()));
+      case PeerMessage.AppendDeadLetters append -> deadLetterTopics.onAppend(from, append, intake);
+      case PeerMessage.ReadDeadLetters read -> deadLetterTopics.onRead(from, read, reader);
+      case PeerMessage.DeadLettersAnswer it -> deadLetterTopics.end(it.call(), it.result());
+    }
+  }
+
+  public void onWasRead(PeerMessage.WasRead read) {
+    LaneDelivery delivery = feedOf(read.lane(), read.group());
+    if (delivery != null) {
+      delivery.backlog.onWasRead(read);
+    }
+  }
+
+  /**
+   * Of the slowest live group; with {@code ifHelped}, only among those that more lanes would help.
+   */
+  public Readers readersOf(Lane lane, boolean ifHelped) {
+    Readers slowest = Readers.NONE;
+    for (LaneDelivery delivery : feedsOf(lane.id())) {
+      GroupMembers members = delivery.members();
+      if (members.lastingCostNanos() > slowest.costNanos()
+          && (!ifHelped || (members.couldRead(extraLanes(lane)) && !delivery.isStuck()))) {
+        slowest = new Readers(members.lastingCostNanos(), members.spareWorkers());
+      }
+    }
+    return slowest;
+  }
+
+  /** How many more open lanes its topic has than it started with. */
+  private int extraLanes(Lane lane) {
+    int topic = lane.info().topic();
+    return context.metadata().lineage().openLanes(topic).size()
+        - context.metadata().topic(topic).map(TopicInfo::startingLanes).orElse(0);
+  }
+
+  /**
+   * Whether a group that is keeping up would have more than this much work queued ahead of a
+   * position, with {@code more} messages. One message in hand is no queue.
+   */
+  public boolean hasQueue(Lane lane, long position, long more, long nanos) {
+    for (LaneDelivery delivery : feedsOf(lane.id())) {
+      long costNanos = delivery.members().costNanos();
+      long work = delivery.flowAt(position).workNanos();
+      if (work < KEEPING_UP_NANOS
+          && costNanos < KEEPING_UP_NANOS / 4
+          && work + more * costNanos > Math.max(nanos, costNanos)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether every live group is at the lane's end, or nearly. */
+  public boolean areCaughtUp(Lane lane) {
+    return liveFeedsOf(lane).allMatch(DeliveryManager::isCaughtUp);
+  }
+
+  /**
+   * What a message costs the slowest group that a merge of this lane must respect; or empty, if the
+   * merge must wait for a group to catch up.
+   *
+   * <p>A merge puts a lagging group's other keys behind its backlog, so it waits for that group;
+   * but only until the topic is short of lanes to split into, for its brokers or for a group that
+   * keeps up.
+   */
+  public OptionalLong mergeCostNanos(Lane lane, int mostExtraLanes) {
+    int extra = extraLanes(lane);
+    List<GroupMembers> keepingUp =
+        liveFeedsOf(lane).filter(DeliveryManager::isCaughtUp).map(LaneDelivery::members).toList();
+    boolean mayMerge =
+        areCaughtUp(lane)
+            || 2 * extra >= mostExtraLanes
+            || keepingUp.stream().anyMatch(members -> members.isShortOfLanes(extra));
+    return mayMerge
+        ? OptionalLong.of(
+            keepingUp.stream().mapToLong(GroupMembers::lastingCostNanos).max().orElse(0))
+        : OptionalLong.empty();
+  }
+
+  private Stream<LaneDelivery> liveFeedsOf(Lane lane) {
+    return feedsOf(lane.id()).stream().filter(delivery -> delivery.members().isLive());
+  }
+
+  private static boolean isCaughtUp(LaneDelivery delivery) {
+    return delivery.isReleased()
+        && !delivery.isStuck()
+        && delivery.senders().stream()
+            .allMatch(
+                sender -> sender.workNanos() < KEEPING_UP_NANOS / 4 && !sender.hasStraggler());
+  }
+
+  /** A child's first slices, for the workers that read its range of its parents. */
+  public List<Command.Reader> sameReaders(List<Lane> parents, Range range) {
+    List<Command.Reader> readers = new ArrayList<>();
+    for (LaneDelivery first : feedsOf(parents.getFirst().id())) {
+      List<SliceSender> senders =
+          parents.stream()
+              .flatMap(parent -> feedsOf(parent.id()).stream())
+              .filter(delivery -> delivery.group.id() == first.group.id())
+              .flatMap(delivery -> delivery.senders().stream())
+              .filter(sender -> sender.range.overlaps(range))
+              .sorted(Comparator.comparingLong(sender -> sender.range.start()))
+              .toList();
+      readers.addAll(balancer.inherit(senders, range));
+    }
+    return readers;
+  }
+
+  /** A child's first slices, for workers that can take this many messages a second. */
+  public List<Command.Reader> newReaders(Lane parent, Range range, double messagesPerSecond) {
+    return feedsOf(parent.id()).stream()
+        .flatMap(delivery -> balancer.allot(delivery, range, messagesPerSecond).stream())
+        .toList();
+  }
+
+  public List<NodeReport.OfCursor> report(Lane lane) {
+    return feedsOf(lane.id()).stream().map(LaneDelivery::report).toList();
+  }
+}

@@ -1,0 +1,183 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.HandlerHealth;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Request;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+
+/** The workers of one group that report to this node. */
+public final class GroupMembers {
+  private static final long REFRESH_NANOS = 50 * Clock.MILLISECOND;
+  private static final double SPARE_BELOW = 0.5;
+  private static final int EXTRA_LANES_PER_WORKER = 4;
+
+  private final Clock clock;
+  private final Map<Long, Member> members = new TreeMap<>();
+  private final RecentMinimum lastingCost = new RecentMinimum();
+  private List<Member> live = List.of();
+  private long costNanos;
+  private int spareWorkers;
+  private long refreshAt;
+
+  GroupMembers(Clock clock) {
+    this.clock = clock;
+  }
+
+  Member hear(Client client, Request.Status status) {
+    long now = clock.nanos();
+    Member member = members.get(status.worker());
+    boolean wasLive = member != null && member.isLive(now);
+    member = members.computeIfAbsent(status.worker(), id -> new Member());
+    member.hear(client, status, now);
+    refreshAt = wasLive == member.isLive(now) ? refreshAt : 0;
+    refresh(); // Even where no log is led, so that a new leader knows what has lasted.
+    return member;
+  }
+
+  /** Null if it has not been heard from lately. */
+  public Member member(long worker) {
+    return members.get(worker);
+  }
+
+  Collection<Member> members() {
+    refresh();
+    return members.values();
+  }
+
+  List<Member> live() {
+    refresh();
+    return live;
+  }
+
+  boolean isLive() {
+    return !live().isEmpty();
+  }
+
+  /** Whether a worker that has not failed is still at work for an earlier group of this name. */
+  boolean isAtWorkBefore(int group) {
+    for (Member member : members()) {
+      int oldest = member.status().oldestGroup();
+      if (oldest != 0
+          && oldest < group
+          && clock.nanos() - member.heardAt() < Limits.LEASE_WAIT_NANOS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** What a message costs its typical worker; 0 if none knows yet. */
+  long costNanos() {
+    refresh();
+    return costNanos;
+  }
+
+  /** The cost to split lanes by. Workers that are cold, or whose machine stalls, soon recover. */
+  long lastingCostNanos() {
+    refresh();
+    return lastingCost.value();
+  }
+
+  int spareWorkers() {
+    refresh();
+    return spareWorkers;
+  }
+
+  /**
+   * Whether a topic that has this many lanes beyond its starting ones would be read faster with
+   * more.
+   */
+  boolean couldRead(int extraLanes) {
+    return spareWorkers() > 0
+        && live.size() > 1
+        && extraLanes < EXTRA_LANES_PER_WORKER * live.size();
+  }
+
+  /** Whether so many extra lanes leave it less than half of those that it may split into. */
+  boolean isShortOfLanes(int extraLanes) {
+    return live().size() > 1 && 2 * extraLanes >= EXTRA_LANES_PER_WORKER * live.size();
+  }
+
+  /** The live worker with the least to do. The salt breaks ties differently for each chooser. */
+  private Optional<Member> lightest(long salt) {
+    return live().stream()
+        .min(
+            Comparator.comparingDouble(Member::burden)
+                .thenComparingLong(
+                    member -> (member.id() ^ salt) * 0x9E3779B97F4A7C15L * (salt | 1)));
+  }
+
+  /**
+   * The lightest of a chooser's share of the live workers, drawn at random. If all went for the
+   * lightest of all, they would swamp it before any heard of the others' choice.
+   */
+  Optional<Member> light(int choosers, Random random) {
+    List<Member> all = live();
+    return all.isEmpty()
+        ? Optional.empty()
+        : random
+            .ints(2 + all.size() / choosers, 0, all.size())
+            .mapToObj(all::get)
+            .min(Comparator.comparingDouble(Member::burden));
+  }
+
+  /** Chooses a worker for a load, or 0 if there is none. */
+  long give(double load, long salt) {
+    Optional<Member> chosen = lightest(salt);
+    chosen.ifPresent(member -> member.promise(load, 1, clock.nanos()));
+    return chosen.map(Member::id).orElse(0L);
+  }
+
+  /**
+   * A worker to try a failing message on, at random so that an outage does not herd every slice to
+   * one; or 0 if there is no other.
+   */
+  long another(long worker, boolean evenBroken, Random random) {
+    Collection<Member> all = evenBroken ? members() : live();
+    List<Member> others =
+        all.stream()
+            .filter(member -> !evenBroken || member.isLive(clock.nanos()))
+            .filter(member -> member.id() != worker)
+            .toList();
+    List<Member> succeeding = others.stream().filter(GroupMembers::isSucceeding).toList();
+    List<Member> choice = succeeding.isEmpty() ? others : succeeding;
+    return choice.isEmpty() ? 0 : choice.get(random.nextInt(choice.size())).id();
+  }
+
+  private static boolean isSucceeding(Member member) {
+    return member.health() == HandlerHealth.SUCCEEDING;
+  }
+
+  /** A worker that fails everything is given no work, unless the fault may be everyone's. */
+  private static List<Member> withoutBroken(List<Member> members) {
+    return members.stream().anyMatch(GroupMembers::isSucceeding)
+        ? members.stream().filter(member -> member.health() != HandlerHealth.FAILING).toList()
+        : members;
+  }
+
+  private void refresh() {
+    long now = clock.nanos();
+    if (now >= refreshAt) {
+      refreshAt = now + REFRESH_NANOS;
+      members.values().removeIf(member -> now - member.heardAt() > 2 * Limits.LEASE_NANOS);
+      live = withoutBroken(members.values().stream().filter(member -> member.isLive(now)).toList());
+      spareWorkers = (int) live.stream().filter(it -> it.reportedBusy() < SPARE_BELOW).count();
+      long[] costs =
+          live.stream()
+              .mapToLong(member -> member.costNanos())
+              .filter(cost -> cost > 0)
+              .sorted()
+              .toArray();
+      costNanos = costs.length == 0 ? 0 : costs[(costs.length - 1) / 2];
+      lastingCost.observe(costNanos, now);
+    }
+  }
+}

@@ -1,0 +1,418 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Cursor;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.Slice;
+import dev.braid.broker.lead.Cuts;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.storage.PageReader;
+import dev.braid.broker.storage.TimeSearch;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.port.Clock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One group's reading of one lane: a sender for each slice of its cursor, and the changing of those
+ * slices.
+ */
+final class LaneDelivery {
+  private static final Logger LOG = LoggerFactory.getLogger(LaneDelivery.class);
+  private static final long NO_STOP = Long.MAX_VALUE;
+
+  /** How long the quicker slices may wait for the slower, in order to rejoin. */
+  private static final long REJOIN_NANOS = 20 * Clock.MILLISECOND;
+
+  private static final int MAX_REJOIN_DOUBLINGS = 10;
+
+  final Lane lane;
+  final GroupInfo group;
+  final BacklogReader backlog;
+  final long sinceMillis;
+  final Failures failures;
+  final DeadLetters deadLetters;
+  final Lag lag;
+
+  /**
+   * The parents that the group is not yet known to have finished, or whose parked sub-keys wait for
+   * room.
+   */
+  final Set<Long> waitingFor = new TreeSet<>();
+
+  final Inheritance inheritance = new Inheritance();
+
+  /** If so, it is not released until its cursor says so, and has the list. */
+  boolean mayInheritParking;
+
+  long askParentsAt;
+  long reslicedAt;
+
+  private final LeaderContext context;
+  private final WorkerRegistry registry;
+  private final PageReader reader;
+  final TimeSearch start;
+  private final Map<Range, Double> plannedShares = new HashMap<>();
+  private List<SliceSender> senders = List.of();
+  private long stopAt = NO_STOP;
+
+  /** The senders that are to become one at {@link #stopAt}. */
+  private List<SliceSender> joining = List.of();
+
+  private long rejoins;
+
+  /** How many attempts to rejoin an isolated slice have begun since one last succeeded. */
+  private int rejoinDoublings;
+
+  private boolean started;
+
+  LaneDelivery(
+      LeaderContext context,
+      WorkerRegistry registry,
+      BacklogThrottle throttle,
+      DeadLetterTopics topics,
+      Lane lane,
+      GroupInfo group) {
+    this.context = context;
+    this.registry = registry;
+    this.reader = new PageReader(context.replica());
+    this.backlog =
+        new BacklogReader(context, this, new StretchReader(context.replica(), registry), throttle);
+    this.lane = lane;
+    this.group = group;
+    this.sinceMillis = cursor().sinceMillis();
+    this.start = new TimeSearch(reader, lane, sinceMillis);
+    this.failures = new Failures(context, this, registry);
+    this.deadLetters = new DeadLetters(context, this, topics);
+
+    this.lag = new Lag(context, this);
+    if (!cursor().released()) {
+      waitingFor.addAll(lane.info().parents());
+      cursor().inheritedFrom().forEach(waitingFor::remove);
+      mayInheritParking = awaitsRoom();
+    }
+  }
+
+  GroupMembers members() {
+    return registry.members(group);
+  }
+
+  PageReader reader() {
+    return reader;
+  }
+
+  Cursor cursor() {
+    return lane.cursor(group.id());
+  }
+
+  List<SliceSender> senders() {
+    return senders;
+  }
+
+  SliceSender flowAt(long position) {
+    int index = 0;
+    while (senders.get(index).range.end() <= position) {
+      index++;
+    }
+    return senders.get(index);
+  }
+
+  /** How many slices have a single position. */
+  long isolatedSlices() {
+    return senders.stream().filter(sender -> sender.range.width() == 1).count();
+  }
+
+  /**
+   * Whether a slice cannot go on with the lane's messages. A seal would make all the children wait
+   * for it.
+   */
+  boolean isStuck() {
+    return failures.isAnyStuck() || senders.stream().anyMatch(ReplaySender.class::isInstance);
+  }
+
+  boolean isReleased() {
+    return waitingFor.isEmpty() && (!mayInheritParking || cursor().released());
+  }
+
+  /**
+   * Not before its parents are finished, nor while a group that it replaces may hold leases or have
+   * calls under way.
+   */
+  boolean maySend() {
+    return hasStarted() && isReleased();
+  }
+
+  /** Dead letters are older than all of the lane's messages, and replaying them makes room. */
+  boolean mayReplay() {
+    return hasStarted() && (isReleased() || awaitsRoom());
+  }
+
+  /** Whether its parents are finished, but it has room for only some of their parked sub-keys. */
+  boolean awaitsRoom() {
+    return cursor() != null && !cursor().inheritedFrom().isEmpty();
+  }
+
+  private boolean hasStarted() {
+    started = started || (context.metadata().mayStart(group) && !registry.isAtWorkBefore(group));
+    return started;
+  }
+
+  /**
+   * Whether the group is done, by committed progress, with this range of the lane and with all its
+   * ancestors.
+   */
+  boolean hasFinished(Range range) {
+    return lane.isSealed() && isReleased() && cursor().hasReached(lane.end(), range);
+  }
+
+  /** The offset up to which slices are sent. */
+  long limit() {
+    return Math.min(stopAt, lane.end());
+  }
+
+  /** Whether something happens as soon as the slices reach {@link #limit}. */
+  boolean isWaitedOn() {
+    return lane.isSealed() || stopAt != NO_STOP;
+  }
+
+  /** Brings the senders into line with the cursor. */
+  void sync(Map<Long, SliceSender> byGrant, Recalls recalls, boolean inherited) {
+    List<SliceSender> next =
+        cursor().slices().stream()
+            .map(
+                slice -> byGrant.computeIfAbsent(slice.grant(), grant -> newFlow(slice, inherited)))
+            .toList();
+    if (!next.equals(senders)) {
+      end(senders.stream().filter(sender -> !next.contains(sender)).toList(), byGrant, recalls);
+      senders = next;
+      joining = List.of();
+      stopAt = NO_STOP;
+      reslicedAt = context.nanos();
+    }
+  }
+
+  private SliceSender newFlow(Slice slice, boolean inherited) {
+    Double planned = plannedShares.remove(slice.range());
+    double share = planned == null ? 1.0 / cursor().slices().size() : planned;
+    return deadLetters
+        .replayFlowOf(slice, inherited)
+        .orElseGet(() -> new SliceSender(context, this, slice, share, inherited));
+  }
+
+  static void end(List<SliceSender> ended, Map<Long, SliceSender> byGrant, Recalls recalls) {
+    for (SliceSender sender : ended) {
+      recalls.add(sender);
+      sender.onReplaced();
+      sender.revoke();
+      byGrant.remove(sender.grant);
+    }
+  }
+
+  /** Sends what credit allows. */
+  void pump() {
+    boolean needsDisk = false;
+    for (SliceSender sender : senders) {
+      sender.pump();
+      needsDisk |= sender.needsDisk();
+    }
+    if (needsDisk) {
+      backlog.pump();
+    }
+  }
+
+  void pump(SliceSender sender) {
+    sender.pump();
+    if (sender.needsDisk()) {
+      backlog.pump();
+    }
+  }
+
+  /** Makes up for pages that were lost on their way. */
+  void chase() {
+    backlog.chase();
+    senders.forEach(SliceSender::chase);
+  }
+
+  /** Proposes whatever progress has not been. */
+  void commit(SliceSender sender) {
+    if (sender.takeProgress()) {
+      Command advance = new Command.Advance(lane.id(), group.id(), sender.grant, sender.handled());
+      if (isDone(sender)) {
+        context.proposals().hurry(advance, result -> {});
+      } else {
+        context.proposals().add(advance);
+      }
+    }
+  }
+
+  /**
+   * Begins to replace a slice with these pieces of it. A worker of 0 is chosen when the time comes.
+   */
+  void replace(SliceSender sender, List<Cuts.Piece> pieces, List<Long> workers) {
+    if (sender.successors().isEmpty() && !sender.isReplaced()) {
+      pieces.forEach(piece -> plannedShares.put(piece.range(), piece.share()));
+      stopAt = NO_STOP;
+      sender.recall(
+          IntStream.range(0, pieces.size())
+              .mapToObj(i -> new Slice(0, pieces.get(i).range(), 0, workers.get(i)))
+              .toList());
+      proceed(sender);
+    }
+  }
+
+  void move(SliceSender sender, long worker) {
+    replace(sender, List.of(new Cuts.Piece(sender.range, sender.share.value())), List.of(worker));
+  }
+
+  /**
+   * Gives a range a slice of its own, for this worker. The rest stays with the sender's worker,
+   * unless that has returned it.
+   */
+  void isolate(SliceSender sender, Range isolated, long worker) {
+    Range range = sender.range;
+    long ofRest = sender.isActive() ? sender.worker : 0;
+    long[] bounds =
+        LongStream.of(range.start(), isolated.start(), isolated.end(), range.end())
+            .map(bound -> Math.clamp(bound, range.start(), range.end()))
+            .distinct()
+            .toArray();
+    List<Cuts.Piece> pieces =
+        IntStream.range(1, bounds.length)
+            .mapToObj(i -> new Range(bounds[i - 1], bounds[i]))
+            .map(part -> new Cuts.Piece(part, sender.share.value() * part.width() / range.width()))
+            .toList();
+    replace(
+        sender,
+        pieces,
+        pieces.stream().map(it -> it.range().overlaps(isolated) ? worker : ofRest).toList());
+  }
+
+  /** Gives up replacing a slice, if its worker still has it. */
+  void keep(SliceSender sender) {
+    List<Slice> planned = sender.successors();
+    sender.cancelRecall();
+    if (sender.isActive()) {
+      context.mark("group.recall_cancelled");
+      planned.forEach(slice -> plannedShares.remove(slice.range()));
+    }
+  }
+
+  /** Takes a slice back from its worker, and then proposes a command that includes its reslice. */
+  void regrant(SliceSender sender, Function<Command.Reslice, Command> command, Runnable committed) {
+    sender.amendment = new Amendment(command, committed);
+    move(sender, 0);
+  }
+
+  /**
+   * Stops every slice at one offset, where these adjacent ones can become one. Isolated slices
+   * count towards a limit, so for those each attempt waits twice as long, until it outlasts a call.
+   */
+  void rejoin(List<SliceSender> adjacent) {
+    if (stopAt != NO_STOP) {
+      return;
+    }
+    long attempt = ++rejoins;
+    long patienceNanos = REJOIN_NANOS;
+    if (adjacent.stream().anyMatch(sender -> sender.range.width() == 1)) {
+      patienceNanos <<= rejoinDoublings;
+      rejoinDoublings = Math.min(rejoinDoublings + 1, MAX_REJOIN_DOUBLINGS);
+    }
+    joining = List.copyOf(adjacent);
+    stopAt = awaitsRoom() ? joining.getFirst().handled() : lane.end();
+    reslicedAt = context.nanos();
+    context.schedule(
+        patienceNanos,
+        () -> {
+          if (attempt == rejoins && senders.stream().noneMatch(SliceSender::isReplaced)) {
+            stopAt = NO_STOP;
+            pump();
+          }
+        });
+    pump();
+    proceed(joining.getFirst());
+  }
+
+  /** Takes whatever step has become possible for a sender. */
+  void proceed(SliceSender sender) {
+    if (sender.isReplaced()) {
+      return;
+    } else if (!sender.successors().isEmpty() && sender.isVacant()) {
+      reslice(
+          List.of(sender),
+          sender.successors().stream()
+              .map(it -> succeed(sender, it.range(), it.worker()))
+              .toList());
+    } else if (stopAt != NO_STOP
+        && joining.stream().allMatch(it -> it.handled() == stopAt && it.isActive())) {
+      // They have handled all that they were sent, so their leases need not be waited out.
+      context.mark("group.rejoined");
+      rejoinDoublings = 0;
+      Range joined = new Range(joining.getFirst().range.start(), joining.getLast().range.end());
+      reslice(joining, List.of(succeed(joining.getFirst(), joined, 0)));
+    }
+  }
+
+  /**
+   * A slice that starts where the sender stopped. A worker of 0 is chosen now, if one is needed.
+   */
+  private Slice succeed(SliceSender sender, Range range, long worker) {
+    long chosen = worker != 0 || isDone(sender) ? worker : members().give(0, sender.grant);
+    return new Slice(0, range, sender.handledIn(range), chosen);
+  }
+
+  /** Whether the sender will never have anything more to send. */
+  boolean isDone(SliceSender sender) {
+    return lane.isSealed() && sender.handled() == lane.end() && !(sender instanceof ReplaySender);
+  }
+
+  private void reslice(List<SliceSender> old, List<Slice> slices) {
+    old.forEach(SliceSender::onReplaced);
+    var reslice =
+        new Command.Reslice(
+            lane.id(), group.id(), old.stream().map(sender -> sender.grant).toList(), slices);
+    Amendment amendment = old.getFirst().amendment;
+    if (amendment == null) {
+      context.proposals().hurry(reslice, _ -> {});
+    } else {
+      context
+          .proposals()
+          .hurry(amendment.command().apply(reslice), _ -> amendment.committed().run());
+    }
+  }
+
+  /** Logs an exception to the group's promises. Keys and errors come from clients. */
+  void audit(String event) {
+    LOG.warn(
+        "AUDIT: in group {} ({}), lane {}, {}",
+        group.name(),
+        group.id(),
+        lane.id(),
+        event.replaceAll("\\p{Cntrl}", " "));
+  }
+
+  NodeReport.OfCursor report() {
+    List<NodeReport.OfSlice> slices =
+        senders.stream()
+            .map(sender -> new NodeReport.OfSlice(sender.range, sender.handled(), sender.worker))
+            .toList();
+    List<NodeReport.OfStuck> stuck = failures.report();
+    return new NodeReport.OfCursor(
+        group.id(),
+        Math.max(lag.messages(), stuck.size()),
+        lag.millis(),
+        List.copyOf(waitingFor),
+        slices,
+        stuck,
+        deadLetters.report());
+  }
+}

@@ -1,0 +1,183 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Parking;
+import dev.braid.broker.lane.Slice;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.storage.PageRequest;
+import dev.braid.broker.storage.Pages;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The sender of a slice that replays a released sub-key's dead letters, one page at a time.
+ *
+ * <p>To its worker it is an ordinary slice, whose offsets are the dead letters' numbers. Its offset
+ * in the lane passes no message of its range, so the sub-key's live messages wait.
+ */
+final class ReplaySender extends SliceSender {
+  private static final long RESEND_NANOS = Clock.SECOND;
+
+  private static final long SCAN_NANOS = Clock.SECOND;
+
+  private final LeaderContext context;
+  private final long parkedId;
+  private final DeadLetterReader reader;
+  private long replayed;
+  private long received;
+
+  /** The page that the worker is at; or null. */
+  private Page page;
+
+  private Client sentTo;
+  private long sentAt;
+  private long scanAt;
+
+  ReplaySender(
+      LeaderContext context,
+      LaneDelivery delivery,
+      Slice slice,
+      boolean inherited,
+      ParkedSubKey parked,
+      DeadLetterTopics topics) {
+    super(context, delivery, slice, 0, inherited);
+    this.context = context;
+    this.parkedId = parked.id();
+    this.reader = new DeadLetterReader(context, delivery, topics);
+    this.replayed = parked.replayed();
+  }
+
+  ParkedSubKey parked() {
+    return delivery.cursor().parking().find(parkedId).orElseThrow();
+  }
+
+  @Override
+  long nextOffset() {
+    return replayed;
+  }
+
+  @Override
+  long workNanos() {
+    return 0;
+  }
+
+  @Override
+  Reply.Assign assignment() {
+    received = replayed;
+    return new Reply.Assign(
+        grant,
+        delivery.group.id(),
+        Delivery.REPLAYED,
+        range,
+        replayed,
+        delivery.failures.attemptsOf(this),
+        delivery.failures.aloneBelow(this),
+        List.of());
+  }
+
+  @Override
+  void onProgress(long nowHandled, long nowConsumed, long nowReceived) {
+    if (Math.max(nowHandled, nowReceived) <= parked().letters()) {
+      received = Math.max(received, nowReceived);
+      if (nowHandled > replayed) {
+        replayed = nowHandled;
+        delivery.deadLetters.propose(new Parking.Replayed(parkedId, replayed), () -> {});
+      }
+    }
+  }
+
+  @Override
+  Command skipping(Command.Reslice reslice) {
+    return delivery.deadLetters.with(reslice, new Parking.Replayed(parkedId, replayed + 1));
+  }
+
+  @Override
+  void pump() {
+    if (!isActive() || !delivery.mayReplay()) {
+      return;
+    }
+    ParkedSubKey parked = parked();
+    if (replayed < parked.letters() && delivery.isReleased()) {
+      passEmptyOffsets();
+    }
+    page = page != null && replayed < page.to() ? page : null;
+    if (isComplete(parked)) {
+      context.mark("group.unparked");
+      delivery.regrant(
+          this,
+          reslice -> delivery.deadLetters.with(reslice, new Parking.Unpark(parkedId)),
+          () -> {});
+    } else if (reader.hasGivenUp()) {
+      String error = "dead letter " + replayed + " is no longer in the dead-letter topic";
+      delivery.regrant(
+          this,
+          reslice ->
+              delivery.deadLetters.with(
+                  reslice, new Parking.Park(parked.subKey(), handled(), error)),
+          () -> {});
+    } else if (page == null && replayed < parked.letters()) {
+      reader.seek(parked, replayed, this::onFound);
+    } else if (page != null && announce() && isDueToSend() && !delivery.failures.isHeldBack(this)) {
+      sentTo = member().client();
+      sentAt = context.nanos();
+      sentTo.send(new Reply.Deliver(grant, page, true));
+    }
+  }
+
+  /** Or the group would seem to be owed all of the lane since, and be stopped for its lag. */
+  private void passEmptyOffsets() {
+    long end = delivery.lane.end();
+    if (context.nanos() >= scanAt && handled < end && hasLagLimit()) {
+      scanAt = Long.MAX_VALUE;
+      delivery
+          .reader()
+          .read(
+              delivery.lane,
+              PageRequest.onePage(delivery.lane.id(), range, handled, end, delivery.sinceMillis),
+              pages -> onScanned(pages.map(Pages::first), end));
+    }
+  }
+
+  private boolean hasLagLimit() {
+    return context
+        .lanes()
+        .catalog()
+        .group(delivery.group.id())
+        .filter(it -> it.hold().isLimited())
+        .isPresent();
+  }
+
+  private void onScanned(Optional<Page> found, long end) {
+    scanAt = context.nanos() + SCAN_NANOS;
+    if (found.isEmpty() || context.isOver() || !isActive()) {
+      return;
+    }
+    List<DeadLetterRecord.Item> live = DeadLetterRecord.itemsOf(found.get());
+    handled = live.isEmpty() ? found.get().to() : live.getFirst().offset();
+    if (live.isEmpty() && handled < end) {
+      scanAt = context.nanos();
+    }
+  }
+
+  /** Whether every message of the sub-key below the slice's offset has been replayed. */
+  private boolean isComplete(ParkedSubKey parked) {
+    return replayed == parked.letters() && parked.offset() == handled();
+  }
+
+  private void onFound(Page found) {
+    page = found;
+    sentTo = null;
+    pump();
+  }
+
+  private boolean isDueToSend() {
+    return sentTo != member().client()
+        || (received < page.to() && context.nanos() - sentAt > RESEND_NANOS);
+  }
+}

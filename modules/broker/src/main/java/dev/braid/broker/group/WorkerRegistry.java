@@ -1,0 +1,146 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * The workers that report to this node, by group. It is the node's, so a new leader already knows
+ * them.
+ */
+public final class WorkerRegistry {
+  private static final int NO_GROUP = 0;
+
+  private record Name(int topic, String group) {}
+
+  private final NodeContext node;
+  private final Function<Integer, GroupMembers> newTeam;
+
+  /** By name, and then by first ID: a deleted group's workers may outlast it. */
+  private final Map<Name, Map<Integer, GroupMembers>> groups = new LinkedHashMap<>();
+
+  public WorkerRegistry(NodeContext node) {
+    this.node = node;
+    this.newTeam = _ -> new GroupMembers(node.loop());
+  }
+
+  public GroupMembers members(GroupInfo group) {
+    return members(new Name(group.topic(), group.name()), group.firstId());
+  }
+
+  private GroupMembers members(Name name, int firstId) {
+    return groups.computeIfAbsent(name, _ -> new TreeMap<>()).computeIfAbsent(firstId, newTeam);
+  }
+
+  /** False if the node knows of no such group, or retention has overtaken it. */
+  public boolean hear(Client client, Request.Status status) {
+    Optional<GroupInfo> named = node.metadata().group(status.topic(), status.group());
+    int claimed = status.groupFirstId();
+    Optional<GroupInfo> group =
+        named.filter(
+            it ->
+                !it.isOvertaken()
+                    && (claimed == it.firstId() || claimed == Request.Status.ANY_GROUP));
+    group
+        .map(this::members)
+        .or(() -> teamToLeave(status, named.isPresent()))
+        .ifPresent(members -> members.hear(client, status).hungOn.forEach(this::tellFollowers));
+    return group.isPresent();
+  }
+
+  /** For a worker whose group is gone. One that takes the name must wait for its calls to end. */
+  private Optional<GroupMembers> teamToLeave(Request.Status status, boolean isNameTaken) {
+    Name name = new Name(status.topic(), status.group());
+    Optional<GroupMembers> known =
+        groups.getOrDefault(name, Map.of()).values().stream()
+            .filter(it -> it.member(status.worker()) != null)
+            .findAny();
+    return known.isEmpty() && status.oldestGroup() != 0 && (isNameTaken || groups.containsKey(name))
+        ? Optional.of(members(name, NO_GROUP))
+        : known;
+  }
+
+  /** Whether a worker that has not failed is still at work for an earlier group of this name. */
+  boolean isAtWorkBefore(GroupInfo group) {
+    return groups.getOrDefault(new Name(group.topic(), group.name()), Map.of()).values().stream()
+        .anyMatch(members -> members.isAtWorkBefore(group.id()));
+  }
+
+  /** At each of the worker's statuses, since a follower may have restarted. */
+  private void tellFollowers(int log, PeerMessage.Hung hung) {
+    node.metadata()
+        .log(log)
+        .filter(it -> it.leader() == node.id())
+        .ifPresent(
+            it ->
+                it.replicas().stream()
+                    .filter(replica -> replica.node() != node.id())
+                    .forEach(replica -> node.peers().send(replica.node(), hung)));
+  }
+
+  public void onHung(PeerMessage.Hung hung) {
+    Member member = members(hung.group()).member(hung.worker());
+    if (member != null) {
+      member.hungOn.put(Ids.logOf(hung.lane()), hung);
+    }
+  }
+
+  List<PeerMessage.Hung> hungIn(int log) {
+    return groups.values().stream()
+        .flatMap(it -> it.values().stream())
+        .flatMap(members -> members.members().stream())
+        .map(member -> member.hungOn.get(log))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Forgets groups that have been deleted. */
+  public void prune() {
+    groups.forEach(
+        (name, byFirstId) ->
+            byFirstId
+                .entrySet()
+                .removeIf(it -> it.getValue().members().isEmpty() && isDeleted(name, it.getKey())));
+    groups.values().removeIf(Map::isEmpty);
+  }
+
+  private boolean isDeleted(Name name, int firstId) {
+    return node.metadata()
+        .group(name.topic, name.group)
+        .filter(it -> it.firstId() == firstId)
+        .isEmpty();
+  }
+
+  public List<NodeReport.OfWorker> report() {
+    List<NodeReport.OfWorker> workers = new ArrayList<>();
+    for (GroupInfo group : node.metadata().groups()) {
+      for (Member member : members(group).members()) {
+        Request.Status status = member.status();
+        if (member.client().isOpen()) {
+          workers.add(
+              new NodeReport.OfWorker(
+                  group.id(),
+                  member.id(),
+                  status.name(),
+                  member.isLive(node.nanos()),
+                  status.health(),
+                  status.busy(),
+                  status.costNanos()));
+        }
+      }
+    }
+    return workers;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.braid.broker.load;
+
+import dev.braid.broker.lane.Lane;
+import dev.braid.protocol.port.Clock;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The meters of a log's open lanes. */
+public final class Meters {
+  private final Clock clock;
+  private final Long2ObjectHashMap<Meter> meters = new Long2ObjectHashMap<>();
+  private final LogDelay delay;
+
+  public Meters(Clock clock) {
+    this.clock = clock;
+    this.delay = new LogDelay(clock);
+  }
+
+  public Meter of(Lane lane) {
+    long now = clock.nanos();
+    Meter meter = meters.get(lane.id());
+    if (meter == null) {
+      meter = new Meter(now);
+      meters.put(lane.id(), meter);
+    }
+    meter.advance(now);
+    return meter;
+  }
+
+  public double messagesPerSecond(Lane lane) {
+    if (lane.isSealed()) {
+      return 0;
+    }
+    // A full broker saves in bursts. Were they left out, it would pass for a quiet one.
+    Meter meter = of(lane);
+    return Math.max(meter.messagesPerSecond(), delay.isBehind() ? meter.savedPerSecond() : 0);
+  }
+
+  public LogDelay delay() {
+    return delay;
+  }
+
+  public void retain(List<Lane> open) {
+    meters.keySet().retainAll(open.stream().map(Lane::id).collect(Collectors.toSet()));
+  }
+}

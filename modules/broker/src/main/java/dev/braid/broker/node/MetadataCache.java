@@ -1,0 +1,457 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.RolledBackException;
+import dev.braid.broker.WrongFolderException;
+import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.Fence;
+import dev.braid.broker.cluster.Fork;
+import dev.braid.broker.cluster.History;
+import dev.braid.broker.cluster.LogLoads;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.controller.Controller;
+import dev.braid.log.replica.Replica;
+import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Folder;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's copy of the metadata up to date, and tells the controller the node's news. The
+ * copy is saved now and then, so that a node that restarts can serve without the controller. What
+ * the {@link Fence} depends on is saved at once.
+ */
+public final class MetadataCache {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);
+
+  private static final long BEAT_NANOS = 250 * Clock.MILLISECOND;
+  private static final long LOST_NANOS = 600 * Clock.MILLISECOND;
+
+  /** Longer than it takes to elect the controller, even as a whole cluster starts. */
+  private static final long LONG_LOST_NANOS = 10 * Clock.SECOND;
+
+  private static final long SAVE_NANOS = Clock.SECOND;
+  private static final long SETTLE_NANOS = 500 * Clock.MILLISECOND;
+  private static final long TURN_NANOS = 100 * Clock.MILLISECOND;
+  private static final int TURNS = 5;
+  private static final int FOUNDERS = 3;
+
+  private final NodeContext node;
+  private final ClusterMetadata metadata;
+  private final Fence fence;
+  private final Folder folder;
+  private final CatalogGate gate;
+  private Replicas replicas;
+  private LogLoads loads = LogLoads.UNKNOWN;
+  private int controller = Ids.NO_NODE;
+  private final long startedAt;
+  private long answeredAt;
+  private long beatAt;
+  private boolean beatQueued;
+  private int turn;
+  private long savedVersion;
+  private long saveAt;
+  private boolean saving;
+  private long askedCatalog;
+  private String refusal = "";
+
+  /** The disk's incarnation. The {@link Fence} uses it once it has been saved. */
+  private long incarnation;
+
+  /** What the {@link ClusterIdFile} says; or 0. */
+  private long declaredId;
+
+  public MetadataCache(NodeContext node) {
+    this.node = node;
+    this.metadata = node.metadata();
+    this.fence = node.peers().fence();
+    this.folder = node.disk().open(SavedMetadata.FOLDER);
+    this.gate = new CatalogGate(metadata);
+    this.startedAt = node.nanos();
+  }
+
+  private record OnDisk(Optional<MetadataFile.Found<SavedMetadata>> found, long declaredId) {}
+
+  public void start(Replicas hosted, Runnable started) {
+    folder.read(
+        files -> new OnDisk(SavedMetadata.find(files), ClusterIdFile.read(files)),
+        onDisk -> {
+          replicas = hosted;
+          declaredId = onDisk.declaredId;
+          fence.keepClusterId(declaredId);
+          Optional<SavedMetadata> saved = onDisk.found.map(MetadataFile.Found::value);
+          saved.ifPresent(this::load);
+          savedVersion = metadata.version();
+          SmallFile.discardDraft(folder, SavedMetadata.FILE);
+          Runnable open =
+              () -> {
+                replicas.start();
+                replicas.onMetadataChanged();
+                started.run();
+              };
+          if (saved.isEmpty()) {
+            incarnation = Fence.incarnationAbove(0, node.host().random());
+          }
+          if (onDisk.found.filter(MetadataFile.Found::isCurrent).isPresent()
+              && saved.orElseThrow().image().view().clusterId() == metadata.clusterId()) {
+            open.run();
+          } else {
+            save(open);
+          }
+        });
+  }
+
+  private void load(SavedMetadata saved) {
+    saved.requireOwner(node.id());
+    fence.keepClusterId(saved.image().view().clusterId());
+    metadata.restore(saved.image(), saved.terms(), saved.arbitrations(), saved.lastChanges());
+    incarnation = saved.incarnation();
+    replicas.foldersSetAside().addAll(saved.setAside());
+    fence.onSaved(incarnation, metadata.fenceVersion(), saved.promises());
+    gate.onSaved(metadata.image(), metadata.catalogPoint(), replicas::onMessage);
+  }
+
+  CatalogGate gate() {
+    return gate;
+  }
+
+  /** Whether the {@link CatalogGate} does. If this copy is behind, it asks the sender for news. */
+  boolean admits(int from, PeerMessage.OfLog message) {
+    if (gate.admits(from, message)) {
+      return true;
+    }
+    node.marks().hit("node.entries_await_catalog");
+    if (message.catalog().version() > Math.max(askedCatalog, metadata.version())) {
+      askedCatalog = message.catalog().version();
+      beatSoon();
+    }
+    return false;
+  }
+
+  LogLoads loads() {
+    return loads;
+  }
+
+  /** The node that leads the controller, as far as this one knows. */
+  int controller() {
+    int own = replicas.controller().map(it -> it.replica().leader()).orElse(Ids.NO_NODE);
+    return own != Ids.NO_NODE ? own : controller;
+  }
+
+  public void tick() {
+    long now = node.nanos();
+    fence.setControllerAnswers(isAnswered());
+    fence.setControllerLost(now - (answeredAt == 0 ? startedAt : answeredAt) > LONG_LOST_NANOS);
+    replicas
+        .controller()
+        .map(Controller::metadata)
+        .filter(own -> own.version() > metadata.version())
+        .map(own -> PeerMessage.Update.from(own, metadata.version(), Ids.NO_NODE))
+        .filter(update -> !update.forksFrom(metadata))
+        .ifPresent(this::adopt);
+    if (now >= beatAt || metadata.version() == 0) {
+      beat();
+    }
+    if (metadata.version() == 0 && node.settings().formatNodes() > 0) {
+      format();
+    }
+    saveIfDue(now);
+  }
+
+  /**
+   * A save holds up the logs' syncs. So it is not made just as a lane has split, nor by all of a
+   * log's replicas at once.
+   */
+  private void saveIfDue(long now) {
+    if (saving) {
+      return;
+    } else if (mustSave() || (metadata.version() > savedVersion && now >= saveAt)) {
+      save(() -> saveIfDue(node.nanos()));
+    } else if (metadata.version() == savedVersion && savedVersion > 0) {
+      saveAt = Math.max(saveAt, now + SETTLE_NANOS + node.id() % TURNS * TURN_NANOS);
+    }
+  }
+
+  /**
+   * Whether the cluster's ID, a catalog, the controller's restart, a fence or this disk's
+   * incarnation has yet to be saved.
+   */
+  private boolean mustSave() {
+    return (savedVersion == 0 && metadata.version() > 0)
+        || metadata.catalogVersion() > savedVersion
+        || metadata.lastChanges().restarted() > savedVersion
+        || fence.hasUnsavedFence()
+        || fence.incarnation() != incarnation;
+  }
+
+  private void save(Runnable then) {
+    if (metadata.clusterId() != metadata.founding().clusterId()
+        && metadata.clusterId() != declaredId) {
+      declaredId = metadata.clusterId();
+      new ClusterIdFile(declaredId).write(folder);
+    }
+    var saved =
+        new SavedMetadata(
+            node.id(),
+            incarnation,
+            fence.promises(),
+            metadata.image(),
+            metadata.history().terms(),
+            metadata.arbitrations().all(),
+            metadata.lastChanges().image(),
+            List.copyOf(replicas.foldersSetAside()));
+    History.Point catalog = metadata.catalogPoint();
+    saving = true;
+    savedVersion = metadata.version();
+    saved.write(folder);
+    folder.sync(
+        () -> {
+          saving = false;
+          saveAt = node.nanos() + SAVE_NANOS;
+          if (saved.incarnation() != fence.incarnation()) {
+            // No sooner: a testimony given to the last incarnation promises nothing to this one.
+            replicas.all().toList().forEach(Replica::distrust);
+          }
+          fence.onSaved(saved.incarnation(), saved.image().fenceVersion(), saved.promises());
+          gate.onSaved(saved.image(), catalog, replicas::onMessage);
+          replicas.leaders().forEach(Leader::onMetadataChanged);
+          if (metadata.lastChanges().isInDoubt()) {
+            beatSoon();
+          }
+          then.run();
+        });
+  }
+
+  private void format() {
+    List<Address> seeds = node.settings().seeds();
+    int count = Math.min(seeds.size(), node.settings().formatNodes()) >= FOUNDERS ? FOUNDERS : 1;
+    List<Integer> founders =
+        seeds.isEmpty()
+            ? List.of(node.id())
+            : seeds.stream().limit(count).map(node.peers()::nodeAt).toList();
+    if (!founders.contains(Ids.NO_NODE) && founders.stream().distinct().count() == count) {
+      replicas.found(founders.stream().map(id -> new ReplicaId(id, 0)).toList());
+    }
+  }
+
+  /** There is news that should not wait for the next heartbeat. */
+  void beatSoon() {
+    if (!beatQueued) {
+      beatQueued = true;
+      node.loop().execute(this::beat);
+    }
+  }
+
+  private void beat() {
+    beatQueued = false;
+    beatAt = node.nanos() + node.loop().untilNext(BEAT_NANOS);
+    PeerMessage heartbeat =
+        new PeerMessage.Heartbeat(
+            node.settings().self(),
+            fence.incarnation(),
+            metadata.point(),
+            gate.savedVersion(),
+            isAnswered(),
+            Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
+            replicas.stalled(),
+            replicas.led(),
+            replicas.leaders().map(Leader::load).toList(),
+            replicas.leaders().map(Leader::adopted).toList(),
+            replicas.controller().map(Controller::epochsToReport).orElse(List.of()));
+    Set<Integer> targets = new TreeSet<>(List.of(controller()));
+    gate.senders().forEach(targets::add);
+    if (!isAnswered()) {
+      // Any node can say where the controller has gone, and pass on what it has heard from it.
+      metadata
+          .log(Ids.CONTROLLER_LOG)
+          .ifPresent(log -> log.replicas().forEach(replica -> targets.add(replica.node())));
+      List<Integer> known = node.peers().known();
+      targets.add(known.isEmpty() ? Ids.NO_NODE : known.get(Math.floorMod(turn, known.size())));
+      // The first seeds found a cluster, so they are the first to know of it.
+      List<Address> seeds = node.settings().seeds();
+      for (int i = 0; i < seeds.size(); i++) {
+        if (i < FOUNDERS
+            || i == FOUNDERS + Math.floorMod(node.id() + turn, seeds.size() - FOUNDERS)) {
+          node.peers().sendToAddress(seeds.get(i), heartbeat);
+        }
+      }
+      turn++;
+    }
+    targets.forEach(target -> node.peers().send(target, heartbeat));
+  }
+
+  boolean isAnswered() {
+    return answeredAt != 0 && node.nanos() - answeredAt <= LOST_NANOS;
+  }
+
+  void onHeartbeat(int from, PeerMessage.Heartbeat heartbeat) {
+    if (heartbeat.incarnation() < fence.incarnationOf(from)) {
+      // What is sent to its ID goes to its replacement, so it would never learn that it is fenced.
+      node.peers()
+          .sendToAddress(
+              heartbeat.node().address(), new PeerMessage.Fenced(fence.incarnationOf(from)));
+    }
+    if (!isAnswered()) {
+      passOnAddress(heartbeat);
+    }
+    replicas
+        .controller()
+        .filter(Controller::isLeading)
+        .ifPresentOrElse(
+            it -> it.onHeartbeat(heartbeat),
+            () ->
+                node.peers()
+                    .answer(heartbeat, metadata, controllerFor(heartbeat), LogLoads.UNKNOWN));
+  }
+
+  /**
+   * This node may be a stranger to one that is a term behind. That takes a controller's name for
+   * proof that this history is still in use, so it is told only of one that answers.
+   */
+  private int controllerFor(PeerMessage.Heartbeat heartbeat) {
+    boolean unproven = !isAnswered() && metadata.history().hasTermAfter(heartbeat.version());
+    return unproven || controller() == node.id() ? Ids.NO_NODE : controller();
+  }
+
+  /** Two of the controller's replicas that have both moved could not otherwise find each other. */
+  private void passOnAddress(PeerMessage.Heartbeat heartbeat) {
+    NodeInfo sender = heartbeat.node();
+    List<Integer> holders =
+        metadata.log(Ids.CONTROLLER_LOG).stream()
+            .flatMap(log -> log.replicas().stream())
+            .map(ReplicaId::node)
+            .toList();
+    if (holders.contains(sender.id())
+        && metadata
+            .node(sender.id())
+            .filter(it -> !it.info().address().equals(sender.address()))
+            .isPresent()) {
+      var moved =
+          new PeerMessage.Introduce(
+              sender, fence.clusterId(), heartbeat.incarnation(), 0, History.Point.START);
+      node.peers().sendToAll(holders, new PeerMessage.Moved(moved));
+    }
+  }
+
+  void onUpdate(int from, PeerMessage.Update update) {
+    if (update.clusterId() != fence.clusterId()) {
+      return;
+    } else if (update.forksFrom(metadata)) {
+      onForkedUpdate(from, update);
+      return;
+    } else if (from == update.controller()) {
+      if (!isAnswered()) {
+        beatSoon(); // It counts as up only once it has said that it hears the controller.
+      }
+      answeredAt = node.nanos();
+      controller = from;
+      loads = update.loads().logs() == 0 ? loads : update.loads();
+    } else if (update.controller() != Ids.NO_NODE
+        && (from == controller || node.nanos() - answeredAt > LOST_NANOS)) {
+      controller = update.controller();
+    }
+    adopt(update);
+  }
+
+  /** The controller answers a heartbeat of another history with the whole of its own. */
+  void onForkedUpdate(int from, PeerMessage.Update update) {
+    if (from != update.controller() || update.image().isEmpty() || !update.forksFrom(metadata)) {
+      return;
+    }
+    Fork fork = new Fork(node.id(), metadata, update.toDirectory());
+    if (fork.mayRecover()) {
+      offerTo(from);
+    } else if (!fork.mayGiveWay()) {
+      throw new RolledBackException(Ids.CONTROLLER_LOG, "this node has another history");
+    } else if (!saving) {
+      LOG.warn("the controller has lost some news: this node goes back to its directory");
+      node.marks().hit("node.directory_given_up");
+      replicas.setAside(fork);
+      update.replace(metadata);
+      gate.onGaveWay();
+      askedCatalog = 0;
+      save(() -> saveIfDue(node.nanos()));
+      onAdmissions(0);
+      replicas.onMetadataChanged();
+    }
+  }
+
+  /** A history whose own controller answers has lost nothing. */
+  private void offerTo(int leader) {
+    if (!isAnswered()) {
+      var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, Ids.NO_NODE);
+      node.peers().send(leader, new PeerMessage.Offer(node.id(), fence.incarnation(), whole));
+    }
+  }
+
+  void onOfferRefused(PeerMessage.OfferRefused answer) {
+    if (answer.incarnation() != fence.incarnation() || isAnswered()) {
+      return;
+    } else if (answer.forGood()) {
+      throw new RolledBackException(
+          Ids.CONTROLLER_LOG, "this node has another history, and " + answer.why());
+    } else if (!answer.why().equals(refusal)) {
+      refusal = answer.why();
+      LOG.warn("the controller has lost changes, and refuses this node: {}", refusal);
+    }
+  }
+
+  private void adopt(PeerMessage.Update update) {
+    long before = metadata.version();
+    update
+        .image()
+        .filter(image -> image.view().version() > before)
+        .ifPresent(_ -> update.replace(metadata));
+    if (update.since() <= before) {
+      update.changes().stream().skip(before - update.since()).forEach(metadata::apply);
+    }
+    if (metadata.version() != before) {
+      fence.keepClusterId(metadata.clusterId());
+      onAdmissions(before);
+      replicas.onMetadataChanged();
+    }
+  }
+
+  private void onAdmissions(long since) {
+    for (int admitted : metadata.admittedSince(since)) {
+      node.peers().followMetadata(admitted);
+      if (metadata.fenceVersion() > since) {
+        replicas.all().forEach(replica -> replica.onDiskReplaced(admitted));
+      }
+    }
+    onReplacedBy(metadata.incarnationOf(node.id()));
+  }
+
+  void onOtherHistory(PeerMessage.OtherHistory notice) {
+    if (notice.equals(new PeerMessage.OtherHistory(node.id(), fence.incarnation()))) {
+      throw new WrongFolderException(
+          "this folder is newer than the backup that the cluster was restored from:"
+              + " move it aside, and start the node on an empty one. If you meant no restore,"
+              + " it may have the only copy of some messages: 'braid node export' reads them");
+    }
+  }
+
+  /** Does nothing unless that incarnation is later than this disk's. */
+  void onReplacedBy(long admitted) {
+    if (admitted > incarnation) {
+      LOG.warn(
+          "another disk has acted as node {}: this one must be admitted, and catch up", node.id());
+      node.marks().hit("node.fenced");
+
+      incarnation = Fence.incarnationAbove(admitted, node.host().random());
+    }
+    if (mustSave()) {
+      saveIfDue(node.nanos());
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package dev.braid.broker.relay;
+
+import dev.braid.broker.cluster.FrameCounts;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.Reply;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * A relay's connection to one node, for one principal. Only a window of requests is on its way at a
+ * time, so a crowd waits here, spread over the relays, and not in front of the node that it is
+ * crowding.
+ *
+ * <p>While the node takes no new connection, the window goes by the one that this node has to it
+ * already. A follower always has one to its leader.
+ */
+final class RelaySender implements Connection.Listener {
+  private static final int WAITING_WEIGHT = 2 << 20;
+  private static final long REDIAL_NANOS = 50 * Clock.MILLISECOND;
+
+  /**
+   * A request is refused if others have waited this long, before it would be resent. A queue is
+   * fairer than retries, of which some lose again and again.
+   */
+  private static final long WAITING_NANOS = Clock.SECOND;
+
+  /** A dial that has not been welcomed by then has lost a packet, or worse. */
+  private static final long DIAL_NANOS = 300 * Clock.MILLISECOND;
+
+  private static final long SILENT_NANOS = 100 * Clock.MILLISECOND;
+  private static final long COMPLAINT_NANOS = Clock.SECOND;
+  private static final long EXCUSED_NANOS = 500 * Clock.MILLISECOND;
+
+  /** A node that is silent for this long has lost the connection. */
+  private static final long LOST_NANOS = 2 * Clock.SECOND;
+
+  private static final long IDLE_NANOS = 60 * Clock.SECOND;
+
+  private record Waiting(PeerMessage.Relayed request, long since) {}
+
+  private final NodeContext node;
+  private final int to;
+  private final String principal;
+  private final Consumer<PeerMessage.RelayedBack> replies;
+  private final ForwardingRoom.Charge charge;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private Connection connection;
+  private boolean welcomed;
+  private boolean detoured;
+  private long dialledAt;
+  private long id;
+
+  /** Whether a dial has failed or timed out since the last welcome. */
+  private boolean dialFailed;
+
+  private long waitingWeight;
+  private RelayWindow inFlight = new RelayWindow();
+  private long silentSince;
+  private boolean crowded;
+  private long heardAt = Long.MIN_VALUE / 2;
+  private long flushedAt;
+  private boolean flushDue;
+  private long lostAt;
+  private long redialAt;
+  private long complainAt;
+
+  RelaySender(
+      NodeContext node,
+      int to,
+      String principal,
+      ForwardingRoom room,
+      Consumer<PeerMessage.RelayedBack> replies) {
+    this.principal = principal;
+    this.charge = room.chargeTo(principal);
+    this.node = node;
+    this.to = to;
+    this.replies = replies;
+  }
+
+  /** Whether the node is reading, but too slowly. If it is silent, another way may do better. */
+  boolean isBackedUp() {
+    return isFull() && silentNanos() < EXCUSED_NANOS;
+  }
+
+  /** Whether the node has yet to take the connection, or has left requests unread for a while. */
+  boolean isSilent() {
+    return !welcomed || silentNanos() >= SILENT_NANOS;
+  }
+
+  private boolean isFull() {
+    return waitingWeight >= WAITING_WEIGHT
+        || !charge.hasRoom()
+        || (!waiting.isEmpty() && node.nanos() - waiting.peek().since >= WAITING_NANOS);
+  }
+
+  /** It may be lost, as it may on any connection. */
+  void send(PeerMessage.Relayed request) {
+    complainIfUnanswered();
+    if (silentNanos() > LOST_NANOS) {
+      hangUp();
+    }
+    dialOrDetour();
+    if ((connection == null && !detoured) || isFull()) {
+      lostAt = node.nanos();
+    } else {
+      waiting.add(new Waiting(request, node.nanos()));
+      waitingWeight += RelayReceiver.weigh(request);
+      pump();
+    }
+  }
+
+  /** It goes ahead of any detour, whose requests may be too large to get through. */
+  private void complainIfUnanswered() {
+    if (silentNanos() > DIAL_NANOS && node.nanos() >= complainAt) {
+      complainAt = node.nanos() + COMPLAINT_NANOS;
+      node.peers().send(to, new PeerMessage.Unanswered());
+    }
+  }
+
+  private void dialOrDetour() {
+    long dialling = connection == null || welcomed ? 0 : node.nanos() - dialledAt;
+    dialFailed |= dialling > DIAL_NANOS;
+    if (detoured && dialling > LOST_NANOS) {
+      disconnect();
+    }
+    if (connection == null && node.nanos() >= redialAt) {
+      dial();
+    }
+    setDetoured(dialFailed && node.peers().isOpenTo(to));
+  }
+
+  /** What was on its way may be lost, and what waits goes the new way. */
+  private void setDetoured(boolean value) {
+    if (detoured != value) {
+      detoured = value;
+      inFlight = new RelayWindow();
+      lostAt = node.nanos();
+      node.marks().hit(value ? "relay.detoured" : "relay.detour_ended");
+      // With nothing in flight, no answer would ever move the queue, and it would stay full.
+      if (detoured || connection != null) {
+        pump();
+      } else {
+        hangUp();
+      }
+    }
+  }
+
+  /** A node that was behind when it last spoke is expected to be slow in speaking again. */
+  Reply.Reached reach() {
+    complainIfUnanswered();
+    long excused = crowded ? EXCUSED_NANOS : Math.min(4 * inFlight.standingNanos(), EXCUSED_NANOS);
+    long silent = silentNanos() < excused ? 0 : silentNanos();
+    return new Reply.Reached(
+        to,
+        (node.nanos() - lostAt) / Clock.MILLISECOND,
+        silent / Clock.MILLISECOND,
+        (node.nanos() - heardAt) / Clock.MILLISECOND);
+  }
+
+  /** Whether it has been closed, and can be forgotten. */
+  boolean closeIfIdle() {
+    boolean idle = node.nanos() - Math.max(silentSince, lostAt) > IDLE_NANOS;
+    boolean isInTheWay = !charge.hasRoom() && silentNanos() > LOST_NANOS;
+    if (idle || isInTheWay) {
+      hangUp();
+    }
+    return idle;
+  }
+
+  private long silentNanos() {
+    return inFlight.isEmpty() ? 0 : node.nanos() - silentSince;
+  }
+
+  /** While the way is crowded, requests wait a moment to share a packet. */
+  private void pump() {
+    long early = flushedAt + inFlight.gapNanos() - node.nanos();
+    if (early <= 0 || inFlight.isEmpty()) {
+      flush();
+    } else if (!flushDue && !waiting.isEmpty()) {
+      flushDue = true;
+      node.loop().schedule(early, this::onFlushDue);
+    }
+    charge.set(waitingWeight + inFlight.weight());
+  }
+
+  private void onFlushDue() {
+    flushDue = false;
+    pump();
+  }
+
+  private void flush() {
+    while ((detoured || connection != null) && inFlight.hasRoom() && !waiting.isEmpty()) {
+      PeerMessage.Relayed request = waiting.poll().request;
+      silentSince = inFlight.isEmpty() ? node.nanos() : silentSince;
+      flushedAt = node.nanos();
+      waitingWeight -= RelayReceiver.weigh(request);
+      inFlight.onSent(node.nanos(), RelayReceiver.weigh(request));
+      if (detoured) {
+        node.peers().send(to, new PeerMessage.Detoured(principal, id(), request));
+      } else {
+        connection.send(PeerMessage.CODEC.encode(request));
+      }
+    }
+  }
+
+  private long id() {
+    id = id == 0 ? node.host().random().nextLong(1, Long.MAX_VALUE) : id;
+    return id;
+  }
+
+  private void dial() {
+    dialledAt = node.nanos();
+    node.metadata()
+        .node(to)
+        .ifPresent(status -> connection = node.peers().connect(status.info().address(), this));
+    if (connection != null && !principal.isEmpty()) {
+      connection.send(PeerMessage.CODEC.encode(new PeerMessage.RelayingFor(principal)));
+    }
+  }
+
+  private void disconnect() {
+    if (connection != null) {
+      connection.close();
+    }
+    connection = null;
+    welcomed = false;
+  }
+
+  private void hangUp() {
+    disconnect();
+    crowded = false;
+    waiting.clear();
+    waitingWeight = 0;
+    inFlight = new RelayWindow();
+    charge.set(0);
+    lostAt = node.nanos();
+  }
+
+  @Override
+  public void onFrame(Connection from, byte[] frame) {
+    try {
+      if (from == connection) {
+        read(
+            welcomed
+                ? FrameCounts.fromNode(node.marks(), PeerMessage.CODEC.decode(frame))
+                : Reply.CODEC.decode(frame));
+      }
+    } catch (MalformedException e) {
+      onClosed(from);
+    }
+  }
+
+  /** An answer is passed on even if the detour has ended since. */
+  void onDetoured(PeerMessage.Detoured answer) {
+    if (answer.outlet() != id) {
+      return;
+    } else if (detoured) {
+      read(answer.message());
+    } else if (answer.message() instanceof PeerMessage.RelayedBack back) {
+      replies.accept(back);
+    }
+  }
+
+  private void read(Object message) {
+    silentSince = node.nanos();
+    crowded = inFlight.isCrowded();
+    switch (message) {
+      case Reply.Welcome welcome when welcome.node() == to -> {
+        welcomed = true;
+        dialFailed = false;
+        setDetoured(false);
+      }
+      case PeerMessage.RelayedBack back -> {
+        inFlight.onTaken(node.nanos(), back.weight());
+        replies.accept(back);
+      }
+      case PeerMessage.Taken taken -> inFlight.onTaken(node.nanos(), taken.weight());
+      default -> throw new MalformedException("it does not answer as node " + to);
+    }
+    heardAt = node.nanos();
+    pump();
+  }
+
+  @Override
+  public void onClosed(Connection closed) {
+    if (closed == connection) {
+      dialFailed |= !welcomed;
+      if (detoured) {
+        disconnect();
+      } else {
+        hangUp();
+      }
+      redialAt = node.nanos() + REDIAL_NANOS;
+    }
+  }
+}

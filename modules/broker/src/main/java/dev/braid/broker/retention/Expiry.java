@@ -1,0 +1,91 @@
+package dev.braid.broker.retention;
+
+import dev.braid.broker.cluster.Lineage;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.protocol.model.Ids;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Makes retention drop a parent's messages before its child's. Otherwise a new group would read the
+ * parent's, and then meet a gap where the child's had been.
+ *
+ * <p>A lane with something to drop first asks its parents. They drop all that has been read, and
+ * answer once nothing is left of them or of their ancestors.
+ */
+public final class Expiry {
+  private final LeaderContext context;
+
+  /** Lanes of this log that a child has asked to expire, and by which version of the catalog. */
+  private final Map<Long, Long> doomed = new HashMap<>();
+
+  /** Parents, in any log, that have answered. */
+  private final Set<Long> expired = new HashSet<>();
+
+  Expiry(LeaderContext context) {
+    this.context = context;
+  }
+
+  /**
+   * A request by an older catalog than this log's is void, since retention may have been raised.
+   */
+  boolean isDoomed(Lane lane) {
+    return doomed.getOrDefault(lane.id(), -1L) >= context.lanes().catalog().version();
+  }
+
+  /** Asks each parent that has yet to expire, and says whether there was none. */
+  boolean clearParents(Lane lane) {
+    List<Long> parents = unexpiredParents(lane);
+    for (long parent : parents) {
+      context.mark("lane.waited_for_parent_to_expire");
+      context
+          .node()
+          .peers()
+          .sendToLeader(
+              new PeerMessage.Expire(
+                  Ids.logOf(parent), parent, context.log(), context.lanes().catalog().version()));
+    }
+    return parents.isEmpty();
+  }
+
+  /** The metadata learns of a parent before its child, so one that it lacks has been retired. */
+  private List<Long> unexpiredParents(Lane lane) {
+    Lineage lineage = context.metadata().lineage();
+    return lane.info().parents().stream()
+        .filter(parent -> !expired.contains(parent))
+        .filter(parent -> lineage.hasLane(parent) || !lineage.hasLane(lane.id()))
+        .toList();
+  }
+
+  public void onExpire(int from, PeerMessage.Expire question) {
+    Lane lane = context.lanes().get(question.lane());
+    boolean over =
+        lane == null
+            ? context.lanes().isGone(question.lane())
+            : lane.isSpent() && unexpiredParents(lane).isEmpty();
+    if (over) {
+      context
+          .node()
+          .peers()
+          .send(from, new PeerMessage.Expired(question.fromLog(), question.lane()));
+    }
+    if (lane != null) {
+      doomed.merge(lane.id(), question.catalogVersion(), Math::max);
+    }
+  }
+
+  public void onExpired(PeerMessage.Expired answer) {
+    expired.add(answer.lane());
+  }
+
+  /** Forgets the lanes that are gone. */
+  void prune() {
+    doomed.keySet().removeIf(lane -> context.lanes().get(lane) == null);
+    expired.removeIf(lane -> !context.metadata().lineage().hasLane(lane));
+  }
+}

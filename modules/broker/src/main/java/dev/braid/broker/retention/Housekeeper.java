@@ -1,0 +1,128 @@
+package dev.braid.broker.retention;
+
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.Lineage;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Batch;
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A leader's housekeeping: it keeps its log and the metadata in step, and forgets what is old. */
+public final class Housekeeper {
+  private final LeaderContext context;
+  private final Expiry expiry;
+  private final Retention retention;
+  private final LaggingGroups lagging;
+  private final RollbackCheck rollback;
+  private final Supplier<ClusterMetadata.Image> saved;
+  private final Runnable onAdopted;
+  private long adopting;
+
+  public Housekeeper(
+      LeaderContext context, Supplier<ClusterMetadata.Image> saved, Runnable onAdopted) {
+    this.saved = saved;
+    this.context = context;
+    this.expiry = new Expiry(context);
+    this.retention = new Retention(context, expiry);
+    this.lagging = new LaggingGroups(context);
+    this.rollback = new RollbackCheck(context);
+    this.onAdopted = onAdopted;
+  }
+
+  public Expiry expiry() {
+    return expiry;
+  }
+
+  /** Proposes the topics and groups to the log, once this node has saved a change to them. */
+  public void adopt() {
+    ClusterMetadata.Image directory = saved.get();
+    Command.Adopt adopted = context.lanes().catalog();
+    if (directory.catalogVersion() > Math.max(adopting, adopted.version())) {
+      adopting = directory.catalogVersion();
+      List<LaneInfo> starting =
+          directory.view().lanes().stream()
+              .filter(
+                  lane ->
+                      lane.log() == context.log()
+                          && lane.parents().isEmpty()
+                          && lane.topic() > adopted.lastId())
+              .toList();
+      List<TopicInfo> topics = directory.view().topics();
+      // To a log, a group that has been overtaken is as good as deleted.
+      List<GroupInfo> groups =
+          directory.view().groups().stream().filter(group -> !group.isOvertaken()).toList();
+      context
+          .proposals()
+          .hurry(
+              new Command.Adopt(adopting, directory.lastId(), topics, groups, starting),
+              _ -> onAdopted.run());
+    }
+  }
+
+  public void tick() {
+    context.clock().tick();
+    rollback.tick();
+    forgetSilentProducers();
+    retention.tick();
+    lagging.review();
+  }
+
+  /**
+   * On an idle log this also commits the era, and the uptime, so that a restart loses little of it.
+   */
+  private void forgetSilentProducers() {
+    long window = context.tuning().producerWindowMillis();
+    if ((!context.lanes().all().isEmpty() || context.node().clock().era() > 0)
+        && context.lanes().window().isDueToSlide(context.clock().now(), window)) {
+      context.proposals().add(new Command.Forget(window));
+    }
+  }
+
+  /** Whether the metadata has heard of every seal in this log. A frozen lane may have one. */
+  public boolean areSealsKnown() {
+    Lineage lineage = context.metadata().lineage();
+    return context.lanes().all().stream()
+        .allMatch(
+            lane -> !(lane.isSealed() || lane.isFrozen()) || lineage.sealOf(lane.id()).isPresent());
+  }
+
+  /** A log with a seal that the metadata lacks waits, or the children's logs would not be asked. */
+  public void onAskTimes(int from, PeerMessage.AskTimes question) {
+    context
+        .proposals()
+        .hurry(
+            Batch.NOTHING,
+            _ -> {
+              if (areSealsKnown()) {
+                var times =
+                    new PeerMessage.Times(
+                        question, context.clock().uptimeMillis(), context.lanes().times().spans());
+                context.node().peers().send(from, times);
+              }
+            });
+  }
+
+  /** What this log knows that the metadata does not. */
+  public Stream<Change> news() {
+    Lineage lineage = context.metadata().lineage();
+    Stream<Seal> unknown =
+        context.lanes().all().stream()
+            .filter(lane -> lane.isSealed() && lineage.isOpen(lane.id()))
+            .map(lane -> lane.seal().orElseThrow());
+    Stream<Change> sealed = Seal.distinct(unknown).stream().map(Change.LanesSealed::new);
+    Stream<Change> retired =
+        lineage.sealedLanes().stream()
+            .filter(lane -> Ids.logOf(lane) == context.log() && context.lanes().isGone(lane))
+            .map(Change.LaneRetired::new);
+    return Stream.of(sealed, retired, lagging.news()).flatMap(changes -> changes);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.braid.broker.retention;
+
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.Lanes;
+import dev.braid.broker.lane.Run;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.TopicSettings;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Finds the groups that hold back retention for longer than their limits. A log only reports them.
+ * It drops nothing until the controller has committed that the group is stopped, so no group ever
+ * reads on past a gap.
+ *
+ * <p>A review counts only once a later entry has been committed, which shows that this node still
+ * led, and so that the cursors which it saw were the latest.
+ */
+final class LaggingGroups {
+  /**
+   * How many more reviews must find what one has. They are a second apart, and none is made while
+   * the log cannot commit; so after an outage, workers have the 5 s of a failover to catch up.
+   */
+  private static final int REVIEWS = 5;
+
+  private final LeaderContext context;
+
+  /** What the last review found, and in how many reviews in a row. */
+  private Map<Change, Integer> findings = Map.of();
+
+  private long reviewedAt;
+
+  LaggingGroups(LeaderContext context) {
+    this.context = context;
+  }
+
+  void review() {
+    if (!findings.isEmpty() && !isReviewConfirmed()) {
+      return;
+    }
+    Map<Change, Integer> earlier = findings;
+    reviewedAt = context.nanos();
+    findings = new LinkedHashMap<>();
+    for (GroupInfo group : context.lanes().catalog().groups()) {
+      if (group.hold().isLimited() && isOverLimit(group)) {
+        Change finding =
+            new Change.GroupOverLimit(
+                context.log(),
+                context.number(),
+                settingsOf(group),
+                new Change.GroupOvertaken(group.id(), group.hold().maxLagMillis()));
+        findings.put(finding, earlier.getOrDefault(finding, 0) + 1);
+        context.proposals().want();
+      }
+    }
+  }
+
+  private boolean isReviewConfirmed() {
+    return context.proposals().confirmedAt() >= reviewedAt;
+  }
+
+  Stream<Change> news() {
+    return findings.keySet().stream()
+        .filter(finding -> isReviewConfirmed() && findings.get(finding) > REVIEWS);
+  }
+
+  private TopicSettings settingsOf(GroupInfo group) {
+    return context.lanes().catalog().topic(group.topic()).orElseThrow().settings();
+  }
+
+  /** Whether retention would drop a message that the group has been owed for too long. */
+  private boolean isOverLimit(GroupInfo group) {
+    Lanes lanes = context.lanes();
+    long now = context.clock().now().uptimeMillis();
+    long owedBefore = now - group.hold().maxLagMillis();
+    if (lanes.adoptedUptimeMillis(group.id()) >= owedBefore) {
+      return false;
+    }
+    List<Lane> read = lanes.all().stream().filter(it -> it.cursor(group.id()) != null).toList();
+    List<Run.Summary> overdue =
+        read.stream()
+            .flatMap(lane -> lane.runOwedTo(group.id()).stream())
+            .filter(run -> run.lastUptimeMillis() < owedBefore)
+            .toList();
+    if (overdue.isEmpty()) {
+      return false;
+    }
+    long storedAt = overdue.stream().mapToLong(Run.Summary::lastUptimeMillis).min().orElseThrow();
+    int segment = overdue.stream().mapToInt(Run.Summary::segment).min().orElseThrow();
+    long bytesSince = read.stream().mapToLong(lane -> lane.index().bytesFrom(segment)).sum();
+    return settingsOf(group).isExceededBy(now - storedAt, bytesSince);
+  }
+}

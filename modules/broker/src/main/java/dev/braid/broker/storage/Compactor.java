@@ -1,0 +1,392 @@
+package dev.braid.broker.storage;
+
+import dev.braid.broker.lane.IndexFile;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.Lanes;
+import dev.braid.log.DiskSpace;
+import dev.braid.log.LogSettings;
+import dev.braid.log.Marks;
+import dev.braid.log.Segment;
+import dev.braid.log.replica.Replica;
+import dev.braid.log.store.Archive;
+import dev.braid.log.store.RewriteBudget;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Loop;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+
+/**
+ * Takes trimmed and deleted messages off one replica's disk. Each replica does so by itself, from
+ * what it or a peer has applied, and so from committed facts.
+ *
+ * <ul>
+ *   <li>A segment with no retained run is deleted.
+ *   <li>One with some is rewritten, if the rest have not followed within a grace period.
+ *   <li>Small neighbours are merged, so that the number of segments follows the bytes retained.
+ * </ul>
+ */
+public final class Compactor {
+  private static final long REVIEW_NANOS = 500 * Clock.MILLISECOND;
+
+  /** A follower that is a little behind may still need a segment's entries. */
+  private static final long DELETE_GRACE_NANOS = 5 * Clock.SECOND;
+
+  /**
+   * The grace before a rewrite is the time that a log of this speed takes to fill a segment. A
+   * topic's runs expire over that time, so only a slower log rewrites a segment of one topic.
+   */
+  private static final long SLOW_LOG_BYTES_PER_SECOND = 1 << 20;
+
+  private static final long MOST_GRACE_NANOS = 60 * Clock.SECOND;
+
+  private static final long CHECKPOINT_BYTES_PER_SECOND = 1 << 20;
+
+  /** Merges take aligned blocks of 4, 16, 64 and more segment numbers. */
+  private static final int MERGE_RADIX = 4;
+
+  /** A merged segment is rewritten as each of its runs expires, so it is kept small. */
+  private static final int MERGED_SIZE_DIVISOR = 8;
+
+  /** A merge holds its whole index on the heap, and every replica of a node may merge at once. */
+  private static final long MERGED_INDEX_BYTES = 4 << 20;
+
+  /**
+   * Every failover and seal leaves a few refused appends. Up to this fraction of a segment, they
+   * are not worth a rewrite, and go with their lanes' messages.
+   */
+  private static final int REFUSED_DIVISOR = 8;
+
+  /** Copies whose sources are yet to be deleted may take this part of the free space. */
+  private static final int UNFREED_DIVISOR = 8;
+
+  /** What is known of one segment's runs. */
+  private static final class Usage {
+    final long seenAt;
+    boolean stale = true;
+    long retainedBytes;
+    long garbageBytes;
+    long garbageSince;
+
+    Usage(long seenAt) {
+      this.seenAt = seenAt;
+    }
+  }
+
+  private final Replica replica;
+  private final Archive archive;
+  private final Lanes lanes;
+  private final RewriteBudget budget;
+  private final Loop loop;
+  private final LogSettings settings;
+  private final Marks marks;
+  private final Audit audit;
+  private final long graceNanos;
+  private final Map<Segment, Usage> usages = new LinkedHashMap<>();
+  private final ArrayDeque<Segment> toExamine = new ArrayDeque<>();
+
+  /** They wait apart, since a refill may have deferred thousands. Each review tries one again. */
+  private final SequencedSet<Segment> unreadable = new LinkedHashSet<>();
+
+  private List<Segment> segments = List.of();
+  private RetainedRuns ofPeer = RetainedRuns.UNKNOWN;
+  private long reviewAt;
+  private long auditAt;
+  private long savedAt;
+  private long compactAt;
+  private long unfreedBytes;
+  private boolean examining;
+  private boolean deleting;
+  private boolean compacting;
+  private RewriteBudget.Loan loan;
+  private DiskSpace space;
+
+  public Compactor(
+      Replica replica,
+      Lanes lanes,
+      RewriteBudget budget,
+      Loop loop,
+      LogSettings settings,
+      Marks marks) {
+    this.replica = replica;
+    this.archive = replica.archive();
+    this.lanes = lanes;
+    this.budget = budget;
+    this.loop = loop;
+    this.settings = settings;
+    this.marks = marks;
+    this.audit = new Audit(replica, lanes, loop, marks);
+    this.graceNanos =
+        Math.min(
+            MOST_GRACE_NANOS, settings.segmentBytes() * Clock.SECOND / SLOW_LOG_BYTES_PER_SECOND);
+  }
+
+  public void tick(DiskSpace space) {
+    this.space = space;
+    if (loop.nanos() < reviewAt) {
+      return;
+    }
+    reviewAt = loop.nanos() + REVIEW_NANOS;
+    refresh();
+    lanes
+        .freed()
+        .drain((from, end) -> Segment.overlapping(segments, from, end).forEach(this::markStale));
+    if (!unreadable.isEmpty()) {
+      toExamine.add(unreadable.removeFirst());
+    }
+    examineNext();
+    deleteEmpty();
+    compactNext();
+    saveIfDue();
+  }
+
+  /** Also drops what a peer's later state has dropped. */
+  public void anticipate(RetainedRuns later) {
+    for (Lane lane : lanes.all()) {
+      int end = later.oldestSegment(lane.id());
+      lane.index()
+          .oldestClosed()
+          .map(run -> Math.max(run.segment(), ofPeer.oldestSegment(lane.id())))
+          .filter(from -> from < end)
+          .ifPresent(from -> lanes.freed().add(from, end));
+    }
+    ofPeer = later;
+  }
+
+  /** Looks for holes, at a moment when every segment has been measured since it last changed. */
+  public void audit() {
+    if (loop.nanos() >= auditAt
+        && !examining
+        && toExamine.isEmpty()
+        && unreadable.isEmpty()
+        && lanes.freed().isEmpty()
+        && archive.durable().nextSegment() == archive.latest().nextSegment()
+        && segments.equals(archive.latest().segments())) {
+      auditAt = loop.nanos() + REVIEW_NANOS;
+      audit.compare(usages.values().stream().mapToLong(it -> it.retainedBytes).sum(), ofPeer);
+      // A repair may mend a file and leave its name as it was.
+      archive.holes().forEach(it -> Segment.find(segments, it).ifPresent(this::markStale));
+    }
+  }
+
+  /** Follows the archive, which also changes as segments close and as they are repaired. */
+  private void refresh() {
+    List<Segment> written =
+        Segment.overlapping(archive.latest().segments(), 0, archive.durable().nextSegment());
+    if (written.equals(segments)) {
+      return;
+    }
+    segments = written;
+    usages.keySet().retainAll(new HashSet<>(segments));
+    unreadable.retainAll(usages.keySet());
+    for (Segment segment : segments) {
+      if (usages.putIfAbsent(segment, new Usage(loop.nanos())) == null) {
+        toExamine.add(segment);
+      }
+    }
+  }
+
+  private void markStale(Segment segment) {
+    Usage usage = usages.get(segment);
+    if (!usage.stale || unreadable.remove(segment)) {
+      usage.stale = true;
+      toExamine.add(segment);
+    }
+  }
+
+  private void examineNext() {
+    if (examining || toExamine.isEmpty() || archive.isStopped()) {
+      return;
+    }
+    examining = true;
+    Segment segment = toExamine.remove();
+    SegmentReads.run(
+        replica,
+        files -> new IndexFile(files, segment).rows(),
+        rows -> {
+          examining = false;
+          Usage usage = usages.get(segment);
+          if (usage != null && rows.isEmpty()) {
+            onUnreadable(segment, usage);
+          } else if (usage != null) {
+            measure(segment, usage, rows.get());
+          }
+          examineNext();
+        });
+  }
+
+  /** It may never be repaired, but is known to be empty once every lane has moved past it. */
+  private void onUnreadable(Segment segment, Usage usage) {
+    if (lanes.all().stream().anyMatch(lane -> retains(lane, segment.end() - 1))) {
+      unreadable.add(segment);
+    } else {
+      measure(segment, usage, List.of());
+    }
+  }
+
+  private void measure(Segment segment, Usage usage, List<IndexFile.Row> rows) {
+    usage.stale = false;
+    usage.garbageSince = usage.garbageBytes == 0 ? loop.nanos() : usage.garbageSince;
+    usage.retainedBytes =
+        rows.stream().filter(this::isRetained).mapToLong(IndexFile.Row::recordBytes).sum();
+    usage.garbageBytes =
+        rows.stream().mapToLong(IndexFile.Row::recordBytes).sum() - usage.retainedBytes;
+    long refusedBytes =
+        rows.stream()
+            .filter(row -> row.isUnused() && isRetained(row.lane(), segment.number()))
+            .mapToLong(IndexFile.Row::recordBytes)
+            .sum();
+    usage.garbageBytes -= refusedBytes > segment.logBytes() / REFUSED_DIVISOR ? 0 : refusedBytes;
+  }
+
+  private boolean isRetained(IndexFile.Row row) {
+    return isRetained(row.lane(), row.segment());
+  }
+
+  private boolean isRetained(long id, int segment) {
+    Lane lane = lanes.get(id);
+    return lane != null && retains(lane, segment);
+  }
+
+  private boolean retains(Lane lane, int segment) {
+    return lane.index().retains(segment) && segment >= ofPeer.oldestSegment(lane.id());
+  }
+
+  private boolean hasPassed(long nanos, long since) {
+    return space.isFull() || loop.nanos() - since >= nanos;
+  }
+
+  private void deleteEmpty() {
+    long grace = Math.min(DELETE_GRACE_NANOS, graceNanos);
+    List<Segment> empty =
+        usages.entrySet().stream()
+            .filter(it -> !it.getValue().stale && it.getValue().retainedBytes == 0)
+            .filter(it -> hasPassed(grace, it.getValue().seenAt))
+            .map(Map.Entry::getKey)
+            .sorted(Comparator.comparingInt(Segment::number))
+            .toList();
+    if (!empty.isEmpty() && !deleting) {
+      deleting = true;
+      archive.drop(
+          empty,
+          all -> {
+            deleting = false;
+            marks.hit(all ? "log.segments_deleted" : "log.drop_refused");
+            refresh();
+          });
+    }
+  }
+
+  private void compactNext() {
+    // Sources are deleted only after a checkpoint, which waits for the log's own sync.
+    unfreedBytes = archive.isSaved() && !compacting ? 0 : unfreedBytes;
+    if (compacting
+        || loop.nanos() < compactAt
+        || unfreedBytes > space.freeBytes() / UNFREED_DIVISOR) {
+      return;
+    }
+    Optional<Compaction.Plan> plan = planRewrite().or(this::planMerge);
+    if (plan.isPresent()) {
+      compacting = true;
+      long bytes = plan.get().sources().stream().mapToLong(this::copyBytes).sum();
+      unfreedBytes += bytes;
+      loan = budget.borrow(archive, bytes);
+      // A quarter of a refill's pace, since every replica on the disk may be compacting at once.
+      new Compaction(
+              replica,
+              loop,
+              settings.copyBytesPerSecond() / 4,
+              plan.get(),
+              it -> onCompacted(plan.get(), it))
+          .start(this::isRetained);
+    }
+  }
+
+  private void onCompacted(Compaction.Plan plan, boolean replaced) {
+    compacting = false;
+    loan.repay();
+    if (replaced) {
+      marks.hit(plan.sources().size() > 1 ? "log.segments_merged" : "log.segment_rewritten");
+      if (ofPeer.index() > replica.appliedIndex()) {
+        marks.hit("log.compacted_by_peer");
+      }
+    } else {
+      // It goes to the back of the queue, and does not hold up the rest.
+      compactAt = loop.nanos() + REVIEW_NANOS;
+      plan.sources().forEach(usages::remove);
+      segments = List.of();
+    }
+    refresh();
+    compactNext();
+    saveIfDue();
+  }
+
+  /** A checkpoint holds the whole state, which may be far larger than what a rewrite copies. */
+  private void saveIfDue() {
+    if (!compacting || hasPassed(saveNanos(), savedAt)) {
+      savedAt = loop.nanos();
+      archive.flush();
+    }
+  }
+
+  private long saveNanos() {
+    return archive.latest().state().length * Clock.SECOND / CHECKPOINT_BYTES_PER_SECOND;
+  }
+
+  /** Of the segments that are due, the one that frees most for each byte copied. */
+  private Optional<Compaction.Plan> planRewrite() {
+    long available = budget.availableBytes(space);
+    return usages.entrySet().stream()
+        .filter(it -> isDue(it.getValue()) && copyBytes(it.getKey()) <= available)
+        .max(
+            Comparator.comparingDouble(
+                it -> (double) it.getValue().garbageBytes / it.getValue().retainedBytes))
+        .map(Map.Entry::getKey)
+        .map(it -> new Compaction.Plan(it.number(), it.span(), List.of(it)));
+  }
+
+  /** About the most that a copy takes: an item of an index is smaller than any record. */
+  private long copyBytes(Segment segment) {
+    long recordBytes = usages.get(segment).retainedBytes;
+    return recordBytes + Math.min(segment.indexBytes(), recordBytes);
+  }
+
+  private boolean isDue(Usage usage) {
+    return !usage.stale
+        && usage.garbageBytes > 0
+        && usage.retainedBytes > 0
+        && hasPassed(graceNanos, usage.garbageSince);
+  }
+
+  private Optional<Compaction.Plan> planMerge() {
+    long most = settings.segmentBytes() / MERGED_SIZE_DIVISOR;
+    for (int i = 0; i + 1 < segments.size() && !space.isFull(); i++) {
+      Segment first = segments.get(i);
+      Segment second = segments.get(i + 1);
+      if (first.bytes() + second.bytes() > most) {
+        continue;
+      }
+      int span = MERGE_RADIX;
+      while (first.number() / span != second.number() / span) {
+        span *= MERGE_RADIX;
+      }
+      int number = first.number() - first.number() % span;
+      List<Segment> block = Segment.overlapping(segments, number, number + span);
+      if (number + span <= archive.durable().nextSegment()
+          && Segment.bytesOf(block) <= most
+          && block.stream().mapToLong(Segment::indexBytes).sum() <= MERGED_INDEX_BYTES
+          && block.stream()
+              .map(usages::get)
+              .allMatch(it -> !it.stale && loop.nanos() - it.seenAt > graceNanos)) {
+        return Optional.of(new Compaction.Plan(number, span, block));
+      }
+    }
+    return Optional.empty();
+  }
+}

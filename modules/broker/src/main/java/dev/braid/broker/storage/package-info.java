@@ -1,0 +1,2 @@
+/** Reads a replica's segments: for pages, for searches, and to compact and audit them. */
+package dev.braid.broker.storage;

@@ -1,0 +1,122 @@
+package dev.braid.client.core.producer;
+
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A producer's guess at who leads each log, and the delay that it last saw there. */
+final class Leaders {
+  static final long ASK_NANOS = 150 * Clock.MILLISECOND;
+
+  private static final long DELAY_FRESH_NANOS = 250 * Clock.MILLISECOND;
+
+  private static final class Guess {
+    Routes.ToLog route;
+    int node;
+
+    /** That of the last leader it was told of. A candidate's term may be lost with its disk. */
+    int term;
+
+    int asked;
+    int questions;
+    long questionedAt;
+    int delayMillis;
+    long delayAt;
+
+    void take(Routes.ToLog news) {
+      route = news;
+      term = news.leader() == Ids.NO_NODE ? term : news.term();
+    }
+  }
+
+  private final Map<Integer, Guess> guesses = new HashMap<>();
+
+  /** Takes each route that is newer than what is known. */
+  void learn(List<Routes.ToLog> routes) {
+    for (Routes.ToLog route : routes) {
+      Guess guess = guesses.get(route.log());
+      if (guess == null) {
+        guess = new Guess();
+        guesses.put(route.log(), guess);
+      } else if (route.term() < guess.term || route.leader() == Ids.NO_NODE) {
+        continue;
+      }
+      guess.take(route);
+      guess.node = route.leader() == Ids.NO_NODE ? another(route.log()) : route.leader();
+    }
+  }
+
+  /** The node that was taken for the leader says otherwise, so even an older hint is better. */
+  void correct(int denier, List<Routes.ToLog> routes) {
+    for (Routes.ToLog route : routes) {
+      Guess guess = guesses.get(route.log());
+      if (guess != null && guess.node == denier) {
+        guess.take(route);
+        guess.node =
+            route.leader() == Ids.NO_NODE || route.leader() == denier
+                ? another(route.log())
+                : route.leader();
+      }
+    }
+    learn(routes.stream().filter(route -> route.leader() != denier).toList());
+  }
+
+  int of(int log) {
+    Guess guess = guesses.get(log);
+    return guess == null ? Ids.NO_NODE : guess.node;
+  }
+
+  void onDelay(int log, long nanos, long now) {
+    Guess guess = guesses.get(log);
+    if (guess != null) {
+      guess.delayMillis = (int) Math.max(0, nanos / Clock.MILLISECOND) + 1;
+      guess.delayAt = now;
+    }
+  }
+
+  /** 0 if none is recent. */
+  int delayMillis(int log, long now) {
+    Guess guess = guesses.get(log);
+    return guess == null || now - guess.delayAt > DELAY_FRESH_NANOS ? 0 : guess.delayMillis;
+  }
+
+  /** Each of the log's other replicas in turn. */
+  int another(int log) {
+    Guess guess = guesses.get(log);
+    if (guess == null) {
+      return Ids.NO_NODE;
+    }
+    List<Integer> others =
+        guess.route.replicas().stream().filter(node -> node != guess.node).toList();
+    return others.isEmpty() ? guess.node : others.get(Math.floorMod(guess.asked++, others.size()));
+  }
+
+  /**
+   * Which question of a run it would be to ask now who leads the log, from 1; or 0 if the last was
+   * too recent, whichever of its lanes that was for. Long runs slow down.
+   */
+  int question(int log, long now) {
+    Guess guess = guesses.get(log);
+    if (guess == null) {
+      return 1;
+    }
+    long since = now - guess.questionedAt;
+    long every = ASK_NANOS << Math.min(guess.questions / 8, 2);
+    if (since < every) {
+      return 0;
+    }
+    guess.questionedAt = now;
+    return ++guess.questions;
+  }
+
+  /** The log has answered, which ends its run of questions. */
+  void onAnswered(int log) {
+    Guess guess = guesses.get(log);
+    if (guess != null) {
+      guess.questions = 0;
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.braid.client.core.producer;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.client.core.Link;
+import dev.braid.protocol.wire.Numbering;
+import dev.braid.protocol.wire.Refusal;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A producer whose ID and message numbers are given by the caller, so that it can be replaced, or
+ * run twice, and store nothing twice. A {@link ProducerCore} does the routing and the retries.
+ *
+ * <p>Each append tells its log which lower numbers are stored, and the log then takes any of those
+ * for a duplicate. Three rules keep that true:
+ *
+ * <ul>
+ *   <li>All the unacknowledged sends in a lane's range are in that lane's outbox, in order.
+ *   <li>An acknowledgement settles only the send that it names.
+ *   <li>The first failure stops the producer, so no send is ever stored past a failed one.
+ * </ul>
+ */
+public final class NamedProducerCore {
+  private final ProducerCore core;
+  private final int owner;
+  private final long memoryMillis;
+
+  /** In order of their numbers. */
+  private final Set<NumberedSend> unanswered = new LinkedHashSet<>();
+
+  private long lastNumber = Numbering.NONE;
+  private String stoppedBecause;
+
+  /**
+   * @param core a new one, which the caller starts, and gives no sends
+   * @param memoryMillis for how long after a send a replay of it is recognised, up to {@link
+   *     Numbering#MAX_MEMORY_MILLIS}
+   */
+  public NamedProducerCore(ProducerCore core, int owner, long memoryMillis) {
+    this.core = core;
+    this.owner = owner;
+    this.memoryMillis = memoryMillis;
+    core.numberBy(this);
+  }
+
+  /**
+   * Numbers must rise. Any lower number that this producer is not given must be stored already, or
+   * be given up for good.
+   */
+  public void send(NumberedSend send) {
+    check(numberOf(send) > lastNumber, "a named producer's numbers rise");
+    lastNumber = numberOf(send);
+    if (stoppedBecause != null) {
+      send.onFailed(false, stoppedBecause);
+    } else {
+      send.producer = this;
+      unanswered.add(send);
+      core.send(send);
+    }
+  }
+
+  /** Fails whatever is unanswered, and every later send. */
+  public void stop(String reason) {
+    stop(null, reason);
+  }
+
+  /** The conflicting send is null unless that is the reason. */
+  private void stop(Send conflicting, String reason) {
+    if (stoppedBecause == null) {
+      stoppedBecause = reason;
+      core.stop(reason);
+      List<NumberedSend> failed = List.copyOf(unanswered);
+      unanswered.clear();
+      failed.forEach(send -> send.onFailed(send == conflicting, reason));
+    }
+  }
+
+  void onSaved(NumberedSend send) {
+    check(send.outcome != null, "a numbered send is settled only by its own answer");
+    if (unanswered.remove(send)) {
+      send.onSaved(send.outcome);
+    }
+  }
+
+  /** Of the send that the outbox has just launched. */
+  Request number(Request.Append append, Send send, Outbox outbox) {
+    Send ahead = outbox.aheadOfLast();
+    long floor = numberOf(unanswered.iterator().next());
+    long after = ahead == null ? Numbering.NONE : numberOf(ahead);
+    return new Request.Numbered(
+        new Numbering(owner, floor, after, core.map.rangeAt(send.position), memoryMillis), append);
+  }
+
+  /** Deals with a reply that only a named producer gets, and says whether it was one. */
+  boolean takes(Link link, Reply reply) {
+    if (reply instanceof Reply.NumberSaved saved) {
+      onAnswer(link, core.outboxes.get(saved.lane()), saved);
+      return true;
+    } else if (reply instanceof Reply.Refused refused) {
+      Outbox outbox = core.outboxes.get(refused.lane());
+      Send send = outbox == null ? null : outbox.find(refused.sequence());
+      if (send != null && refused.refusal() instanceof Refusal.WrongRange wrong) {
+        regroup(core.map.assign(wrong.range(), outbox.lane));
+        return true;
+      } else if (send != null && refused.refusal() instanceof Refusal.Conflict conflict) {
+        stop(send, conflict.reason());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Answers come in order. One that skips a send is dropped, and both are sent again. */
+  private void onAnswer(Link link, Outbox outbox, Reply.NumberSaved saved) {
+    if (outbox != null
+        && outbox.first() instanceof NumberedSend first
+        && first.sequence == saved.sequence()) {
+      first.outcome = saved.outcome();
+      core.onReply(link, new Reply.Saved(saved.lane(), first.sequence, first.digest, saved.busy()));
+    }
+  }
+
+  /**
+   * After a change to the map, empties the outboxes of these lanes and those that their sends now
+   * belong in, and sends it all again. So a merged lane gets its parents' sends in their order.
+   */
+  void regroup(List<Long> lanes) {
+    List<Send> sends = new ArrayList<>();
+    lanes.forEach(lane -> drain(lane, sends));
+    for (int i = 0; i < sends.size(); i++) {
+      drain(core.map.laneOf(sends.get(i).position), sends);
+    }
+    sends.sort(Comparator.comparingLong(NamedProducerCore::numberOf));
+    sends.forEach(core::send);
+  }
+
+  private void drain(long lane, List<Send> into) {
+    Outbox outbox = core.outboxes.remove(lane);
+    if (outbox != null) {
+      into.addAll(outbox.drain());
+    }
+  }
+
+  private static long numberOf(Send send) {
+    return ((NumberedSend) send).id().counter();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.braid.client.core.producer;
+
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.wire.Reply;
+
+/** A send of a {@link NamedProducerCore}. Exactly one of its two callbacks is called, once. */
+public abstract class NumberedSend extends Send {
+  private final MessageId id;
+  NamedProducerCore producer;
+
+  /** Null until it is acknowledged. */
+  Reply.NumberSaved.Outcome outcome;
+
+  /** Throws {@link IllegalArgumentException} if the message is over a limit. */
+  protected NumberedSend(long producer, long number, Message message, long deadlineNanos) {
+    super(Records.encodeNumbered(producer, number, message), deadlineNanos);
+    this.id = Records.id(record, 0, record.length);
+  }
+
+  public final MessageId id() {
+    return id;
+  }
+
+  public final int recordBytes() {
+    return record.length;
+  }
+
+  /** It is synced on a majority, by this send or by an earlier one with its number. */
+  protected abstract void onSaved(Reply.NumberSaved.Outcome outcome);
+
+  /**
+   * The producer has stopped, and fails its unanswered sends in order. Another copy may store any
+   * of them, but for one whose number is in conflict.
+   */
+  protected abstract void onFailed(boolean isConflict, String reason);
+
+  @Override
+  protected final void saved() {
+    producer.onSaved(this);
+  }
+
+  @Override
+  protected final void failed(String reason) {
+    producer.stop(reason);
+  }
+}

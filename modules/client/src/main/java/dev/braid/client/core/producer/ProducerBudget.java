@@ -1,0 +1,78 @@
+package dev.braid.client.core.producer;
+
+import dev.braid.protocol.TokenBucket;
+import dev.braid.protocol.port.Clock;
+
+/**
+ * What a producer may cost the cluster besides its messages: connections, questions and copies.
+ *
+ * <p>In a large cluster nearly every send has an outbox to itself. If each late one could ask
+ * freely, delay would add packets, and packets delay. So each kind has a small steady rate, and a
+ * bucket of its own, so that none starves another. More is earned by prompt answers, and by
+ * questions that help. Both stop when machines are full. See journal/collapse.md.
+ */
+public final class ProducerBudget {
+  private static final double EARNED_SLOWLY = 1.0 / 16;
+
+  /** An outbox's first question to its relay, which is what finds a dead one. */
+  final TokenBucket firstDoubts = twoASecond();
+
+  final TokenBucket laterDoubts = twoASecond();
+  final TokenBucket probes = twoASecond();
+  final TokenBucket locates = twoASecond();
+
+  /** Copies of a send that a node has read, and has not answered. */
+  final TokenBucket resends = twoASecond();
+
+  /** Retries that come soon after a node has said that it is busy. */
+  final TokenBucket quickRetries = twoASecond();
+
+  /** Relays that are given up for their silence. A zone takes a third of 32 with it. */
+  final TokenBucket hedges = new TokenBucket(Clock.SECOND, 16);
+
+  /** Connections to a node that no relay reaches, or to one of its followers. */
+  final TokenBucket detourDials = new TokenBucket(Clock.SECOND / 2, 3);
+
+  /** Connections in place of a relay that is slow, or that did not take the last one. */
+  final TokenBucket relayDials = new TokenBucket(Clock.SECOND, 4);
+
+  /** Where no relay is asked, only a probe finds a node that is cut off, and any of them may be. */
+  final TokenBucket directProbes;
+
+  final int connections;
+
+  /** What is late is judged by these. */
+  final RoundTrips trips = new RoundTrips();
+
+  public ProducerBudget(int connections) {
+    this.connections = Math.max(1, connections);
+    this.directProbes = new TokenBucket(Clock.SECOND / 2, this.connections);
+  }
+
+  /** Few are saved up, since every producer spends its savings at the same moment. */
+  private static TokenBucket twoASecond() {
+    return new TokenBucket(Clock.SECOND / 2, 5);
+  }
+
+  void onPromptAnswer() {
+    firstDoubts.earn(1);
+    resends.earn(1);
+    laterDoubts.earn(EARNED_SLOWLY);
+    probes.earn(EARNED_SLOWLY);
+    directProbes.earn(EARNED_SLOWLY);
+    locates.earn(EARNED_SLOWLY);
+    quickRetries.earn(EARNED_SLOWLY);
+  }
+
+  /** After the loss of a zone, a hundred logs must be found in a moment. */
+  void onLeaderFound() {
+    locates.earn(2);
+    firstDoubts.earn(1);
+  }
+
+  /** Likewise for the sends that its relays held. */
+  void onHedgeWon() {
+    firstDoubts.earn(2);
+    laterDoubts.earn(1);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.braid.client.core.worker;
+
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Message;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One call of the handler, from {@link Inbox#begin} until it is ended there. The object is then
+ * reused, so its caller must not keep it.
+ */
+public final class HandlerCall {
+  enum State {
+    FREE,
+    RUNNING,
+
+    /** It is taking far longer than usual. */
+    SLOW,
+
+    /** Its slices no longer wait for it. It keeps its place among the concurrent calls. */
+    TIMED_OUT
+  }
+
+  /** Those with one sub-key are in offset order. */
+  final List<Pending> messages = new ArrayList<>();
+
+  State state = State.FREE;
+  long beganAt;
+  long timesOutAt;
+
+  HandlerCall() {}
+
+  public int size() {
+    return messages.size();
+  }
+
+  /** A copy, so that whatever the handler does to it, a retry has the bytes that were stored. */
+  public Delivery delivery(int index) {
+    Delivery it = messages.get(index).delivery;
+    return new Delivery(
+        it.id(),
+        copyOf(it.message()),
+        it.lane(),
+        it.offset(),
+        it.timeMillis(),
+        it.attempt(),
+        it.logTimeMillis());
+  }
+
+  private static Message copyOf(Message message) {
+    Map<String, byte[]> headers = message.headers();
+    if (!headers.isEmpty()) {
+      headers = new LinkedHashMap<>(headers);
+      headers.replaceAll((name, value) -> value.clone());
+    }
+    return new Message(message.key(), message.subKey(), headers, message.value().clone());
+  }
+
+  /** A new list, which the handler may keep or change. */
+  public List<Delivery> deliveries() {
+    List<Delivery> deliveries = new ArrayList<>(size());
+    for (int i = 0; i < size(); i++) {
+      deliveries.add(delivery(i));
+    }
+    return deliveries;
+  }
+
+  /** Whether its leases still hold, and it has not timed out, which returns its slices. */
+  boolean isLeased(long now) {
+    for (int i = 0; i < size(); i++) {
+      if (now >= messages.get(i).slice.leaseUntil) {
+        return false;
+      }
+    }
+    return now < timesOutAt;
+  }
+}

@@ -1,0 +1,337 @@
+package dev.braid.client.core.worker;
+
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.Optional;
+
+/** A slice that a worker holds. Guarded by its {@link Inbox}. */
+final class HeldSlice {
+  /** A leader protects a lane's keys from each other by its progress, so that must be fresh. */
+  private static final long SHARED_REPORT_NANOS = Clock.MILLISECOND;
+
+  private static final long ONE_KEY_REPORT_NANOS = 10 * Clock.MILLISECOND;
+  private static final int REPORT_BYTES = 64 << 10;
+
+  /** With this much in hand it is reading a backlog, and the leader need only keep it supplied. */
+  private static final int BACKLOG_BYTES = 128 << 10;
+
+  /** A slice only ever moves down this list, unless its leader cancels a recall. */
+  enum State {
+    ACTIVE,
+
+    /**
+     * It is to be returned. It reads no more messages, but finishes those that it has read, so that
+     * its progress has no gaps and the next worker repeats nothing.
+     */
+    DRAINING,
+
+    /** It begins no more calls, and is returned when those under way have ended or timed out. */
+    STOPPING,
+
+    RETURNED
+  }
+
+  final long grant;
+  final boolean oneKey;
+  final ParkedFilter parked;
+  final PageQueue pages;
+  final Unfinished unfinished = new Unfinished();
+
+  /** Unfinished messages whose predecessors have been handled, and that have never failed. */
+  final ArrayDeque<Pending> unblocked = new ArrayDeque<>();
+
+  private final Reply.Assign assign;
+  private State state = State.ACTIVE;
+  private long drainingSince;
+
+  /** Whether it is draining, and only because its leader has asked for it. */
+  private boolean recalled;
+
+  private long timedOutBelow;
+
+  /** How many of its messages in a row have newly failed, since it began to drain. */
+  private int failuresInDrain;
+
+  /** The node that leads its lane, as far as this worker knows. */
+  int node;
+
+  /** Whether its worker is closing, so that new calls would only put that off. */
+  boolean closing;
+
+  volatile long leaseUntil;
+  long leasedAt;
+
+  /** As its last lease said. */
+  int messagesPerSecond;
+
+  /** How many of its messages are in calls that have not timed out. */
+  int inCalls;
+
+  /** How many of its messages are in calls that are taking far longer than usual. */
+  int inSlowCalls;
+
+  /** How many of its sub-keys begin with a message that has failed alone. */
+  int failingSubKeys;
+
+  /** The size of those messages. */
+  long failingBytes;
+
+  /** Whether it is in the {@link Scheduler}'s run queue, and its virtual finish time there. */
+  boolean queued;
+
+  long pass;
+
+  /** The leader waits for its progress to reach this offset. */
+  private long urgentOffset = Long.MAX_VALUE;
+
+  /** Until then, a page of it that did not fit may come again. */
+  private long awaitsRoomUntil;
+
+  private final long grantedAt;
+  private boolean backsOffAhead;
+
+  /** Whether its page was dropped for that back-off, and has yet to be asked for. */
+  private boolean awaitsBackOff;
+
+  private long unreportedNanos;
+  private long unreportedBytes;
+  private long unreportedPageBytes;
+  private long reportedMark = -1;
+
+  HeldSlice(Reply.Assign assign, long now) {
+    this.grant = assign.grant();
+    this.assign = assign;
+    this.parked = new ParkedFilter(assign.parked());
+    this.pages = new PageQueue(assign.offset());
+    this.oneKey = assign.range().isWithinOneKey();
+    this.grantedAt = now;
+    this.leasedAt = now;
+    this.awaitsRoomUntil = now;
+  }
+
+  /** Adds the failures under earlier grants, which are known only for the slice's first message. */
+  Delivery withEarlierAttempts(Delivery delivery) {
+    return assign.attempts() > 0 && delivery.offset() == assign.offset()
+        ? delivery.afterFailures(assign.attempts())
+        : delivery;
+  }
+
+  State state() {
+    return state;
+  }
+
+  /** Moves on to a state, unless it is already there or beyond. */
+  void advanceTo(State next, long now) {
+    recalled = false;
+    if (next.compareTo(state) > 0) {
+      drainingSince = state == State.ACTIVE ? now : drainingSince;
+      state = next;
+    }
+  }
+
+  void onRecalled(long now) {
+    boolean onlyReason = recalled || state == State.ACTIVE;
+    advanceTo(State.DRAINING, now);
+    recalled = onlyReason;
+  }
+
+  /** Its leader has assigned it again, and so no longer asks for it. */
+  void onAssigned() {
+    if (recalled) {
+      recalled = false;
+      state = State.ACTIVE;
+      failuresInDrain = 0;
+    }
+  }
+
+  boolean hasDrainedFor(long nanos, long now) {
+    return state == State.DRAINING && now - drainingSince >= nanos;
+  }
+
+  /** One of its messages is in a call that has timed out. */
+  void onTimedOut(Pending message, long now) {
+    timedOutBelow = Math.max(timedOutBelow, message.delivery.offset() + 1);
+    advanceTo(State.STOPPING, now);
+  }
+
+  /** Whether it has yet to pass a call that timed out, and so must find the message at fault. */
+  boolean isCalledAlone() {
+    return assign.aloneBelow() > 0 && handled() < assign.aloneBelow();
+  }
+
+  Request.Return toReturn() {
+    return new Request.Return(grant, handled(), overtaken(), timedOutBelow);
+  }
+
+  int group() {
+    return assign.group();
+  }
+
+  /**
+   * A drain waits for no retries: they could overlap for ever, and the slice never be out of a
+   * call.
+   */
+  boolean mayCall(long now) {
+    return now < leaseUntil
+        && (state == State.ACTIVE || (state == State.DRAINING && failingSubKeys == 0));
+  }
+
+  /**
+   * But it retries its oldest message while it waits for other calls anyway: if that succeeds, its
+   * leader may cancel the recall.
+   */
+  boolean mayRetryInDrain(Pending message, long now) {
+    return recalled && inCalls > 0 && now < leaseUntil && message == unfinished.first();
+  }
+
+  /**
+   * A slice cannot be returned during a call. So while a slow call holds it here anyway, its other
+   * sub-keys go on, and it drains afterwards; unless they fail too, as on a broken worker, or the
+   * worker is closing.
+   */
+  boolean isDrainDeferred(long now) {
+    return state == State.DRAINING
+        && !closing
+        && inSlowCalls > 0
+        && now < leaseUntil
+        && failuresInDrain < 2;
+  }
+
+  void onFailed(Pending message) {
+    failuresInDrain += state == State.DRAINING && message.failures <= 1 ? 1 : 0;
+  }
+
+  /** Whether it has yet to pass a message that failed under an earlier grant. */
+  boolean isRetrying() {
+    return assign.attempts() > 0 && handled() == assign.offset();
+  }
+
+  /**
+   * Whether its oldest message has failed twice under this grant, and nothing of it is in a call.
+   */
+  boolean isBackingOff() {
+    return inCalls == 0 && unfinished.first() != null && unfinished.first().failures >= 2;
+  }
+
+  /**
+   * Takes the back-off of its failing message before the two attempts of this grant, and not
+   * between them. Returns whether that is still under way.
+   */
+  boolean backOffAhead(long now) {
+    backsOffAhead = true;
+    awaitsBackOff = now - grantedAt < Retries.backOffNanos(assign.attempts());
+    return awaitsBackOff;
+  }
+
+  /** True once, when that back-off ends. */
+  boolean endBackOff(long now) {
+    return awaitsBackOff && !backOffAhead(now);
+  }
+
+  boolean hasBackedOffAhead() {
+    return backsOffAhead && isRetrying();
+  }
+
+  boolean isIsolated() {
+    return assign.range().width() == 1;
+  }
+
+  void awaitRoomUntil(long nanos) {
+    awaitsRoomUntil = nanos;
+  }
+
+  boolean awaitsRoom(long now) {
+    return now < awaitsRoomUntil;
+  }
+
+  boolean isReadyToReturn(long now) {
+    return state != State.ACTIVE && state != State.RETURNED && !isInUse(now);
+  }
+
+  /** A drain does not wait for retries, nor for a lease: the next worker repeats what is left. */
+  private boolean isInUse(long now) {
+    return inCalls > 0 || (unfinished.first() != null && mayCall(now));
+  }
+
+  /** Everything below this offset has been handled. */
+  long handled() {
+    Pending first = unfinished.first();
+    return first == null ? pages.consumed() : first.delivery.offset();
+  }
+
+  /**
+   * How far the other sub-keys have come, so that they are not repeated if the first is cut off.
+   */
+  private Optional<Request.Return.Overtaken> overtaken() {
+    Pending first = unfinished.first();
+    if (first == null) {
+      return Optional.empty();
+    }
+    Pending other = first;
+    while (other != null && other.position == first.position) {
+      other = other.later;
+    }
+    long offset = other == null ? pages.consumed() : other.delivery.offset();
+    return Optional.of(new Request.Return.Overtaken(first.position, offset));
+  }
+
+  long bytes() {
+    return pages.bytes() + unfinished.bytes();
+  }
+
+  void reportOnReaching(long offset) {
+    urgentOffset = offset;
+  }
+
+  /** A page counts as it was sent, and one that fills a gap counts for those behind it. */
+  void add(Page page) {
+    long before = pages.queuedBytes();
+    pages.add(parked.apply(page));
+    unreportedPageBytes += Math.max(page.items().length, pages.queuedBytes() - before);
+  }
+
+  void onHandled(int bytes, long workNanos) {
+    failuresInDrain = 0;
+    unreportedBytes += bytes;
+    unreportedNanos += workNanos;
+  }
+
+  boolean isWorthReporting(int creditBytes) {
+    long queuedBytes = pages.queuedBytes();
+    if (handled() >= urgentOffset
+        || unreportedPageBytes >= Limits.UNREPORTED_PAGE_BYTES
+        || unreportedBytes >= creditBytes / 2) {
+      return true;
+    }
+    return queuedBytes > BACKLOG_BYTES
+        ? unreportedBytes >= queuedBytes / 4
+        : unreportedNanos >= (oneKey ? ONE_KEY_REPORT_NANOS : SHARED_REPORT_NANOS)
+            || unreportedBytes >= REPORT_BYTES;
+  }
+
+  boolean hasUnreportedProgress() {
+    return mark() != reportedMark;
+  }
+
+  private long mark() {
+    return handled() + pages.consumed() + pages.received();
+  }
+
+  Request.Progress askAgain() {
+    return new Request.Progress(grant, handled(), pages.consumed(), Request.Progress.SEND_AGAIN);
+  }
+
+  Request.Progress report() {
+    unreportedNanos = 0;
+    unreportedBytes = 0;
+    unreportedPageBytes = 0;
+    reportedMark = mark();
+    urgentOffset = handled() >= urgentOffset ? Long.MAX_VALUE : urgentOffset;
+    return new Request.Progress(grant, handled(), pages.consumed(), pages.received());
+  }
+}

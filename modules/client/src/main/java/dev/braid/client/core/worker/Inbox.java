@@ -1,0 +1,405 @@
+package dev.braid.client.core.worker;
+
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Failure;
+import dev.braid.protocol.model.HandlerHealth;
+import dev.braid.protocol.model.PoisonMessageException;
+import dev.braid.protocol.model.SubKey;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The slices that a worker holds. Its loop leaves pages and leases here, and whoever runs the
+ * handler begins and ends calls, from any thread. The {@link Scheduler} decides what is in each.
+ *
+ * <p>A slice is returned only when none of its messages is in a call, unless that call has timed
+ * out. So while a worker is alive, no other is given a sub-key that it is handling.
+ */
+public final class Inbox {
+  private static final int MAX_CREDIT_BYTES = 1 << 20;
+
+  /** A chain of causes may be a loop. */
+  private static final int MAX_CAUSES = 32;
+
+  /** Longer than a connection can hold a frame without breaking. */
+  private static final long REMEMBER_NANOS = 20 * 60 * Clock.SECOND;
+
+  private record Returned(Request.Return request, long at) {}
+
+  /** Sends a request to a node, from any thread. */
+  interface Reports {
+    void send(int node, Request request);
+  }
+
+  private final Clock clock;
+  private final Suspensions suspensions;
+  private final HandlerLimits limits;
+  private final Reports reports;
+  private final HandlerTimer timer;
+  private final Scheduler scheduler;
+  private final PageAdmission admission;
+  private final CallOutcomes outcomes = new CallOutcomes();
+  private final Map<Long, HeldSlice> slices = new LinkedHashMap<>();
+
+  /**
+   * The grants that it has given back. None is taken up again, since its return may still be on its
+   * way to a later leader.
+   */
+  private final Map<Long, Returned> returned = new LinkedHashMap<>();
+
+  private int creditBytes;
+  private boolean closed;
+
+  /** When it was last asked to begin a call, as it is at every tick unless its asker hangs. */
+  private long askedAt;
+
+  private long slowReplyAt;
+
+  /** When a suspension was last noticed. A lease with an older stamp may have run out in it. */
+  private long resumedAt = Long.MIN_VALUE;
+
+  Inbox(Clock clock, HandlerLimits limits, Reports reports) {
+    this.clock = clock;
+    this.suspensions = new Suspensions(clock);
+    this.limits = limits;
+    this.reports = reports;
+    this.timer = new HandlerTimer(limits);
+    this.scheduler = new Scheduler(limits, timer);
+    this.admission = new PageAdmission(scheduler, slices.values());
+    shareBuffer();
+  }
+
+  /**
+   * Begins a call, whose leases hold at this moment; or returns null if none can begin yet. The
+   * caller must end it with {@link #succeed}, {@link #fail} or {@link #cancel}.
+   */
+  public synchronized HandlerCall begin() {
+    askedAt = clock.nanos();
+    discountSuspension(askedAt);
+    return scheduler.begin(askedAt, outcomes.isAllFailing());
+  }
+
+  /** Whether a call that has waited for a thread may still be made. */
+  public synchronized boolean isLeased(HandlerCall call) {
+    long now = clock.nanos();
+    discountSuspension(now);
+    return call.isLeased(now);
+  }
+
+  /** Its leaders' clocks ran on while this machine was suspended. */
+  private void discountSuspension(long now) {
+    long millis = suspensions.takeMillis(now);
+    if (millis > 0) {
+      resumedAt = clock.nanos();
+      long lostNanos = Math.min(TimeUnit.MILLISECONDS.toNanos(millis), Limits.LEASE_NANOS);
+      slices.values().forEach(slice -> slice.leaseUntil -= lostNanos);
+    }
+  }
+
+  /** The handler has returned. Says whether another call may be able to begin. */
+  public synchronized boolean succeed(HandlerCall call) {
+    long now = clock.nanos();
+    outcomes.onSucceeded(now);
+    scheduler.onHandled(call, now);
+    return afterCall(call, now);
+  }
+
+  /** The handler has thrown. Says whether another call may be able to begin. */
+  public boolean fail(HandlerCall call, Throwable error) {
+    return fail(call, describe(error), blamesMessage(error));
+  }
+
+  /** An exception's own methods are the application's code, and may fail too. */
+  private static String describe(Throwable error) {
+    try {
+      return Objects.requireNonNull(error.toString());
+    } catch (Throwable broken) {
+      return error.getClass().getName();
+    }
+  }
+
+  private static boolean blamesMessage(Throwable error) {
+    try {
+      Throwable cause = error;
+      for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++) {
+        if (cause instanceof PoisonMessageException) {
+          return true;
+        }
+        cause = cause.getCause();
+      }
+      return false;
+    } catch (Throwable broken) {
+      return false;
+    }
+  }
+
+  private synchronized boolean fail(HandlerCall call, String error, boolean rejected) {
+    long now = clock.nanos();
+    if (call.size() == 1 && call.state != HandlerCall.State.TIMED_OUT) {
+      Pending message = call.messages.get(0);
+      message.rejections = rejected ? message.rejections + 1 : 0;
+      outcomes.onFailedAlone(message, now);
+      if (message.delivery.attempt() > 1) { // Most failures end with the first retry.
+        reportFailure(message, error);
+      }
+    }
+    scheduler.onFailed(call, now);
+    return afterCall(call, now);
+  }
+
+  /** A batch does not say which message hung. The next worker calls them one at a time. */
+  private void onTimeout(HandlerCall call) {
+    if (call.size() == 1) {
+      reportFailure(call.messages.get(0), Failure.TIMEOUT);
+    }
+  }
+
+  /** The leader hears only of a message that holds up its slice. */
+  private void reportFailure(Pending message, String error) {
+    Delivery delivery = message.delivery;
+    if (message == message.slice.unfinished.first()) {
+      var failure =
+          new Failure(
+              delivery.offset(),
+              delivery.id(),
+              SubKey.of(delivery.message()),
+              delivery.attempt(),
+              message.rejections,
+              error);
+      reports.send(
+          message.slice.node,
+          new Request.Failed(message.slice.grant, failure, Retries.failingKeyOf(message.slice)));
+    }
+  }
+
+  /** The handler was not called. */
+  public synchronized void cancel(HandlerCall call) {
+    long now = clock.nanos();
+    scheduler.onCancelled(call, now);
+    afterCall(call, now);
+  }
+
+  private boolean afterCall(HandlerCall call, long now) {
+    for (int i = 0; i < call.size(); i++) {
+      returnOrReport(call.messages.get(i).slice, now);
+    }
+    scheduler.recycle(call);
+    return scheduler.mayBegin();
+  }
+
+  private void returnOrReport(HeldSlice slice, long now) {
+    if (slice.isReadyToReturn(now)) {
+      giveBack(slice, now);
+    } else if (slice.state() != HeldSlice.State.RETURNED && slice.isWorthReporting(creditBytes)) {
+      reports.send(slice.node, slice.report());
+    }
+  }
+
+  synchronized void assign(int node, Reply.Assign assign) {
+    if (returned.containsKey(assign.grant()) || (closed && !slices.containsKey(assign.grant()))) {
+      giveUp(node, new Request.Return(assign.grant(), 0));
+      return;
+    }
+    HeldSlice slice =
+        slices.computeIfAbsent(assign.grant(), grant -> new HeldSlice(assign, clock.nanos()));
+    slice.node = node;
+    slice.onAssigned();
+    scheduler.offer(slice, clock.nanos());
+    shareBuffer();
+    reports.send(node, slice.report());
+  }
+
+  synchronized void lease(int node, Reply.Lease lease) {
+    discountSuspension(clock.nanos());
+    long until = lease.stampNanos() > resumedAt ? lease.stampNanos() + Limits.LEASE_NANOS : 0;
+    for (int i = 0; i < lease.grants().size(); i++) {
+      long grant = lease.grants().get(i);
+      HeldSlice slice = slices.get(grant);
+      if (slice == null) {
+        giveUp(node, new Request.Return(grant, 0));
+      } else {
+        slice.leaseUntil = Math.max(slice.leaseUntil, until);
+        slice.leasedAt = clock.nanos();
+        slice.messagesPerSecond = lease.rates().get(i);
+        scheduler.offer(slice, slice.leasedAt);
+        if (slice.node != node) {
+          slice.node = node; // A deposed leader's assignment came after its successor's.
+          reports.send(node, slice.report());
+        }
+      }
+    }
+  }
+
+  synchronized void deliver(Reply.Deliver deliver) {
+    HeldSlice slice = slices.get(deliver.grant());
+    long now = clock.nanos();
+    if (slice == null || !admission.admit(slice, deliver.page(), now, this::evict)) {
+      return;
+    }
+    long before = slice.bytes();
+    try {
+      slice.add(deliver.page());
+    } catch (MalformedException damaged) {
+      return; // Its leader sends it again.
+    }
+    scheduler.charge(slice.bytes() - before);
+    if (deliver.urgent()) {
+      slice.reportOnReaching(deliver.page().to());
+    }
+    scheduler.offer(slice, now);
+    returnOrReport(slice, now);
+  }
+
+  private void evict(HeldSlice slice) {
+    advance(slice, HeldSlice.State.STOPPING);
+  }
+
+  /** Each slice has an equal share: half for its pages, and half for its unfinished messages. */
+  private void shareBuffer() {
+    int half = Math.max(1, admission.shareBytes() / 2);
+    creditBytes = Math.min(half, MAX_CREDIT_BYTES);
+    scheduler.limitSlicesTo(half);
+  }
+
+  synchronized void revoke(int node, long grant) {
+    HeldSlice slice = slices.get(grant);
+    if (slice == null) {
+      giveUp(node, new Request.Return(grant, 0));
+    } else {
+      long now = clock.nanos();
+      slice.node = node;
+      slice.onRecalled(now);
+      scheduler.offer(slice, now);
+      returnOrReport(slice, now);
+    }
+  }
+
+  /** Returns every slice, once the messages that it has begun are handled. From any thread. */
+  public synchronized void revokeAll() {
+    List.copyOf(slices.values()).forEach(slice -> advance(slice, HeldSlice.State.DRAINING));
+  }
+
+  /** Begins no more calls. */
+  synchronized void stopAll() {
+    List.copyOf(slices.values()).forEach(slice -> advance(slice, HeldSlice.State.STOPPING));
+  }
+
+  /** Takes no more slices. From any thread, so that it holds as soon as a handler asks for it. */
+  public synchronized void close() {
+    closed = true;
+    slices.values().forEach(slice -> slice.closing = true);
+    revokeAll();
+  }
+
+  private void advance(HeldSlice slice, HeldSlice.State state) {
+    long now = clock.nanos();
+    slice.advanceTo(state, now);
+    scheduler.offer(slice, now);
+    returnOrReport(slice, now);
+  }
+
+  private void giveBack(HeldSlice slice, long now) {
+    slice.advanceTo(HeldSlice.State.RETURNED, now);
+    slices.remove(slice.grant);
+    scheduler.forget(slice);
+    shareBuffer();
+    giveUp(slice.node, slice.toReturn());
+  }
+
+  private void giveUp(int node, Request.Return request) {
+    returned.putIfAbsent(request.grant(), new Returned(request, clock.nanos()));
+    reports.send(node, returned.get(request.grant()).request());
+  }
+
+  /** Leases may be queued behind it, so their absence says nothing yet. */
+  synchronized void onSlowReply() {
+    slowReplyAt = clock.nanos();
+  }
+
+  /**
+   * Reports what is unreported, and lets go of slices that no leader has leased for a long time.
+   */
+  synchronized void tidy() {
+    long now = clock.nanos();
+    Iterator<Returned> oldest = returned.values().iterator();
+    while (oldest.hasNext() && now - oldest.next().at() > REMEMBER_NANOS) {
+      oldest.remove();
+    }
+    scheduler.tick(now, this::onTimeout);
+    for (HeldSlice slice : List.copyOf(slices.values())) {
+      if (now - Math.max(slice.leasedAt, slowReplyAt) > 3 * Limits.LEASE_NANOS) {
+        slice.advanceTo(HeldSlice.State.DRAINING, now);
+      }
+      // A drain needs calls, and there may never be room for another.
+      if (slice.hasDrainedFor(isStuck() ? 0 : limits.timeoutNanos(), now)) {
+        slice.advanceTo(HeldSlice.State.STOPPING, now);
+      }
+      scheduler.offer(slice, now);
+      if (slice.isReadyToReturn(now)) {
+        giveBack(slice, now);
+      } else if (slice.hasUnreportedProgress()) {
+        reports.send(slice.node, slice.report());
+      }
+    }
+    admission.tick(now, this::evict, slice -> reports.send(slice.node, slice.askAgain()));
+  }
+
+  synchronized int size() {
+    return slices.size();
+  }
+
+  synchronized boolean holdsFrom(int node) {
+    return slices.values().stream().anyMatch(slice -> slice.node == node);
+  }
+
+  /** See {@link Request.Status}. A lease may be on its way to a slice that has just come. */
+  synchronized int oldestGroup() {
+    long now = clock.nanos();
+    return slices.values().stream()
+        .filter(slice -> slice.inCalls > 0 || now - slice.leasedAt < Limits.LEASE_NANOS)
+        .mapToInt(HeldSlice::group)
+        .min()
+        .orElse(0);
+  }
+
+  synchronized long messagesPerSecond() {
+    return slices.values().stream().mapToLong(slice -> slice.messagesPerSecond).sum();
+  }
+
+  synchronized int creditBytes() {
+    return creditBytes;
+  }
+
+  /** The size of the pages and messages that it holds. */
+  public synchronized long heldBytes() {
+    return scheduler.heldBytes();
+  }
+
+  synchronized long costNanos() {
+    return timer.costNanos();
+  }
+
+  synchronized long busyNanos() {
+    return timer.busyNanos(clock.nanos());
+  }
+
+  synchronized HandlerHealth health() {
+    return outcomes.health(clock.nanos());
+  }
+
+  /** Whether calls that have timed out take all its room, or the thread that begins calls. */
+  synchronized boolean isStuck() {
+    int timedOut = scheduler.timedOutCalls();
+    return timedOut == limits.concurrency()
+        || (timedOut > 0 && clock.nanos() - askedAt >= limits.timeoutNanos());
+  }
+}

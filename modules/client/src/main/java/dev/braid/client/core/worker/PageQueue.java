@@ -1,0 +1,113 @@
+package dev.braid.client.core.worker;
+
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Page;
+import java.util.ArrayDeque;
+import java.util.TreeMap;
+
+/** The pages of one slice, put back in order and read one message at a time. */
+final class PageQueue {
+  /** Pages that may wait for an earlier one. More are dropped, and sent again. */
+  private static final int MAX_EARLY_PAGES = 256;
+
+  private final ArrayDeque<Page> pages = new ArrayDeque<>();
+  private final TreeMap<Long, Page> early = new TreeMap<>();
+  private Page.Reader reader;
+  private long queuedBytes;
+  private long earlyBytes;
+  private long received;
+  private long consumed;
+
+  PageQueue(long offset) {
+    this.received = offset;
+    this.consumed = offset;
+  }
+
+  void add(Page page) {
+    if (isEarly(page)) {
+      if (early.size() < MAX_EARLY_PAGES && early.putIfAbsent(page.from(), page) == null) {
+        earlyBytes += page.items().length;
+      }
+      return;
+    }
+    append(page);
+    while (!early.isEmpty() && early.firstKey() <= received) {
+      Page next = early.pollFirstEntry().getValue();
+      earlyBytes -= next.items().length;
+      append(next);
+    }
+    skipEmptyPages();
+  }
+
+  boolean isEarly(Page page) {
+    return page.from() > received;
+  }
+
+  private void append(Page page) {
+    if (page.to() > received) {
+      pages.add(page);
+      queuedBytes += page.items().length;
+      received = page.to();
+    }
+  }
+
+  private void skipEmptyPages() {
+    while (!pages.isEmpty() && pages.peek().items().length == 0) {
+      consumed = pages.poll().to();
+    }
+  }
+
+  boolean isEmpty() {
+    return pages.isEmpty();
+  }
+
+  /**
+   * Reads the next message into a slice's unfinished ones. Returns null if overlapping pages have
+   * repeated it, and throws {@link MalformedException} if it is damaged.
+   */
+  Pending read(HeldSlice slice, Unfinished unfinished) {
+    reader = reader == null ? new Page.Reader(pages.peek()) : reader;
+    Delivery delivery = reader.next();
+    Pending message = null;
+    if (delivery.offset() >= consumed) {
+      message =
+          new Pending(
+              slice, slice.withEarlierAttempts(delivery), reader.position(), reader.recordBytes());
+      unfinished.add(message);
+      consumed = delivery.offset() + 1; // Last, so that a full heap cannot make progress skip it.
+    }
+    if (!reader.hasNext()) {
+      Page page = pages.poll();
+      reader = null;
+      queuedBytes -= page.items().length;
+      consumed = page.to();
+      skipEmptyPages();
+    }
+    return message;
+  }
+
+  void dropEarlyPages() {
+    early.clear();
+    earlyBytes = 0;
+  }
+
+  /** The size of the pages that are ready to be read. */
+  long queuedBytes() {
+    return queuedBytes;
+  }
+
+  long bytes() {
+    return queuedBytes + earlyBytes;
+  }
+
+  /** Everything below this offset has arrived. */
+  long received() {
+    return received;
+  }
+
+  /** Everything below this offset has been read. */
+  long consumed() {
+    return consumed;
+  }
+}

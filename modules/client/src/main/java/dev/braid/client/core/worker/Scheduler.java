@@ -1,0 +1,314 @@
+package dev.braid.client.core.worker;
+
+import static dev.braid.protocol.Invariant.check;
+
+import dev.braid.protocol.codec.MalformedException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/**
+ * Decides which messages go into each call of the handler. Guarded by its {@link Inbox}.
+ *
+ * <ul>
+ *   <li>A sub-key is in one call at a time, and its messages are handled in offset order. Other
+ *       sub-keys overtake one that is slow or failing.
+ *   <li>A call takes what is waiting in any slice, up to the batch limit, and never waits for more.
+ *   <li>Slices share the handler by stride scheduling. A slice's stride is the length of its queue,
+ *       so one with a backlog yields to those that are keeping up, and none starves.
+ *   <li>{@link Retries} and new messages take turns.
+ * </ul>
+ */
+final class Scheduler {
+  /** Slices with longer queues than this share equally. */
+  private static final int MAX_STRIDE_BYTES = 64 << 10;
+
+  /** A key that has slices of its own is a heavy one, and yields to the others. */
+  private static final int ONE_KEY_STRIDES = 4;
+
+  /** A slice reads no further while this many of its messages wait for busy sub-keys. */
+  private static final int MAX_BLOCKED = 4_096;
+
+  /** A call is slow once it has taken this many times the usual. */
+  private static final int SLOW_FACTOR = 4;
+
+  /** A message that is not the last of its page is smaller than this, objects included. */
+  private static final int MAX_DECODING_BYTES = 240 << 10;
+
+  private final HandlerLimits limits;
+  private final HandlerTimer timer;
+  private final Retries retries = new Retries();
+  private final PriorityQueue<HeldSlice> runQueue =
+      new PriorityQueue<>(Comparator.comparingLong(slice -> slice.pass));
+  private final List<HandlerCall> calls = new ArrayList<>();
+  private final ArrayDeque<HandlerCall> freeCalls = new ArrayDeque<>();
+  private long virtualTime;
+  private boolean retriesNext;
+  private int running;
+  private int timedOut;
+
+  /**
+   * The most that one slice's unfinished messages may hold, but for those that are failing, give or
+   * take one.
+   */
+  private long sliceBytes;
+
+  /** The size of all the slices' pages and unfinished messages. */
+  private long heldBytes;
+
+  Scheduler(HandlerLimits limits, HandlerTimer timer) {
+    this.limits = limits;
+    this.timer = timer;
+  }
+
+  /**
+   * The room that is left for reading one message, which is held twice until its page ends. It is a
+   * part of what failing messages leave, since they have been read.
+   */
+  private int decodingBytes() {
+    long left = Math.max(0, limits.bufferBytes() - retries.failingBytes());
+    return (int) Math.min(MAX_DECODING_BYTES, left / 8);
+  }
+
+  /** No page is taken beyond this, so that a full buffer still has room to fill calls. */
+  int admittedBytes() {
+    return limits.bufferBytes() - 2 * decodingBytes();
+  }
+
+  void limitSlicesTo(long bytes) {
+    sliceBytes = bytes;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** A slice's pages have grown or shrunk by this much. */
+  void charge(long bytes) {
+    heldBytes += bytes;
+  }
+
+  /** Puts a slice in the run queue, if it has something to do. */
+  void offer(HeldSlice slice, long now) {
+    if (!slice.queued && isRunnable(slice, now)) {
+      slice.queued = true;
+      slice.pass = virtualTime + strideOf(slice);
+      runQueue.add(slice);
+    }
+  }
+
+  private static long strideOf(HeldSlice slice) {
+    long bytes = Math.min(slice.pages.queuedBytes(), MAX_STRIDE_BYTES) + 1;
+    return slice.oneKey ? ONE_KEY_STRIDES * bytes : bytes;
+  }
+
+  private boolean isRunnable(HeldSlice slice, long now) {
+    return slice.unblocked.isEmpty()
+        ? mayRead(slice, now)
+        : slice.mayCall(now) || slice.isDrainDeferred(now);
+  }
+
+  private boolean mayRead(HeldSlice slice, long now) {
+    return !slice.pages.isEmpty()
+        && !Retries.isAtLimit(slice)
+        && !Retries.awaitsIsolation(slice)
+        && slice.unfinished.bytes() - slice.failingBytes < sliceBytes
+        && slice.unfinished.blocked() < MAX_BLOCKED
+        && (slice.state() == HeldSlice.State.ACTIVE
+            ? slice.mayCall(now)
+            : slice.isDrainDeferred(now));
+  }
+
+  /** Whether {@link #begin} is worth calling. */
+  boolean mayBegin() {
+    return running < limits.concurrency() && !(runQueue.isEmpty() && retries.isEmpty());
+  }
+
+  /** The next call, or null if there is no room for one, or nothing to put in it. */
+  HandlerCall begin(long now, boolean allFail) {
+    if (!mayBegin()) {
+      return null;
+    }
+    if (freeCalls.isEmpty()) {
+      calls.add(new HandlerCall());
+      freeCalls.push(calls.get(calls.size() - 1));
+    }
+    HandlerCall call = freeCalls.peek();
+    retriesNext = !retriesNext;
+    for (int source = 0; source < 2 && call.messages.isEmpty(); source++) {
+      if (retriesNext != (source == 0)) {
+        fill(call.messages, now);
+      } else if (!retries.isEmpty()) {
+        retries.fill(call.messages, now, allFail);
+      }
+    }
+    if (call.messages.isEmpty()) {
+      return null;
+    }
+    freeCalls.pop();
+    timer.onConcurrency(++running, now);
+    call.state = HandlerCall.State.RUNNING;
+    call.beganAt = now;
+    call.timesOutAt = now + Math.min(limits.timeoutNanos(), Long.MAX_VALUE / 2);
+    count(call, 1);
+    return call;
+  }
+
+  private void fill(List<Pending> call, long now) {
+    int limit = limits.batch();
+    while (call.size() < limit && !runQueue.isEmpty()) {
+      boolean alone = runQueue.peek().isCalledAlone();
+      if ((alone && !call.isEmpty()) || awaitsRoomToRead(runQueue.peek(), call)) {
+        return;
+      }
+      HeldSlice slice = runQueue.poll();
+      slice.queued = false;
+      virtualTime = slice.pass;
+      if (isRunnable(slice, now)) {
+        take(slice, call, alone ? 1 : limit);
+        limit = alone && !call.isEmpty() ? 1 : limit;
+        offer(slice, now);
+      }
+    }
+  }
+
+  /** Only if another call is about to free some. */
+  private boolean awaitsRoomToRead(HeldSlice slice, List<Pending> call) {
+    return heldBytes > limits.bufferBytes() - decodingBytes()
+        && slice.unblocked.isEmpty()
+        && (running > timedOut || !call.isEmpty());
+  }
+
+  private void take(HeldSlice slice, List<Pending> call, int limit) {
+    Pending message = slice.unblocked.isEmpty() ? read(slice) : slice.unblocked.poll();
+    if (message == null || (message.isBlocked() && message.predecessor.call != call)) {
+      return;
+    }
+    for (; message != null && call.size() < limit; message = message.successor) {
+      message.join(call);
+    }
+  }
+
+  private Pending read(HeldSlice slice) {
+    long before = slice.bytes();
+    try {
+      return slice.pages.read(slice, slice.unfinished);
+    } catch (MalformedException damaged) {
+      slice.advanceTo(HeldSlice.State.STOPPING, 0); // Whoever holds it next reads it afresh.
+      return null;
+    } finally {
+      heldBytes += slice.bytes() - before;
+    }
+  }
+
+  void onHandled(HandlerCall call, long now) {
+    if (call.state != HandlerCall.State.TIMED_OUT) {
+      long workNanos = timer.onHandled(call.size(), now - call.beganAt);
+      for (int i = 0; i < call.size(); i++) {
+        Pending message = call.messages.get(i);
+        message.slice.unfinished.remove(message);
+        message.slice.onHandled(message.recordBytes, workNanos);
+        heldBytes -= message.bytes;
+        retries.onHandled(message);
+        if (message.successor != null && message.successor.call == null) {
+          release(message.successor);
+        }
+      }
+    }
+    end(call, now);
+  }
+
+  void onFailed(HandlerCall call, long now) {
+    if (call.state != HandlerCall.State.TIMED_OUT) {
+      retries.onFailed(call.messages, now);
+      call.messages.forEach(message -> message.slice.onFailed(message));
+    }
+    end(call, now);
+  }
+
+  /** The call was never made. */
+  void onCancelled(HandlerCall call, long now) {
+    for (Pending message : call.messages) {
+      if (!message.isBlocked() && call.state != HandlerCall.State.TIMED_OUT) {
+        release(message);
+      }
+    }
+    end(call, now);
+  }
+
+  private void release(Pending message) {
+    if (message.batchLimit > 0) {
+      retries.add(message);
+    } else {
+      message.slice.unblocked.add(message);
+    }
+  }
+
+  /** Leaves the call's messages in it, until {@link #recycle}. */
+  private void end(HandlerCall call, long now) {
+    check(call.state != HandlerCall.State.FREE, "a call ends once");
+    timer.onConcurrency(--running, now);
+    moveTo(call, HandlerCall.State.FREE);
+    for (int i = 0; i < call.size(); i++) {
+      Pending message = call.messages.get(i);
+      message.call = null;
+      offer(message.slice, now);
+    }
+  }
+
+  void recycle(HandlerCall call) {
+    call.messages.clear();
+    freeCalls.push(call);
+  }
+
+  /** Notes which calls have become slow, and stops the slices of those that have timed out. */
+  void tick(long now, Consumer<HandlerCall> onTimeout) {
+    long slowNanos = SLOW_FACTOR * timer.callNanos();
+    for (HandlerCall call : calls) {
+      long age = now - call.beganAt;
+      if (call.state == HandlerCall.State.FREE || call.state == HandlerCall.State.TIMED_OUT) {
+        continue;
+      }
+      if (age >= limits.timeoutNanos()) {
+        moveTo(call, HandlerCall.State.TIMED_OUT);
+        onTimeout.accept(call);
+        call.messages.forEach(message -> message.slice.onTimedOut(message, now));
+      } else if (age > slowNanos) {
+        moveTo(call, HandlerCall.State.SLOW);
+      }
+    }
+  }
+
+  private void moveTo(HandlerCall call, HandlerCall.State state) {
+    count(call, -1);
+    call.state = state;
+    count(call, 1);
+  }
+
+  /** Adds a call to the counts that go with its state, or takes it from them. */
+  private void count(HandlerCall call, int sign) {
+    if (call.state == HandlerCall.State.TIMED_OUT) {
+      timedOut += sign;
+    } else if (call.state != HandlerCall.State.FREE) {
+      for (int i = 0; i < call.size(); i++) {
+        HeldSlice slice = call.messages.get(i).slice;
+        slice.inCalls += sign;
+        slice.inSlowCalls += call.state == HandlerCall.State.SLOW ? sign : 0;
+      }
+    }
+  }
+
+  int timedOutCalls() {
+    return timedOut;
+  }
+
+  /** The slice has been returned. */
+  void forget(HeldSlice slice) {
+    heldBytes -= slice.bytes();
+    runQueue.remove(slice);
+    retries.forget(slice);
+  }
+}

@@ -1,0 +1,410 @@
+package dev.braid.client.core.worker;
+
+import dev.braid.client.core.Call;
+import dev.braid.client.core.Contact;
+import dev.braid.client.core.Link;
+import dev.braid.client.core.Links;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A worker's side of its group. It tells every node that it is alive and how busy it is; whichever
+ * nodes lead lanes then give it slices, which go to its {@link Inbox}.
+ */
+public final class WorkerCore implements Link.Listener {
+  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
+  private static final long STATUS_NANOS = 250 * Clock.MILLISECOND;
+  private static final long IDLE_STATUS_NANOS = Clock.SECOND;
+
+  /** News goes to every node, so the larger the cluster, the less often. */
+  private static final long NEWS_NANOS_PER_NODE = 3 * Clock.MILLISECOND;
+
+  private static final double NEWSWORTHY_BUSY = 0.2;
+
+  /** A node answers within this time even if it has no lease to renew. */
+  private static final long IDLE_LINK_NANOS = Limits.LEASE_NANOS + IDLE_STATUS_NANOS;
+
+  /** Who a worker is, and its limits. */
+  public record Spec(
+      long id,
+      String name,
+      String topic,
+      String group,
+      GroupSettings settings,
+      HandlerLimits limits) {}
+
+  /** What a worker asks of whoever runs its handler. */
+  public interface Owner {
+    /** The inbox may have a call to begin. */
+    void wake();
+
+    /** The worker has stopped, for this reason if it was not asked to. */
+    void onStopped(Optional<Problem> problem);
+  }
+
+  private final Host host;
+  private final Loop loop;
+  private final Contact contact;
+  private final Spec spec;
+  private final Owner owner;
+  private final Links links;
+  private final Inbox inbox;
+  private final Map<Integer, Long> toldAt = new HashMap<>();
+  private final Set<Integer> toTell = new HashSet<>();
+  private List<Integer> nodes = List.of();
+  private long nodesVersion;
+  private int topicId;
+  private int groupFirstId;
+  private boolean carrying;
+  private boolean paused;
+  private boolean leaving;
+  private Optional<Problem> reasonToLeave = Optional.empty();
+  private boolean stopped;
+  private double busy;
+  private long busyNanos;
+  private long sampledAt;
+  private long ticks;
+  private Request.Status broadcast;
+  private long checkGroupAt;
+
+  public WorkerCore(Host host, Contact contact, Spec spec, Owner owner) {
+    this.host = host;
+    this.loop = host.loop();
+    this.contact = contact;
+    this.spec = spec;
+    this.owner = owner;
+    this.links = new Links(host, contact, this);
+    this.inbox =
+        new Inbox(
+            loop, spec.limits(), (node, request) -> loop.execute(() -> report(node, request)));
+  }
+
+  public Inbox inbox() {
+    return inbox;
+  }
+
+  /** Finds the topic, creates the group if need be, and joins it. */
+  public void start(long timeoutNanos, Runnable joined) {
+    findGroup(timeoutNanos, joined, false);
+  }
+
+  private void findGroup(long timeoutNanos, Runnable joined, boolean ensured) {
+    Call.start(
+        host,
+        contact,
+        new Operation.FetchMap(spec.topic()),
+        timeoutNanos,
+        result -> {
+          if (result instanceof Result.TopicMap map) {
+            Optional<Result.Joinable> group =
+                map.groups().stream()
+                    .filter(it -> it.name().equals(spec.group()) && (ensured || it.confirmed()))
+                    .findAny();
+            if (group.isPresent()) {
+              join(map, group.get(), joined);
+            } else if (ensured) {
+              joined.run(); // It did find its group, which has been deleted since.
+              stop(Optional.of(deleted()));
+            } else {
+              createGroup(timeoutNanos, joined);
+            }
+          } else {
+            stop(Optional.of(Result.problemOf(result)));
+          }
+        });
+  }
+
+  private void createGroup(long timeoutNanos, Runnable joined) {
+    Call.start(
+        host,
+        contact,
+        new Operation.EnsureGroup(spec.topic(), spec.group(), spec.settings()),
+        timeoutNanos,
+        result -> {
+          if (result instanceof Result.Done) {
+            findGroup(timeoutNanos, joined, true);
+          } else {
+            stop(Optional.of(Result.problemOf(result)));
+          }
+        });
+  }
+
+  private Problem deleted() {
+    return new Problem(
+        Problem.Code.UNKNOWN_GROUP, "group " + spec.group() + " or its topic was deleted");
+  }
+
+  private void join(Result.TopicMap map, Result.Joinable group, Runnable joined) {
+    if (!stopped) {
+      topicId = map.topic();
+      groupFirstId = group.firstId();
+      links.bindTo(spec.topic(), map, routes -> nodes = links.nodes());
+      links.learn(map.routes().nodes());
+      nodes = links.nodes();
+      sampledAt = loop.nanos();
+      checkGroupAt = sampledAt + Limits.LEASE_NANOS;
+      tick();
+      joined.run();
+    }
+  }
+
+  public void setPaused(boolean value) {
+    paused = value;
+    tellAll();
+    if (paused) {
+      inbox.revokeAll();
+    }
+  }
+
+  /** Returns every slice, and stops once the messages that it has begun are handled. */
+  public void leave() {
+    leaving = true;
+    setPaused(true);
+    if (nodes.isEmpty()) {
+      abort();
+    }
+  }
+
+  public void abort() {
+    stop(reasonToLeave);
+  }
+
+  private void stop(Optional<Problem> problem) {
+    if (!stopped) {
+      stopped = true;
+      links.close();
+      inbox.close();
+      inbox.stopAll();
+      owner.onStopped(problem);
+    }
+  }
+
+  @Override
+  public void onReply(Link link, Reply reply) {
+    if (reply instanceof Reply.Deliver deliver) {
+      inbox.deliver(deliver);
+      owner.wake();
+    } else if (reply instanceof Reply.Lease lease) {
+      inbox.lease(link.node(), lease);
+      tellAllIfNews(status()); // Before other leaders count on room that it no longer has.
+      owner.wake();
+    } else if (reply instanceof Reply.Assign assign) {
+      inbox.assign(link.node(), assign);
+      if (paused) {
+        inbox.revokeAll();
+      }
+      tellSoon(link.node());
+    } else if (reply instanceof Reply.Revoke revoke) {
+      inbox.revoke(link.node(), revoke.grant());
+    } else if (reply instanceof Reply.Nodes news && news.version() > nodesVersion) {
+      nodesVersion = news.version();
+      links.learn(news.nodes());
+      nodes = news.nodes().stream().map(Routes.ToNode::node).toList();
+    } else if (reply instanceof Reply.NoSuchGroup) {
+      toldAt.remove(link.node());
+      checkGroup();
+    } else if (reply instanceof Reply.Goodbye goodbye && links.isRefusedByMajority()) {
+      stop(Optional.of(goodbye.problem()));
+    }
+  }
+
+  /**
+   * A node that does not know the group may only be behind. So the worker stops only if the
+   * controller agrees.
+   */
+  private void checkGroup() {
+    if (loop.nanos() < checkGroupAt) {
+      return;
+    }
+    checkGroupAt = loop.nanos() + Limits.LEASE_NANOS;
+    Contact anyNode = new Contact(links.addresses(), contact.token());
+    Call.start(
+        host,
+        anyNode,
+        new Operation.DescribeCluster(true),
+        Limits.LEASE_NANOS,
+        result -> {
+          if (result instanceof Result.Cluster cluster) {
+            stopUnlessGroupIsIn(cluster.view());
+          }
+        });
+  }
+
+  private void stopUnlessGroupIsIn(ClusterView view) {
+    Optional<GroupInfo> group =
+        view.groups().stream()
+            .filter(it -> it.topic() == topicId && it.firstId() == groupFirstId)
+            .findAny();
+    if (group.isEmpty()) {
+      leaveFor(deleted());
+    } else if (group.get().isOvertaken()) {
+      leaveFor(new Problem(Problem.Code.OVERTAKEN, group.get().overtakenMessage()));
+    }
+  }
+
+  /** It reports until its calls have ended, so that a group that replaces this one waits. */
+  private void leaveFor(Problem problem) {
+    reasonToLeave = Optional.of(problem);
+    inbox.close();
+    inbox.stopAll();
+    leave();
+  }
+
+  @Override
+  public void onLost(Link link) {
+    toldAt.remove(link.node());
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    } else if (leaving && inbox.size() == 0) {
+      loop.execute(this::abort); // Behind the last of the returns.
+      return;
+    }
+    long now = loop.nanos();
+    sampleBusy(now);
+    carrying = links.isCarrying();
+    if (carrying) {
+      inbox.onSlowReply();
+    }
+    inbox.tidy();
+    Request.Status status = status();
+    tellAllIfNews(status);
+    for (int node : nodes) {
+      long since = now - toldAt.getOrDefault(node, now - IDLE_STATUS_NANOS);
+      if (since >= IDLE_STATUS_NANOS || (since >= STATUS_NANOS && inbox.holdsFrom(node))) {
+        tell(node, status);
+      }
+    }
+    owner.wake();
+    long last = ++ticks;
+    loop.schedule(
+        TICK_NANOS,
+        () -> {
+          if (last == ticks) {
+            tick();
+          }
+        });
+  }
+
+  /** Ticks now if a tick is long overdue: a loop that ran out of memory may have lost its timer. */
+  public void keepTicking() {
+    if (ticks > 0 && loop.nanos() - sampledAt > IDLE_STATUS_NANOS) {
+      tick();
+    }
+  }
+
+  private void sampleBusy(long now) {
+    long total = inbox.busyNanos();
+    if (now > sampledAt) {
+      busy =
+          (busy + Math.max(0, Math.min(1, (double) (total - busyNanos) / (now - sampledAt)))) / 2;
+    }
+    busyNanos = total;
+    sampledAt = now;
+  }
+
+  private void tellAllIfNews(Request.Status status) {
+    if (broadcast == null
+        || (isNews(status)
+            && status.stampNanos() - broadcast.stampNanos()
+                >= NEWS_NANOS_PER_NODE * nodes.size())) {
+      tellAll();
+    }
+  }
+
+  private boolean isNews(Request.Status status) {
+    return status.taking() != broadcast.taking()
+        || status.health() != broadcast.health()
+        || status.slices() != broadcast.slices()
+        || (broadcast.costNanos() == 0 && status.costNanos() > 0)
+        || status.oldestGroup() != broadcast.oldestGroup()
+        || Math.abs(
+                Math.max(status.busy(), status.load())
+                    - Math.max(broadcast.busy(), broadcast.load()))
+            >= NEWSWORTHY_BUSY
+        || Math.abs(status.load() - broadcast.load()) >= NEWSWORTHY_BUSY / 2;
+  }
+
+  private Request.Status status() {
+    long costNanos = inbox.costNanos();
+    return new Request.Status(
+        topicId,
+        spec.group(),
+        spec.id(),
+        spec.name(),
+        loop.nanos(),
+        !paused && !inbox.isStuck(),
+        inbox.health(),
+        costNanos,
+        busy,
+        (double) inbox.messagesPerSecond() * costNanos / Clock.SECOND,
+        inbox.size(),
+        inbox.oldestGroup(),
+        inbox.creditBytes(),
+        groupFirstId);
+  }
+
+  private void tellAll() {
+    broadcast = status();
+    nodes.forEach(node -> tell(node, broadcast));
+  }
+
+  /**
+   * Once for all the assignments that have come together, since a status goes through every slice.
+   */
+  private void tellSoon(int node) {
+    if (toTell.add(node)) {
+      loop.execute(
+          () -> {
+            toTell.remove(node);
+            tell(node, status());
+          });
+    }
+  }
+
+  private void tell(int node, Request.Status status) {
+    links.seekBetterLink(node);
+    Link link = links.to(node);
+    if (link != null) {
+      toldAt.put(node, status.stampNanos());
+      link.send(status);
+      if (carrying && inbox.holdsFrom(node)) {
+        link.send(new Request.Receiving());
+      }
+      link.probeIfSilentFor(inbox.holdsFrom(node) ? 2 * STATUS_NANOS : IDLE_LINK_NANOS);
+    }
+  }
+
+  private void report(int node, Request request) {
+    if (broadcast != null && broadcast.costNanos() == 0 && inbox.costNanos() > 0) {
+      tellAllIfNews(status()); // No backlog can be shared out until its cost is known.
+    }
+    Link link = links.to(node);
+    if (link != null) {
+      // A new connection must say whose it is, and a failure is judged by the worker's health.
+      if (!toldAt.containsKey(node) || request instanceof Request.Failed) {
+        tell(node, status());
+      }
+      link.send(request);
+    }
+  }
+}

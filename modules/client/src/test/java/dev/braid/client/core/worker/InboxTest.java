@@ -1,0 +1,125 @@
+package dev.braid.client.core.worker;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.core.FakeHost;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Calls that wait in an application's executor, which the simulator does not have. */
+class InboxTest {
+  private static final int NODE = 1;
+  private static final long GRANT = 7;
+  private static final long TIMEOUT_NANOS = 30 * SECOND;
+
+  private final FakeHost host = new FakeHost();
+  private final List<Request> reports = new ArrayList<>();
+  private Inbox inbox = withBatchesOf(1);
+
+  @Test
+  void aCallThatTimedOutInTheQueueIsNotMadeAfterItsSliceIsReturned() {
+    deliverOneMessage();
+    HandlerCall queued = inbox.begin();
+    assertThat(queued.isLeased(host.now)).isTrue();
+
+    pass(TIMEOUT_NANOS);
+
+    assertThat(reports).hasAtLeastOneElementOfType(Request.Return.class);
+    assertThat(queued.isLeased(host.now)).isFalse();
+  }
+
+  @Test
+  void aRecalledSliceIsReturnedThoughTheExecutorRejectsEveryCall() {
+    deliverOneMessage();
+    inbox.cancel(inbox.begin());
+    inbox.revoke(NODE, GRANT);
+
+    pass(TIMEOUT_NANOS);
+
+    assertThat(reports).hasAtLeastOneElementOfType(Request.Return.class);
+  }
+
+  @Test
+  void aWorkerThatIsClosingBeginsNothingNewBesideASlowCall() {
+    deliverOneMessage();
+    inbox.begin();
+    pass(10 * SECOND);
+    deliver(1, Message.of("shop", "another order", new byte[1]));
+
+    inbox.close();
+
+    assertThat(inbox.begin()).isNull();
+  }
+
+  @Test
+  void aRetryHasTheValueAndHeadersThatWereStored() {
+    deliverOneMessage();
+    inbox.succeed(inbox.begin());
+    deliver(1, new Message("shop", "order", Map.of("iv", new byte[] {1}), new byte[] {7}));
+    HandlerCall first = inbox.begin();
+    Message changed = first.deliveries().get(0).message();
+    changed.value()[0] = 0;
+    changed.headers().remove("iv")[0] = 0;
+    inbox.fail(first, new IllegalStateException());
+    pass(SECOND);
+
+    Message retried = inbox.begin().delivery(0).message();
+
+    assertThat(retried.value()).containsExactly(7);
+    assertThat(retried.headers().get("iv")).containsExactly(1);
+  }
+
+  /** A header of four bytes on the wire is a string, an array and an entry of a map. */
+  @Test
+  void theBufferBoundsDecodedMessagesToo() {
+    inbox = withBatchesOf(10_000);
+    deliverOneMessage();
+    Map<String, byte[]> headers = new HashMap<>();
+    IntStream.range(0, 128).forEach(i -> headers.put(Integer.toHexString(i), new byte[0]));
+    for (int offset = 1; offset < 800; offset++) {
+      deliver(offset, new Message("shop", "order" + offset, headers, new byte[0]));
+    }
+
+    long leastHeapEach = 128 * 64;
+    assertThat(inbox.begin().size() * leastHeapEach).isBetween(leastHeapEach * 10, 1L << 20);
+  }
+
+  private Inbox withBatchesOf(int messages) {
+    return new Inbox(
+        host,
+        new HandlerLimits(messages, 2, TIMEOUT_NANOS, 1 << 20),
+        (node, request) -> reports.add(request));
+  }
+
+  private void deliverOneMessage() {
+    inbox.assign(NODE, new Reply.Assign(GRANT, 1, 1, Range.ALL, 0, 0, 0, List.of()));
+    pass(0);
+    deliver(0, Message.of("shop", "order", new byte[1]));
+  }
+
+  private void deliver(long offset, Message message) {
+    byte[] record = Records.encode(new MessageId(1, offset), message);
+    byte[] items = new ByteWriter().varint(0).varint(0).bytes(record).finish();
+    inbox.deliver(new Reply.Deliver(GRANT, new Page(1, offset, offset + 1, items), false));
+  }
+
+  /** Its leader keeps the lease fresh. */
+  private void pass(long nanos) {
+    host.now += nanos;
+    inbox.lease(NODE, new Reply.Lease(host.now, List.of(GRANT), List.of(0)));
+    inbox.tidy();
+  }
+}
