@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 public final class Campaign {
   private final List<Outcome> failures = new ArrayList<>();
   private final Map<String, Long> seedsByMark = new TreeMap<>();
+  private final Map<Long, Long> traces = new TreeMap<>();
   private long simulatedNanos;
 
   private Campaign() {}
@@ -30,6 +31,7 @@ public final class Campaign {
 
   private synchronized void add(Outcome outcome, Consumer<Outcome> onFailure) {
     simulatedNanos += outcome.nanos();
+    traces.put(outcome.seed(), outcome.trace());
     outcome.marks().keySet().forEach(mark -> seedsByMark.merge(mark, 1L, Long::sum));
     if (outcome.failure().isPresent()) {
       failures.add(outcome);
@@ -44,6 +46,11 @@ public final class Campaign {
   /** For each coverage mark that was reached, how many seeds reached it. */
   public synchronized Map<String, Long> seedsByMark() {
     return new TreeMap<>(seedsByMark);
+  }
+
+  /** For each seed, the digest of all that happened in it. */
+  public synchronized Map<Long, Long> traces() {
+    return new TreeMap<>(traces);
   }
 
   public synchronized long simulatedNanos() {
