@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
@@ -45,13 +46,20 @@ final class LaneConnection implements Connection {
     if (thrown != null) {
       throw thrown;
     }
-    if (isUp
-        && Request.CODEC.decode(frame) instanceof Request.Append append
-        && append.sequence() == Math.max(next, append.floor())) {
-      byte[] record = append.record();
-      appended.add(new String(Records.message(record, 0, record.length).value(), UTF_8));
+    if (isUp && Request.CODEC.decode(frame) instanceof Request.Appends appends) {
+      for (AppendsReader each = appends.reader(); each.next(); ) {
+        save(each);
+      }
+    }
+  }
+
+  private void save(AppendsReader append) {
+    if (append.sequence() == Math.max(next, append.floor())) {
+      var message = Records.message(append.bytes(), append.recordAt(), append.recordLength());
+      appended.add(new String(message.value(), UTF_8));
       next = append.sequence() + 1;
-      fake.execute(() -> answer(new Reply.Saved(LANE, append.sequence(), append.digest(), false)));
+      Reply saved = Reply.Acks.of(LANE, append.sequence(), append.digest(), false);
+      fake.execute(() -> answer(saved));
     }
   }
 

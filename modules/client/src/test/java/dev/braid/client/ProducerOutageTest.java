@@ -55,7 +55,7 @@ class ProducerOutageTest {
     runTasks();
     byte[] record =
         Records.encode(producer.id(), 1, fake.host.loop().nanos(), message(WORKING_KEY, 0));
-    answer(new Reply.Saved(WORKING_LANE, 1, Records.digest(0, record, 0, record.length), false));
+    answer(Reply.Acks.of(WORKING_LANE, 1, Records.digest(0, record, 0, record.length), false));
 
     System.gc();
     assertThat(saved.get()).isNull();

@@ -88,7 +88,7 @@ class RefusedAppendsFillDisksTest {
       long sequence = inOrder ? i : i + 1;
       connection.send(
           Request.CODEC.encode(
-              new Request.Append(
+              Request.Appends.of(
                   lane.topic(), lane.id(), sequence, i, 0, world.wallMillis(), 0, false, record)));
       for (int key = 0; key < 3; key++) {
         orders.send("m" + (3 * i + key), "");

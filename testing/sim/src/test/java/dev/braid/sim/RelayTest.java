@@ -179,9 +179,9 @@ class RelayTest {
         .then(
             frame -> {
               if (Request.CODEC.decode(frame.bytes()) instanceof Request.Relay relay
-                  && Request.CODEC.decode(relay.request()) instanceof Request.Append append) {
+                  && Request.CODEC.decode(relay.request()) instanceof Request.Appends append) {
                 roundBeganAt.putIfAbsent(
-                    frame.from() + " " + append.round(), cluster.world().now() - began);
+                    frame.from() + " " + append.first().round(), cluster.world().now() - began);
               }
             });
     sendFor(SECOND, producers);

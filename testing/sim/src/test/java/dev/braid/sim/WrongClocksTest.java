@@ -101,7 +101,7 @@ class WrongClocksTest {
   @Test
   void everyNodeRestartsAnHourAheadWhileASendIsInDoubt() {
     SimProducer producer = cluster.producer("orders");
-    Trap answer = cluster.aim().atReply(Reply.Saved.class, _ -> true).drop();
+    Trap answer = cluster.aim().atReply(Reply.Acks.class, _ -> true).drop();
     Sent sent = producer.send("merchant", "order");
     cluster.world().runUntil(answer::hasSprung, SECOND);
     producer.machine().pause();
@@ -233,7 +233,7 @@ class WrongClocksTest {
     Trap answer =
         cluster
             .aim()
-            .atReply(Reply.class, it -> it instanceof Reply.Saved || it instanceof Reply.Refused)
+            .atReply(Reply.class, it -> it instanceof Reply.Acks || it instanceof Reply.Refused)
             .drop();
     Sent sent = producer.send("merchant", "order");
 

@@ -321,9 +321,9 @@ class AccessIT {
         .toList();
   }
 
-  private static Request.Append append(int topic, LaneInfo lane, long producer) {
+  private static Request.Appends append(int topic, LaneInfo lane, long producer) {
     byte[] record = Records.encode(new MessageId(producer, 1), MESSAGE);
-    return new Request.Append(
+    return Request.Appends.of(
         topic, lane.id(), 1, 1, 0, System.currentTimeMillis(), 0, false, record);
   }
 
@@ -391,7 +391,7 @@ class AccessIT {
     }
   }
 
-  private static void assertRefused(Wire wire, int leader, Request.Append append, String why)
+  private static void assertRefused(Wire wire, int leader, Request.Appends append, String why)
       throws IOException {
     for (Request request : List.of(append, new Request.Relay(leader, encode(append)))) {
       wire.send(request);

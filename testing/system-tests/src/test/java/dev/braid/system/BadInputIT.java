@@ -211,7 +211,7 @@ class BadInputIT {
       for (byte[] record : List.of(flipped, new byte[0], new byte[3], recordIn(lane, false))) {
         try (Wire wire = new Wire(node)) {
           long now = wire.greet();
-          wire.send(new Request.Append(lane.topic(), lane.id(), 0, 0, 0, now, 0, false, record));
+          wire.send(Request.Appends.of(lane.topic(), lane.id(), 0, 0, 0, now, 0, false, record));
           assertThat(wire.next()).isInstanceOfAny(Reply.Refused.class, Reply.Goodbye.class);
         }
       }
@@ -231,8 +231,8 @@ class BadInputIT {
     ClusterView view = cluster.admin.cluster();
     List<Request> requests = new ArrayList<>();
     for (long odd : new long[] {0, -1, 1, 9_999, 990_001, Long.MAX_VALUE, Long.MIN_VALUE}) {
-      Request.Append append =
-          new Request.Append(
+      Request.Appends append =
+          Request.Appends.of(
               (int) odd,
               odd,
               odd,

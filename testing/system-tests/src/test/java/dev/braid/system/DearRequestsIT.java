@@ -120,7 +120,7 @@ class DearRequestsIT {
     MessageId id = new MessageId(Identities.idOf(SECRET), 0);
     byte[] record = Records.encode(id, Message.of("", "", new byte[0]));
     int clicks = view.topic("clicks").orElseThrow().id();
-    return new Request.Append(clicks, lane, 0, 0, 0, 0, 0, false, record);
+    return Request.Appends.of(clicks, lane, 0, 0, 0, 0, 0, false, record);
   }
 
   private void assertBriefBeside(Flood flood, Function<LogInfo, Request> request) {

@@ -121,12 +121,12 @@ class HostileClientIT {
           for (int j = 0; j < 16; j++) {
             byte[] record = j == 0 ? large : small;
             wire.send(
-                new Request.Append(
+                Request.Appends.of(
                     lane.topic(), lane.id(), 1, 0, 0, System.currentTimeMillis(), 0, true, record));
             sentBytes += record.length;
           }
           for (int j = 0; j < 16; j++) {
-            assertThat(wire.next()).isNotInstanceOf(Reply.Saved.class);
+            assertThat(wire.next()).isNotInstanceOf(Reply.Acks.class);
           }
         }
       }

@@ -100,13 +100,13 @@ class LateTopicsOfProducersIT {
           byte[] record = Records.encode(new MessageId(++producers, 0), message);
           int digest = Records.digest(0, record, 0, record.length);
           long now = System.currentTimeMillis();
-          write(out, new Request.Append(topic, lane, 0, 0, digest, now, 0, false, record));
+          write(out, Request.Appends.of(topic, lane, 0, 0, digest, now, 0, false, record));
         }
         out.flush();
         for (int answered = 0; answered < BATCH; ) {
           Reply reply = Reply.CODEC.decode(in.readNBytes(in.readInt()));
-          saved += reply instanceof Reply.Saved ? 1 : 0;
-          answered += reply instanceof Reply.Saved || reply instanceof Reply.Refused ? 1 : 0;
+          saved += reply instanceof Reply.Acks ? 1 : 0;
+          answered += reply instanceof Reply.Acks || reply instanceof Reply.Refused ? 1 : 0;
           full |=
               reply instanceof Reply.Refused it
                   && it.refusal() instanceof Refusal.Busy(String why)

@@ -92,12 +92,12 @@ class ManyTopicsOfProducersIT {
         int digest = Records.digest(0, record, 0, record.length);
         long now = System.currentTimeMillis();
         write(
-            out, new Request.Append(lane.topic(), lane.id(), 0, 0, digest, now, 0, false, record));
+            out, Request.Appends.of(lane.topic(), lane.id(), 0, 0, digest, now, 0, false, record));
         if (++unanswered == IN_FLIGHT) {
           out.flush();
           while (unanswered > IN_FLIGHT / 2) {
             Reply reply = Reply.CODEC.decode(read(in));
-            if (reply instanceof Reply.Saved || reply instanceof Reply.Refused) {
+            if (reply instanceof Reply.Acks || reply instanceof Reply.Refused) {
               replies.merge(reply.getClass().getSimpleName(), 1, Integer::sum);
               unanswered--;
             }

@@ -73,7 +73,7 @@ class RelayedRefusalsIT {
   private static Request append(int topic, long lane) {
     MessageId id = new MessageId(Identities.idOf(Tenants.SECRET), 0);
     byte[] record = Records.encode(id, Message.of("", "", new byte[0]));
-    return new Request.Append(topic, lane, 0, 0, 0, 0, 0, false, record);
+    return Request.Appends.of(topic, lane, 0, 0, 0, 0, 0, false, record);
   }
 
   /** 2,000 appends a second. It reads no reply, and dials again when it is cut off. */

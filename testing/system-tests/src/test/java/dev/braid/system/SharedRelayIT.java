@@ -93,7 +93,7 @@ class SharedRelayIT {
     MessageId id = new MessageId(Identities.idOf(SECRET), 0);
     byte[] record = Records.encode(id, Message.of("", "", new byte[0]));
     byte[] append =
-        Request.CODEC.encode(new Request.Append(topic, NO_SUCH_LANE, 0, 0, 0, 0, 0, false, record));
+        Request.CODEC.encode(Request.Appends.of(topic, NO_SUCH_LANE, 0, 0, 0, 0, 0, false, record));
     for (LocalNode to : cluster.processes.nodes()) {
       byte[] frame = Request.CODEC.encode(new Request.Relay(to.id(), append));
       ByteBuffer frames = ByteBuffer.allocate(BATCH * (4 + frame.length));

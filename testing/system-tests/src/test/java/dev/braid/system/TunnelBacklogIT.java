@@ -64,7 +64,7 @@ class TunnelBacklogIT {
     byte[] record = Records.encode(id, Message.of("", "", new byte[100_000]));
     // Log 9,999 does not exist, so nothing is stored and the refusal is short.
     byte[] frames =
-        Tenants.repeat(new Request.Append(clicks, 9_999, 0, 0, 0, 0, 0, false, record), 40);
+        Tenants.repeat(Request.Appends.of(clicks, 9_999, 0, 0, 0, 0, 0, false, record), 40);
     Runnable begin =
         () -> {
           cluster.processes.node(2).pause();

@@ -7,9 +7,9 @@ import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
-import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
@@ -36,7 +36,7 @@ final class RuleAuthorizer implements Authorizer {
 
   private static final int DEAR_CALL_POINTS = 50;
   private static final int TUNNEL_POINTS = 10;
-  private static final int PRODUCER_END_BYTE = 12;
+
   private static final Optional<Problem> ALLOWED = Optional.empty();
 
   private final AccessControl access;
@@ -98,8 +98,12 @@ final class RuleAuthorizer implements Authorizer {
     if (problem.isEmpty()) {
       problem = judge(request);
     }
-    if (problem.isPresent() || !(request instanceof Request.Write)) {
+    if (!(request instanceof Request.Appends appends)) {
       charge(request instanceof Request.Progress ? 1 : REQUEST_POINTS);
+    } else if (problem.isPresent()) {
+      for (AppendsReader each = appends.reader(); !flooding && each.next(); ) {
+        charge(REQUEST_POINTS);
+      }
     }
     return audit(flooding ? defer(principal + " is flooding this connection") : problem);
   }
@@ -127,8 +131,7 @@ final class RuleAuthorizer implements Authorizer {
 
   private Optional<Problem> judge(Request request) {
     return switch (request) {
-      case Request.Append append -> judgeAppend(append);
-      case Request.Numbered numbered -> judgeNumbered(numbered);
+      case Request.Appends appends -> judgeAppends(appends.first());
       case Request.Relay relay -> judge(unwrap(relay));
       case Request.Status status -> judgeStatus(status);
       case Request.Progress _, Request.Return _, Request.Failed _ -> judgeProgress();
@@ -179,12 +182,6 @@ final class RuleAuthorizer implements Authorizer {
     return prove(Identities.ofNamedProducer(principal, claim.topic(), claim.name()));
   }
 
-  private Optional<Problem> judgeNumbered(Request.Numbered numbered) {
-    return owner != null && owner == numbered.numbering().owner()
-        ? judgeAppend(numbered.append())
-        : deny(principal + " has not claimed this message's name");
-  }
-
   private Optional<Problem> prove(long id) {
     if (provenId != 0) {
       throw new MalformedException("a second proof");
@@ -195,16 +192,17 @@ final class RuleAuthorizer implements Authorizer {
 
   private static Request unwrap(Request.Relay relay) {
     Request request = Request.CODEC.decode(relay.request());
-    if (!(request instanceof Request.Write || request instanceof Request.Locate)) {
+    if (!(request instanceof Request.Appends || request instanceof Request.Locate)) {
       throw new MalformedException("only an append or a locate can be relayed");
     }
     return request;
   }
 
-  private Optional<Problem> judgeAppend(Request.Append append) {
-    if (append.record().length < PRODUCER_END_BYTE) {
-      throw new MalformedException("a record ends before its ID");
-    } else if (provenId == 0 || Records.producer(append.record(), 0) != provenId) {
+  /** The first stands for all, since the node that they are for refuses a frame that mixes them. */
+  private Optional<Problem> judgeAppends(AppendsReader append) {
+    if (append.numbering() != null && (owner == null || owner != append.numbering().owner())) {
+      return deny(principal + " has not claimed this message's name");
+    } else if (provenId == 0 || append.producer() != provenId) {
       return deny(principal + " has not proved that it is this message's producer");
     } else if (producingTo != null && producingTo == append.topic()) {
       return ALLOWED;

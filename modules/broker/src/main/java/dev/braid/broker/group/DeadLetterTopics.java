@@ -2,6 +2,7 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Append;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -10,7 +11,6 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
-import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -109,7 +109,7 @@ final class DeadLetterTopics {
    * numbers. So the lane drops a second copy, and acknowledges the last only after all the others.
    */
   void onAppend(
-      int from, PeerMessage.AppendDeadLetters request, BiConsumer<Client, Request.Append> intake) {
+      int from, PeerMessage.AppendDeadLetters request, BiConsumer<Client, Append> intake) {
     Runnable done = () -> answer(from, request.fromLog(), request.call(), new Result.Done());
     long producer = Records.producer(request.records().getFirst(), 0);
     long next =
@@ -123,8 +123,7 @@ final class DeadLetterTopics {
     long floor = numberOf(records.getFirst());
     Client sender =
         reply -> {
-          if (reply instanceof Reply.Saved saved
-              && saved.sequence() >= numberOf(records.getLast())) {
+          if (reply instanceof Reply.Acks acks && acks.reaches(numberOf(records.getLast()))) {
             done.run();
           }
         };
@@ -133,7 +132,7 @@ final class DeadLetterTopics {
       digest = Records.digest(digest, record, 0, record.length);
       intake.accept(
           sender,
-          new Request.Append(
+          new Append(
               request.topic(),
               request.lane(),
               numberOf(record),
@@ -142,6 +141,8 @@ final class DeadLetterTopics {
               context.logMillis(),
               0,
               true,
+              0,
+              null,
               record));
     }
   }

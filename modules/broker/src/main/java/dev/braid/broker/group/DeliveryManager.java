@@ -2,6 +2,7 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Append;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
@@ -337,7 +338,7 @@ public final class DeliveryManager {
   public void onDeadLetters(
       int from,
       PeerMessage.OfDeadLetters message,
-      BiConsumer<Client, Request.Append> intake,
+      BiConsumer<Client, Append> intake,
       BiConsumer<Operation.ReadLane, Consumer<Result>> reader) {
     switch (message) {
       case PeerMessage.AwaitInherited question -> gate.onAwaitInherited(from, question);

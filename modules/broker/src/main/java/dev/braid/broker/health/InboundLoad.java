@@ -57,9 +57,9 @@ public final class InboundLoad {
     }
   }
 
-  /** An append for one of its own logs, whose frame is counted too. */
-  public void onAppend(byte[] record) {
-    appendBytes += FRAME_BYTES + record.length;
+  /** Appends for its own logs, whose frame is counted too. */
+  public void onAppends(int length) {
+    appendBytes += FRAME_BYTES + length;
   }
 
   /** What is usual is learned only while the network is coping. */

@@ -1,8 +1,8 @@
 package dev.braid.broker.intake;
 
+import dev.braid.broker.lane.Append;
 import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.protocol.model.Records;
-import dev.braid.protocol.wire.Request;
 import java.util.function.LongSupplier;
 
 /**
@@ -24,11 +24,11 @@ public final class NameQuota {
   }
 
   /** A known name may always send its oldest record, which raises its floor and so frees marks. */
-  boolean admits(Request.Numbered numbered) {
+  boolean admits(Append numbered) {
     int owner = numbered.numbering().owner();
-    byte[] record = numbered.append().record();
+    byte[] record = numbered.record();
     return isWithin(owner, 1)
-        || (table.knows(numbered.append().topic(), Records.producer(record, 0))
+        || (table.knows(numbered.topic(), Records.producer(record, 0))
             && (isBelowCeiling(owner)
                 || numbered.numbering().floor() == Records.counter(record, 0, record.length)));
   }

@@ -54,10 +54,10 @@ public final class Relays {
     } else if (!sender.isBackedUp()) {
       clients.put(client, replies);
       sender.send(new PeerMessage.Relayed(client, relay.request()));
-    } else if (Request.CODEC.decode(relay.request()) instanceof Request.Write write) {
+    } else if (Request.CODEC.decode(relay.request()) instanceof Request.Appends appends) {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
-      replies.accept(Reply.CODEC.encode(Reply.Refused.of(write.append(), busy)));
+      appends.refuseEach(busy, reply -> replies.accept(Reply.CODEC.encode(reply)));
     }
   }
 

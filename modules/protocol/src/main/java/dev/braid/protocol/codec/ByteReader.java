@@ -105,6 +105,12 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, from, at);
   }
 
+  /** As {@link #bytes}, but in place. */
+  public ByteSlice slice() {
+    int length = length();
+    return new ByteSlice(bytes, skip(length), length);
+  }
+
   public String string() {
     int from = skip(length(mostStringBytes, "bytes in a string"));
     return new String(bytes, from, at - from, StandardCharsets.UTF_8);

@@ -14,7 +14,7 @@ public final class ByteWriter {
    * An array that is not copied until {@link #finish}, and the index of {@code bytes} at which it
    * belongs.
    */
-  private record Loan(int at, byte[] value) {}
+  private record Loan(int at, byte[] source, int from, int length) {}
 
   private byte[] bytes;
   private int size;
@@ -67,13 +67,21 @@ public final class ByteWriter {
 
   /** The length, then the bytes, which must not change until {@link #finish}. */
   public ByteWriter bytes(byte[] value) {
-    varint(value.length);
-    if (value.length < LOAN_BYTES) {
-      return raw(value, 0, value.length);
+    return bytes(value, 0, value.length);
+  }
+
+  public ByteWriter bytes(ByteSlice value) {
+    return bytes(value.bytes(), value.from(), value.length());
+  }
+
+  private ByteWriter bytes(byte[] source, int from, int length) {
+    varint(length);
+    if (length < LOAN_BYTES) {
+      return raw(source, from, length);
     }
     loans = loans == null ? new ArrayList<>(1) : loans;
-    loans.add(new Loan(size, value));
-    lentBytes += value.length;
+    loans.add(new Loan(size, source, from, length));
+    lentBytes += length;
     return this;
   }
 
@@ -96,6 +104,11 @@ public final class ByteWriter {
     return size - length;
   }
 
+  /** As {@link #finish}, but with no copy to trim it. */
+  public ByteSlice slice() {
+    return loans == null ? new ByteSlice(bytes, 0, size) : ByteSlice.of(finish());
+  }
+
   /** What was written. The writer must not be used again. */
   public byte[] finish() {
     if (loans == null) {
@@ -107,8 +120,8 @@ public final class ByteWriter {
     for (Loan loan : loans) {
       System.arraycopy(bytes, from, whole, to, loan.at - from);
       to += loan.at - from;
-      System.arraycopy(loan.value, 0, whole, to, loan.value.length);
-      to += loan.value.length;
+      System.arraycopy(loan.source, loan.from, whole, to, loan.length);
+      to += loan.length;
       from = loan.at;
     }
     System.arraycopy(bytes, from, whole, to, size - from);

@@ -95,7 +95,11 @@ public final class Codec<T> {
   }
 
   public T decode(byte[] bytes) {
-    return readToEnd(new ByteReader(bytes).limitedTo(mostStringBytes, mostItems));
+    return decode(ByteSlice.of(bytes));
+  }
+
+  public T decode(ByteSlice bytes) {
+    return readToEnd(bytes.reader().limitedTo(mostStringBytes, mostItems));
   }
 
   /** Refuses bytes that follow the value. */
@@ -133,6 +137,8 @@ public final class Codec<T> {
       return new Form((out, value) -> out.string((String) value), ByteReader::string);
     } else if (raw == byte[].class) {
       return new Form((out, value) -> out.bytes((byte[]) value), ByteReader::bytes);
+    } else if (raw == ByteSlice.class) {
+      return new Form((out, value) -> out.bytes((ByteSlice) value), ByteReader::slice);
     } else if (raw.isEnum()) {
       return enumOf(raw);
     }

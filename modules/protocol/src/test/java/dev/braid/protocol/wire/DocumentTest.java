@@ -67,7 +67,7 @@ class DocumentTest {
     }
     String name = ((Class<?>) type).getSimpleName();
     return switch (name) {
-      case "byte[]" -> "bytes";
+      case "byte[]", "ByteSlice" -> "bytes";
       case "Integer" -> "int";
       case "Boolean", "Long", "String" -> name.toLowerCase(Locale.ROOT);
       default -> name;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Address;
@@ -52,13 +53,13 @@ class FramesTest {
 
   @Test
   void anAppendAndItsAnswersArePinned() {
-    Request.Append append = new Request.Append(1, 10_001, 5, 4, 9, 1000, 2, true, new byte[] {-1});
-    pinned(Request.CODEC, append, "02 02 a29c01 0a 08 12 d00f 04 01 00 02ff");
+    Request.Appends append = Request.Appends.of(1, 10_001, 5, 4, 9, 1000, 2, true, new byte[] {-1});
+    pinned(Request.CODEC, append, "38 22 02 0b a29c01 0a 02 04 00 d00f 00000009 02ff");
     pinned(
         Request.CODEC,
         new Request.Relay(3, Request.CODEC.encode(new Request.Locate(1))),
         "03 06 04 0402");
-    pinned(Reply.CODEC, new Reply.Saved(10_001, 5, 9, true), "03 a29c01 0a 12 01");
+    pinned(Reply.CODEC, Reply.Acks.of(10_001, 5, 9, true), "38 12 04 a29c01 0a 00000009");
     Routes routes =
         new Routes(
             List.of(new Routes.ToLane(2, 1, new Range(0, 64))),
@@ -89,8 +90,8 @@ class FramesTest {
     long most = Long.MIN_VALUE;
     int mostInt = Integer.MIN_VALUE;
     byte[] record = new byte[Limits.RECORD_BYTES];
-    Request.Append append =
-        new Request.Append(mostInt, most, most, most, mostInt, most, mostInt, true, record);
+    Request.Appends append =
+        Request.Appends.of(mostInt, most, most, most, mostInt, most, mostInt, true, record);
     assertThat(
             Request.CODEC.encode(new Request.Relay(mostInt, Request.CODEC.encode(append))).length)
         .isLessThanOrEqualTo(Limits.REQUEST_BYTES);
@@ -112,6 +113,10 @@ class FramesTest {
   }
 
   private static void assertSame(Object actual, Object expected) {
-    assertThat(actual).hasSameClassAs(expected).usingRecursiveComparison().isEqualTo(expected);
+    assertThat(actual)
+        .hasSameClassAs(expected)
+        .usingRecursiveComparison()
+        .withEqualsForType((a, b) -> Arrays.equals(a.copy(), b.copy()), ByteSlice.class)
+        .isEqualTo(expected);
   }
 }

@@ -1,5 +1,6 @@
 package dev.braid.protocol.wire;
 
+import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.Tag;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -43,6 +44,7 @@ final class Schema {
       collect(generic.getActualTypeArguments()[0], found);
     } else if (type instanceof Class<?> ours
         && ours.getName().startsWith("dev.braid.")
+        && ours != ByteSlice.class
         && found.add(ours)) {
       if (ours.isInterface()) {
         members(ours).forEach(member -> collect(member, found));

@@ -1,5 +1,6 @@
 package dev.braid.protocol.wire;
 
+import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
@@ -30,6 +31,10 @@ final class Values {
       Arbitrary<Long> positions = Arbitraries.longs().between(0, Position.END - 1);
       return Combinators.combine(positions, positions)
           .as((a, b) -> new Range(Math.min(a, b), Math.max(a, b) + 1));
+    } else if (raw == Reply.Acks.class) {
+      return Arbitraries.longs().map(any -> Reply.Acks.of(any, ~any, any.intValue(), any < 0));
+    } else if (raw == ByteSlice.class) {
+      return Arbitraries.defaultFor(byte[].class).map(ByteSlice::of);
     } else if (raw == Address.class) {
       return Arbitraries.integers().between(1, 65_535).map(port -> new Address("host", port));
     } else if (raw == String.class) {

@@ -1,11 +1,13 @@
 package dev.braid.sim.cluster;
 
+import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimNetwork.Frame;
 import dev.braid.sim.world.World;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /** Aims a fault at one frame, or at one step of a node's work. */
@@ -23,6 +25,20 @@ public final class Aim {
     return atFrame(
         frame ->
             isClient.test(frame.from()) && is(Request.CODEC.decode(frame.bytes()), type, test));
+  }
+
+  /** At a frame that has an append to one of these lanes, and is not relayed. */
+  public Trap atAppendsTo(LongPredicate lanes) {
+    return atRequest(
+        Request.Appends.class,
+        appends -> {
+          for (AppendsReader each = appends.reader(); each.next(); ) {
+            if (lanes.test(each.lane())) {
+              return true;
+            }
+          }
+          return false;
+        });
   }
 
   /** At a reply that a node sends to a client. */

@@ -40,7 +40,7 @@ import java.util.function.Supplier;
  * SimCluster cluster = SimCluster.start(3);
  * cluster.admin().createTopic("orders", 1, TopicSettings.DEFAULT);
  * cluster.worker(cluster.group("orders", "ledger"));
- * cluster.aim().atReply(Reply.Saved.class, saved -> true).drop();
+ * cluster.aim().atReply(Reply.Acks.class, saved -> true).drop();
  * Sent sent = cluster.producer("orders").send("merchant", "order");
  * cluster.finish();
  * </pre>

@@ -12,8 +12,8 @@ import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.NumberOutcome;
 import dev.braid.protocol.wire.Numbering;
-import dev.braid.protocol.wire.Reply;
 import dev.braid.sim.check.History;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.Sent;
@@ -144,7 +144,7 @@ public final class SimOutbox {
       }
 
       @Override
-      protected void onSaved(Reply.NumberSaved.Outcome outcome) {
+      protected void onSaved(NumberOutcome outcome) {
         if (!row.isSaved()) {
           history.onAnswer(row, Answer.SAVED);
         }

@@ -57,7 +57,7 @@ final class FrameKinds implements SimNetwork.Tap {
       case Request.Relay it -> name(Request.CODEC.decode(it.request()));
       case PeerMessage.Relayed it -> name(Request.CODEC.decode(it.request()));
       case PeerMessage.RelayedBack it -> name(Reply.CODEC.decode(it.reply()));
-      case Request.Append it when it.round() > 0 -> "Append, in a later round";
+      case Request.Appends it when it.first().round() > 0 -> "Append, in a later round";
       case Reply.Refused it -> "Refused: " + name(it.refusal());
       default -> message.getClass().getSimpleName();
     };

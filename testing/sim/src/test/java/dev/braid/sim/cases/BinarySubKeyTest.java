@@ -81,7 +81,7 @@ class BinarySubKeyTest implements Connection.Listener {
       digest = Records.digest(digest, record, 0, record.length);
       long stamp = shop.world.wallMillis();
       requests.add(
-          new Request.Append(lane.topic(), lane.id(), i, 0, digest, stamp, 0, false, record));
+          Request.Appends.of(lane.topic(), lane.id(), i, 0, digest, stamp, 0, false, record));
     }
     var leader = shop.cluster.leaderOf(lane.log()).machine().address();
     Host host = shop.cluster.client("foreign").boot();
@@ -93,9 +93,7 @@ class BinarySubKeyTest implements Connection.Listener {
             });
     shop.cluster.await(
         "all are saved",
-        () ->
-            replies.stream()
-                .anyMatch(it -> it instanceof Reply.Saved s && s.sequence() == count - 1));
+        () -> replies.stream().anyMatch(it -> it instanceof Reply.Acks s && s.reaches(count - 1)));
     return sends;
   }
 

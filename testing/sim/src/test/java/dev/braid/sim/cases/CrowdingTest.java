@@ -109,7 +109,7 @@ class CrowdingTest {
     Machine leader = shop.cluster.leaderOf(shop.startingLanes.getFirst().log()).machine();
     leader.pause();
     shop.run(0.04);
-    Trap appends = shop.cluster.aim().atRequest(Request.Append.class, _ -> true).always();
+    Trap appends = shop.cluster.aim().atRequest(Request.Appends.class, _ -> true).always();
     shop.run(0.08);
     long whileOverdue = appends.count();
     leader.resume();

@@ -49,7 +49,7 @@ class FairRelayTest {
     checkout.send(relayed("checkout", lane.topic(), lane.id(), clicks.createdMillis()));
     shop.run(0.2);
 
-    assertThat(replies).hasAtLeastOneElementOfType(Reply.Saved.class);
+    assertThat(replies).hasAtLeastOneElementOfType(Reply.Acks.class);
   }
 
   /** Its name is its secret too. */
@@ -61,7 +61,7 @@ class FairRelayTest {
     MessageId id = new MessageId(Identities.idOf(principal), 0);
     byte[] record = Records.encode(id, Message.of("m", "o", new byte[2_000]));
     int digest = Records.digest(0, record, 0, record.length);
-    Request append = new Request.Append(topic, to, 0, 0, digest, stampMillis, 0, false, record);
+    Request append = Request.Appends.of(topic, to, 0, 0, digest, stampMillis, 0, false, record);
     return new Request.Relay(leader.id(), Request.CODEC.encode(append));
   }
 }

@@ -3,8 +3,8 @@ package dev.braid.sim.cases;
 import static dev.braid.client.SendException.Outcome.UNKNOWN;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
-import static dev.braid.protocol.wire.Reply.NumberSaved.Outcome.DUPLICATE;
-import static dev.braid.protocol.wire.Reply.NumberSaved.Outcome.STORED;
+import static dev.braid.protocol.wire.NumberOutcome.DUPLICATE;
+import static dev.braid.protocol.wire.NumberOutcome.STORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.HeapBudget;
@@ -16,6 +16,7 @@ import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.AppendsWriter;
 import dev.braid.protocol.wire.Numbering;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Request;
@@ -150,8 +151,9 @@ class NameQuotaTest {
             lane.range(),
             Numbering.MAX_MEMORY_MILLIS);
     byte[] record = Records.encodeNumbered(producer, 0, NamedCopy.message("o0", "0"));
-    return new Request.Numbered(
-        numbering, new Request.Append(lane.topic(), lane.id(), 0, 0, 0, 0, 0, false, record));
+    return new AppendsWriter(lane.topic())
+        .add(lane.id(), 0, 0, 0, 0, 0, false, 0, numbering, record, 0, record.length)
+        .finishRequest();
   }
 
   private static final class Deaf implements Connection.Listener {

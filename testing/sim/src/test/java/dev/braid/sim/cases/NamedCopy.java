@@ -12,8 +12,8 @@ import dev.braid.client.core.producer.ProducerCore;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.NumberOutcome;
 import dev.braid.protocol.wire.Numbering;
-import dev.braid.protocol.wire.Reply;
 import dev.braid.sim.cluster.SimCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ final class NamedCopy {
       NumberedSend send =
           new NumberedSend(id, number, rows.apply(number), host.loop().nanos() + 10 * SECOND) {
             @Override
-            protected void onSaved(Reply.NumberSaved.Outcome outcome) {
+            protected void onSaved(NumberOutcome outcome) {
               outcomes.put(number, outcome);
             }
 

@@ -1,9 +1,9 @@
 package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.SECOND;
-import static dev.braid.protocol.wire.Reply.NumberSaved.Outcome.DUPLICATE;
-import static dev.braid.protocol.wire.Reply.NumberSaved.Outcome.PRESUMED_DUPLICATE;
-import static dev.braid.protocol.wire.Reply.NumberSaved.Outcome.STORED;
+import static dev.braid.protocol.wire.NumberOutcome.DUPLICATE;
+import static dev.braid.protocol.wire.NumberOutcome.PRESUMED_DUPLICATE;
+import static dev.braid.protocol.wire.NumberOutcome.STORED;
 import static dev.braid.sim.cases.NamedCopy.message;
 import static dev.braid.sim.cases.NamedCopy.range;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -41,7 +41,7 @@ class PacedRefusalsTest {
     byte[] record = Records.encode(new MessageId(7, 0), Message.of(KEY, "order", new byte[0]));
     for (int round = 0; round < SENDS; round++) {
       mallory.send(
-          new Request.Append(sealed.topic(), sealed.id(), 0, 0, 0, 0, round, false, record));
+          Request.Appends.of(sealed.topic(), sealed.id(), 0, 0, 0, 0, round, false, record));
     }
     shop.run(3);
 

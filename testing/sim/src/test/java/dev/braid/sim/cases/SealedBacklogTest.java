@@ -10,7 +10,6 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
-import dev.braid.protocol.wire.Request;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.Trap;
 import java.util.List;
@@ -99,11 +98,7 @@ class SealedBacklogTest {
     shop.run(5);
     hot.at(EVENTS_PER_SECOND / 4);
 
-    Trap appends =
-        shop.cluster
-            .aim()
-            .atRequest(Request.Append.class, it -> Ids.logOf(it.lane()) == elsewhere.log())
-            .always();
+    Trap appends = shop.cluster.aim().atAppendsTo(id -> Ids.logOf(id) == elsewhere.log()).always();
     if (move) {
       shop.admin.start(new Operation.MoveLane(lane.id(), elsewhere.log()), _ -> {});
     }

@@ -44,12 +44,12 @@ class SharedHoldTest {
     shop.admin.split(parent.id(), 2);
     shop.run(0.1);
 
-    assertThat(replies).hasAtLeastOneElementOfType(Reply.Saved.class);
+    assertThat(replies).hasAtLeastOneElementOfType(Reply.Acks.class);
   }
 
   private static Request append(long now, int topic, long lane, int bytes) {
     byte[] record = Records.encode(new MessageId(7, 0), Message.of("m", "o", new byte[bytes]));
     int digest = Records.digest(0, record, 0, record.length);
-    return new Request.Append(topic, lane, 0, 0, digest, now, 0, false, record);
+    return Request.Appends.of(topic, lane, 0, 0, digest, now, 0, false, record);
   }
 }

@@ -9,7 +9,6 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
-import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimAdmin;
@@ -108,7 +107,7 @@ abstract class Stage {
     Trap lost =
         cluster
             .aim()
-            .atReply(Reply.Saved.class, _ -> true)
+            .atReply(Reply.Acks.class, _ -> true)
             .drop()
             .then(frame -> world.network().isolate(frame.to()));
     send.run();
@@ -124,7 +123,7 @@ abstract class Stage {
   }
 
   Trap atAppendTo(LaneInfo lane) {
-    return cluster.aim().atRequest(Request.Append.class, it -> it.lane() == lane.id());
+    return cluster.aim().atAppendsTo(id -> id == lane.id());
   }
 
   void losePowerEverywhere() {

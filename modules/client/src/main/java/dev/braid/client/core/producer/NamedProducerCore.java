@@ -3,10 +3,10 @@ package dev.braid.client.core.producer;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.client.core.Link;
+import dev.braid.protocol.wire.AcksReader;
 import dev.braid.protocol.wire.Numbering;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
-import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -89,20 +89,16 @@ public final class NamedProducerCore {
   }
 
   /** Of the send that the outbox has just launched. */
-  Request number(Request.Append append, Send send, Outbox outbox) {
+  Numbering number(Send send, Outbox outbox) {
     Send ahead = outbox.aheadOfLast();
     long floor = numberOf(unanswered.iterator().next());
     long after = ahead == null ? Numbering.NONE : numberOf(ahead);
-    return new Request.Numbered(
-        new Numbering(owner, floor, after, core.map.rangeAt(send.position), memoryMillis), append);
+    return new Numbering(owner, floor, after, core.map.rangeAt(send.position), memoryMillis);
   }
 
   /** Deals with a reply that only a named producer gets, and says whether it was one. */
-  boolean takes(Link link, Reply reply) {
-    if (reply instanceof Reply.NumberSaved saved) {
-      onAnswer(link, core.outboxes.get(saved.lane()), saved);
-      return true;
-    } else if (reply instanceof Reply.Refused refused) {
+  boolean takes(Reply reply) {
+    if (reply instanceof Reply.Refused refused) {
       Outbox outbox = core.outboxes.get(refused.lane());
       Send send = outbox == null ? null : outbox.find(refused.sequence());
       if (send != null && refused.refusal() instanceof Refusal.WrongRange wrong) {
@@ -117,12 +113,12 @@ public final class NamedProducerCore {
   }
 
   /** Answers come in order. One that skips a send is dropped, and both are sent again. */
-  private void onAnswer(Link link, Outbox outbox, Reply.NumberSaved saved) {
+  void onAnswer(Link link, Outbox outbox, AcksReader saved) {
     if (outbox != null
         && outbox.first() instanceof NumberedSend first
         && first.sequence == saved.sequence()) {
       first.outcome = saved.outcome();
-      core.onReply(link, new Reply.Saved(saved.lane(), first.sequence, first.digest, saved.busy()));
+      core.onSaved(link, outbox, saved, first.digest);
     }
   }
 

@@ -208,8 +208,11 @@ final class NodeRouter {
   }
 
   static void send(Link link, int node, Request request) {
-    link.send(
-        link.node() == node ? request : new Request.Relay(node, Request.CODEC.encode(request)));
+    send(link, node, Request.CODEC.encode(request));
+  }
+
+  static void send(Link link, int node, byte[] frame) {
+    link.send(link.node() == node ? frame : Request.CODEC.encode(new Request.Relay(node, frame)));
   }
 
   /**

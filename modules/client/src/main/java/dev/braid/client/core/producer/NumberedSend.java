@@ -3,7 +3,7 @@ package dev.braid.client.core.producer;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
-import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.NumberOutcome;
 
 /** A send of a {@link NamedProducerCore}. Exactly one of its two callbacks is called, once. */
 public abstract class NumberedSend extends Send {
@@ -11,7 +11,7 @@ public abstract class NumberedSend extends Send {
   NamedProducerCore producer;
 
   /** Null until it is acknowledged. */
-  Reply.NumberSaved.Outcome outcome;
+  NumberOutcome outcome;
 
   /** Throws {@link IllegalArgumentException} if the message is over a limit. */
   protected NumberedSend(long producer, long number, Message message, long deadlineNanos) {
@@ -28,7 +28,7 @@ public abstract class NumberedSend extends Send {
   }
 
   /** It is synced on a majority, by this send or by an earlier one with its number. */
-  protected abstract void onSaved(Reply.NumberSaved.Outcome outcome);
+  protected abstract void onSaved(NumberOutcome outcome);
 
   /**
    * The producer has stopped, and fails its unanswered sends in order. Another copy may store any

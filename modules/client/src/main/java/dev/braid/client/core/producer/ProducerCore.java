@@ -8,6 +8,7 @@ import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
+import dev.braid.protocol.wire.AcksReader;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
@@ -188,10 +189,10 @@ public final class ProducerCore implements Link.Listener {
 
   @Override
   public void onReply(Link link, Reply reply) {
-    if (named != null && named.takes(link, reply)) {
+    if (named != null && named.takes(reply)) {
       return;
-    } else if (reply instanceof Reply.Saved saved) {
-      onSaved(link, outboxes.get(saved.lane()), saved);
+    } else if (reply instanceof Reply.Acks acks) {
+      onAcks(link, acks);
     } else if (reply instanceof Reply.Refused refused) {
       onRefused(link, outboxes.get(refused.lane()), refused);
     } else if (reply instanceof Reply.Moved moved) {
@@ -199,8 +200,6 @@ public final class ProducerCore implements Link.Listener {
     } else if (reply instanceof Reply.Located located) {
       router.onHeard(link);
       onLocated(located.routes());
-    } else if (reply instanceof Reply.Took took && outboxes.containsKey(took.lane())) {
-      outboxes.get(took.lane()).tookNanos = took.millis() * Clock.MILLISECOND;
     } else if (reply instanceof Reply.Reached reached) {
       outboxesOn(link).forEach(outbox -> hedges.onReached(outbox, reached));
     } else if (reply instanceof Reply.Welcome welcome) {
@@ -250,11 +249,23 @@ public final class ProducerCore implements Link.Listener {
     return outboxes.values().stream().filter(outbox -> outbox.link == link).toList();
   }
 
-  private void onSaved(Link link, Outbox outbox, Reply.Saved saved) {
+  private void onAcks(Link link, Reply.Acks acks) {
+    for (AcksReader row = acks.reader(); row.next(); ) {
+      Outbox outbox = outboxes.get(row.lane());
+      if (outbox != null && row.tookMillis() > 0) {
+        outbox.tookNanos = row.tookMillis() * Clock.MILLISECOND;
+      }
+      if (named == null) {
+        onSaved(link, outbox, row, row.digest());
+      } else {
+        named.onAnswer(link, outbox, row);
+      }
+    }
+  }
+
+  void onSaved(Link link, Outbox outbox, AcksReader saved, int digest) {
     long next = saved.sequence() + 1;
-    if (outbox == null
-        || next <= outbox.first().sequence
-        || stopIfCloned(outbox, next, saved.digest())) {
+    if (outbox == null || next <= outbox.first().sequence || stopIfCloned(outbox, next, digest)) {
       return;
     }
     long now = loop.nanos();

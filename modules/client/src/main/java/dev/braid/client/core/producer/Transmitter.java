@@ -5,7 +5,7 @@ import dev.braid.client.core.Link;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
-import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.AppendsWriter;
 
 /** Puts an outbox's sends on the wire: now, with others, or after a pause. */
 @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes its counts.
@@ -121,19 +121,22 @@ final class Transmitter {
         send.stampMillis = stamps.nowIn(outbox.log());
       }
       send.sentAt = loop.nanos();
-      Request.Append plain =
-          new Request.Append(
-              topicId,
-              outbox.lane,
-              send.sequence,
-              outbox.first().sequence,
-              send.digest,
-              send.stampMillis,
-              outbox.round,
-              send.resent,
-              leaders.delayMillis(outbox.log(), send.sentAt),
-              send.record);
-      Request append = named == null ? plain : named.number(plain, send, outbox);
+      byte[] append =
+          new AppendsWriter(topicId)
+              .add(
+                  outbox.lane,
+                  send.sequence,
+                  outbox.first().sequence,
+                  send.digest,
+                  send.stampMillis,
+                  outbox.round,
+                  send.resent,
+                  leaders.delayMillis(outbox.log(), send.sentAt),
+                  named == null ? null : named.number(send, outbox),
+                  send.record,
+                  0,
+                  send.record.length)
+              .finish();
       if (mayLinger(send)) {
         outbox.link.sendSoon(append);
       } else {
