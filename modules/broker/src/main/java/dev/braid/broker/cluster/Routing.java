@@ -1,5 +1,6 @@
 package dev.braid.broker.cluster;
 
+import dev.braid.protocol.model.NodeRanking;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
@@ -57,7 +58,12 @@ public final class Routing {
     return new Routes(lanes, metadata.logs().stream().map(Routing::toLog).toList(), toAllNodes());
   }
 
-  public Result.TopicMap mapOf(TopicInfo topic) {
+  public List<Routes.ToNode> toSampleOf(long worker, int size) {
+    return NodeRanking.first(size, toAllNodes(), worker);
+  }
+
+  /** For a worker, or with 0 for a producer. */
+  public Result.TopicMap mapOf(TopicInfo topic, long worker) {
     List<Result.Joinable> groups =
         metadata.groups().stream()
             .filter(group -> group.topic() == topic.id() && !group.isOvertaken())
@@ -68,6 +74,7 @@ public final class Routing {
                         group.firstId(),
                         metadata.unconfirmed(topic.id(), group.id()).isEmpty()))
             .toList();
-    return new Result.TopicMap(metadata.clusterId(), topic.id(), groups, toTopic(topic.id()));
+    Routes routes = worker == 0 ? toTopic(topic.id()) : new Routes(List.of(), List.of(), toSampleOf(worker, NodeRanking.MIN_SAMPLE));
+    return new Result.TopicMap(metadata.clusterId(), topic.id(), groups, routes);
   }
 }

@@ -77,6 +77,15 @@ final class Balancer {
     }
   }
 
+  /** A parent's leader chooses among its own workers, which may not report to the child's. */
+  void replaceUnknownWorkers(LaneDelivery delivery) {
+    for (SliceSender sender : delivery.senders()) {
+      if (sender.worker != 0 && sender.isVacant() && sender.member() == null && delivery.members().isLive()) {
+        delivery.move(sender, 0);
+      }
+    }
+  }
+
   /** Slices that have been sent nothing can always join, which makes room for more replays. */
   private static void rejoinAfterReplays(LaneDelivery delivery) {
     List<SliceSender> run = new ArrayList<>();

@@ -54,6 +54,7 @@ public final class DeliveryManager {
   private final Balancer balancer;
   private final Rebalancer rebalancer;
   private final Recalls recalls;
+  private final LeaseRenewer leases;
   private final BacklogThrottle throttle;
   private final DeadLetterTopics deadLetterTopics;
   private final Map<Long, Map<Integer, LaneDelivery>> byLane = new TreeMap<>();
@@ -65,18 +66,18 @@ public final class DeliveryManager {
   private final Set<LaneDelivery> parking = new LinkedHashSet<>();
 
   private long commitAt;
-  private boolean leasesDue;
 
   public DeliveryManager(
       LeaderContext context, WorkerRegistry registry, ToDoubleFunction<Lane> messagesPerSecond) {
     this.context = context;
     this.registry = registry;
     this.gate = new ParentGate(context, this::feedOf);
-    this.recalls = new Recalls(context);
+    this.recalls = new Recalls(context, registry);
     this.throttle = new BacklogThrottle(context);
     this.deadLetterTopics = new DeadLetterTopics(context);
     this.balancer = new Balancer(context, messagesPerSecond);
     this.rebalancer = new Rebalancer(context, balancer);
+    this.leases = new LeaseRenewer(context, balancer);
   }
 
   private LaneDelivery feedOf(long lane, int group) {
@@ -128,9 +129,7 @@ public final class DeliveryManager {
   }
 
   private void send() {
-    if (leasesDue) {
-      renewLeases();
-    }
+    leases.onCommitted(frontier.active());
     for (LaneDelivery delivery : frontier.active()) {
       delivery.pump();
     }
@@ -183,33 +182,11 @@ public final class DeliveryManager {
 
   private void advance() {
     frontier.advance();
-    leasesDue = true;
+    leases.renewAtNextCommit();
     for (LaneDelivery delivery : frontier.active()) {
       gate.ask(delivery);
       delivery.senders().stream().filter(delivery::isDone).forEach(delivery::commit);
-    }
-  }
-
-  private void renewLeases() {
-    Map<Member, Reply.Lease> leases = new LinkedHashMap<>();
-    leasesDue = false;
-    for (LaneDelivery delivery : frontier.active()) {
-      for (SliceSender sender : delivery.senders()) {
-        long stamp = sender.renew();
-        if (stamp != 0) {
-          Reply.Lease lease =
-              leases.computeIfAbsent(
-                  sender.member(),
-                  _ -> new Reply.Lease(stamp, new ArrayList<>(), new ArrayList<>()));
-          lease.grants().add(sender.grant);
-          lease.rates().add((int) Math.round(balancer.rateOf(sender)));
-        }
-        leasesDue |= sender.awaitsFirstLease();
-      }
-    }
-    leases.forEach((member, lease) -> member.client().send(lease));
-    if (leasesDue) {
-      context.proposals().want();
+      balancer.replaceUnknownWorkers(delivery);
     }
   }
 
@@ -232,14 +209,13 @@ public final class DeliveryManager {
           sender.flushIfIdle();
           delivery.commit(sender);
         }
-        leasesDue |=
-            sender.worker != 0 && sender.member() != null && (commit || sender.awaitsFirstLease());
+        if (sender.worker != 0 && sender.member() != null && (commit || sender.awaitsFirstLease())) {
+          leases.renewAtNextCommit();
+        }
       }
     }
     parking.forEach(delivery -> delivery.deadLetters.pump());
-    if (leasesDue) {
-      context.proposals().want(); // A commit shows that this node still leads.
-    }
+    leases.askForCommit();
     rebalancer.tick(frontier.active());
   }
 

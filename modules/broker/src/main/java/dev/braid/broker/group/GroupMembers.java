@@ -13,7 +13,10 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 
-/** The workers of one group that report to this node. */
+/**
+ * The workers of one group that report to this node. In a large cluster they are a random sample of
+ * the group, and those that hold slices of this node's logs.
+ */
 public final class GroupMembers {
   private static final long REFRESH_NANOS = 50 * Clock.MILLISECOND;
   private static final double SPARE_BELOW = 0.5;
@@ -25,21 +28,38 @@ public final class GroupMembers {
   private List<Member> live = List.of();
   private long costNanos;
   private int spareWorkers;
+  private double size;
+  private boolean anySucceeds;
   private long refreshAt;
 
   GroupMembers(Clock clock) {
     this.clock = clock;
   }
 
-  Member hear(Client client, Request.Status status) {
+  Member hear(Client client, Request.Status status, int nodes) {
     long now = clock.nanos();
     Member member = members.get(status.worker());
-    boolean wasLive = member != null && member.isLive(now);
+    double before = member == null ? 0 : availableWeightOf(member, now);
     member = members.computeIfAbsent(status.worker(), id -> new Member());
-    member.hear(client, status, now);
-    refreshAt = wasLive == member.isLive(now) ? refreshAt : 0;
+    member.hear(client, status, nodes, now);
+    refreshAt = before == availableWeightOf(member, now) ? refreshAt : 0;
     refresh(); // Even where no log is led, so that a new leader knows what has lasted.
     return member;
+  }
+
+  private static double availableWeightOf(Member member, long now) {
+    return member.isLive(now) ? member.weight() : 0;
+  }
+
+  /** How many live workers the whole group has, by the Horvitz-Thompson estimator. */
+  int size() {
+    refresh();
+    return (int) Math.round(size);
+  }
+
+  /** The same, with one counted for itself alone; or 0 if that one is not {@link #live}. */
+  double sizeSeenBy(Member member) {
+    return isUsable(member, clock.nanos()) ? Math.max(0, size - member.weight()) + 1 : 0;
   }
 
   /** Null if it has not been heard from lately. */
@@ -52,6 +72,7 @@ public final class GroupMembers {
     return members.values();
   }
 
+  /** Those that this node may choose for a slice. */
   List<Member> live() {
     refresh();
     return live;
@@ -98,12 +119,12 @@ public final class GroupMembers {
   boolean couldRead(int extraLanes) {
     return spareWorkers() > 0
         && live.size() > 1
-        && extraLanes < EXTRA_LANES_PER_WORKER * live.size();
+        && extraLanes < EXTRA_LANES_PER_WORKER * size;
   }
 
   /** Whether so many extra lanes leave it less than half of those that it may split into. */
   boolean isShortOfLanes(int extraLanes) {
-    return live().size() > 1 && 2 * extraLanes >= EXTRA_LANES_PER_WORKER * live.size();
+    return live().size() > 1 && 2 * extraLanes >= EXTRA_LANES_PER_WORKER * size;
   }
 
   /** The live worker with the least to do. The salt breaks ties differently for each chooser. */
@@ -124,7 +145,7 @@ public final class GroupMembers {
     return all.isEmpty()
         ? Optional.empty()
         : random
-            .ints(2 + all.size() / choosers, 0, all.size())
+            .ints(2 + size() / choosers, 0, all.size())
             .mapToObj(all::get)
             .min(Comparator.comparingDouble(Member::burden));
   }
@@ -157,10 +178,8 @@ public final class GroupMembers {
   }
 
   /** A worker that fails everything is given no work, unless the fault may be everyone's. */
-  private static List<Member> withoutBroken(List<Member> members) {
-    return members.stream().anyMatch(GroupMembers::isSucceeding)
-        ? members.stream().filter(member -> member.health() != HandlerHealth.FAILING).toList()
-        : members;
+  private boolean isUsable(Member member, long now) {
+    return member.isAvailable(now) && !(anySucceeds && member.health() == HandlerHealth.FAILING);
   }
 
   private void refresh() {
@@ -168,8 +187,10 @@ public final class GroupMembers {
     if (now >= refreshAt) {
       refreshAt = now + REFRESH_NANOS;
       members.values().removeIf(member -> now - member.heardAt() > 2 * Limits.LEASE_NANOS);
-      live = withoutBroken(members.values().stream().filter(member -> member.isLive(now)).toList());
-      spareWorkers = (int) live.stream().filter(it -> it.reportedBusy() < SPARE_BELOW).count();
+      anySucceeds = members.values().stream().anyMatch(it -> it.isAvailable(now) && isSucceeding(it));
+      live = members.values().stream().filter(member -> isUsable(member, now)).toList();
+      size = live.stream().mapToDouble(Member::weight).sum();
+      spareWorkers = (int) live.stream().filter(it -> it.reportedBusy() < SPARE_BELOW).mapToDouble(Member::weight).sum();
       long[] costs =
           live.stream()
               .mapToLong(member -> member.costNanos())

@@ -33,6 +33,8 @@ public final class Member {
   final Map<Integer, PeerMessage.Hung> hungOn = new TreeMap<>();
 
   private Client client;
+  private SampleGuide guide;
+  private double weight;
   private Heard latest;
   private Heard earlier;
 
@@ -49,11 +51,13 @@ public final class Member {
   private int promisedSlices;
   private long promisedAt;
 
-  void hear(Client from, Request.Status status, long now) {
+  void hear(Client from, Request.Status status, int nodes, long now) {
     if (latest != null && status.stampNanos() < latest.status.stampNanos()) {
       return; // From a connection that it has since replaced.
     }
+    guide = from == client ? guide : new SampleGuide(from);
     client = from;
+    weight = status.sampled() == 0 ? 0 : Math.max(1, (double) nodes / status.sampled());
     if (status.taking()) {
       hungOn.clear();
     }
@@ -80,6 +84,20 @@ public final class Member {
 
   public Client client() {
     return client;
+  }
+
+  SampleGuide guide() {
+    return guide;
+  }
+
+  /** How many of its group it stands for: the inverse of its chance of sampling this node; or 0. */
+  double weight() {
+    return weight;
+  }
+
+  /** Whether this node may choose it for a slice. */
+  boolean isAvailable(long now) {
+    return weight > 0 && isLive(now);
   }
 
   Request.Status status() {

@@ -84,7 +84,7 @@ final class Rebalancer {
 
   private boolean isAllowed(SliceSender sender, int moves) {
     int logs = context.metadata().logs().size();
-    return moves <= sender.delivery.members().live().size() / (WORKERS_PER_MOVE * logs)
+    return moves <= sender.delivery.members().size() / (WORKERS_PER_MOVE * logs)
         && sender.isActive()
         && sender.member() != null;
   }

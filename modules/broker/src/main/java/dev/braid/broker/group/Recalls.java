@@ -15,12 +15,14 @@ import java.util.Map;
  */
 final class Recalls {
   private final LeaderContext context;
+  private final WorkerRegistry registry;
   private final Map<Long, SliceSender> byGrant = new LinkedHashMap<>();
 
   /** An earlier leader may have leased slices that this one never saw. */
   private final long inheritedUntil;
 
-  Recalls(LeaderContext context) {
+  Recalls(LeaderContext context, WorkerRegistry registry) {
+    this.registry = registry;
     this.context = context;
     this.inheritedUntil = context.nanos() + Limits.LEASE_WAIT_NANOS;
   }
@@ -56,6 +58,8 @@ final class Recalls {
     return context.metadata().departures().stream()
         .filter(it -> it.version() <= context.lanes().catalog().version())
         .filter(it -> held.stream().noneMatch(it::isOf))
+        // A call under an earlier leader's grant. Other logs' leaders may not hear from its worker.
+        .filter(it -> !registry.isAtWorkFor(it))
         .map(ClusterMetadata.Departure::version)
         .toList();
   }

@@ -1,5 +1,7 @@
 package dev.braid.broker.group;
 
+import dev.braid.protocol.wire.Reply;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -44,8 +46,8 @@ public final class WorkerRegistry {
     return groups.computeIfAbsent(name, _ -> new TreeMap<>()).computeIfAbsent(firstId, newTeam);
   }
 
-  /** False if the node knows of no such group, or retention has overtaken it. */
-  public boolean hear(Client client, Request.Status status) {
+  /** Notes it, and answers it. */
+  public void onStatus(Client client, Request.Status status) {
     Optional<GroupInfo> named = node.metadata().group(status.topic(), status.group());
     int claimed = status.groupFirstId();
     Optional<GroupInfo> group =
@@ -53,11 +55,17 @@ public final class WorkerRegistry {
             it ->
                 !it.isOvertaken()
                     && (claimed == it.firstId() || claimed == Request.Status.ANY_GROUP));
-    group
-        .map(this::members)
-        .or(() -> teamToLeave(status, named.isPresent()))
-        .ifPresent(members -> members.hear(client, status).hungOn.forEach(this::tellFollowers));
-    return group.isPresent();
+    GroupMembers members = group.map(this::members).or(() -> teamToLeave(status, named.isPresent())).orElse(null);
+    if (members != null) {
+      Member member = members.hear(client, status, node.metadata().nodes().size());
+      member.hungOn.forEach(this::tellFollowers);
+      if (group.isPresent() && member.client() == client) {
+        member.guide().answer(node, status, members.sizeSeenBy(member));
+      }
+    }
+    if (group.isEmpty()) {
+      client.send(new Reply.NoSuchGroup());
+    }
   }
 
   /** For a worker whose group is gone. One that takes the name must wait for its calls to end. */
@@ -67,15 +75,28 @@ public final class WorkerRegistry {
         groups.getOrDefault(name, Map.of()).values().stream()
             .filter(it -> it.member(status.worker()) != null)
             .findAny();
-    return known.isEmpty() && status.oldestGroup() != 0 && (isNameTaken || groups.containsKey(name))
+    return known.isEmpty() && status.oldestGroup() != 0 && (isNameTaken || groups.containsKey(name) || isDeparting(name))
         ? Optional.of(members(name, NO_GROUP))
         : known;
   }
 
+  private boolean isDeparting(Name name) {
+    return node.metadata().departures().stream().anyMatch(it -> it.topic() == name.topic && it.group().equals(name.group));
+  }
+
   /** Whether a worker that has not failed is still at work for an earlier group of this name. */
   boolean isAtWorkBefore(GroupInfo group) {
-    return groups.getOrDefault(new Name(group.topic(), group.name()), Map.of()).values().stream()
-        .anyMatch(members -> members.isAtWorkBefore(group.id()));
+    return isAtWorkBefore(new Name(group.topic(), group.name()), group.id());
+  }
+
+  /** The same for a group that has been dropped, whether or not another has its name yet. */
+  boolean isAtWorkFor(ClusterMetadata.Departure departure) {
+    int successor = node.metadata().group(departure.topic(), departure.group()).map(GroupInfo::id).orElse(Integer.MAX_VALUE);
+    return isAtWorkBefore(new Name(departure.topic(), departure.group()), successor);
+  }
+
+  private boolean isAtWorkBefore(Name name, int group) {
+    return groups.getOrDefault(name, Map.of()).values().stream().anyMatch(members -> members.isAtWorkBefore(group));
   }
 
   /** At each of the worker's statuses, since a follower may have restarted. */

@@ -1,5 +1,9 @@
 package dev.braid.client.core.worker;
 
+import dev.braid.protocol.model.Ids;
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.Set;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Delivery;
@@ -359,6 +363,24 @@ public final class Inbox {
 
   synchronized boolean holdsFrom(int node) {
     return slices.values().stream().anyMatch(slice -> slice.node == node);
+  }
+
+  /** The nodes from which it holds slices. */
+  synchronized Set<Integer> leaders() {
+    return slices.values().stream().map(slice -> slice.node).collect(Collectors.toSet());
+  }
+
+  /** The logs of the slices that have had no lease for at least this long. */
+  synchronized Set<Integer> logsUnleasedFor(long nanos) {
+    long now = clock.nanos();
+    return slices.values().stream()
+        .filter(slice -> now - slice.leasedAt >= nanos)
+        .map(slice -> Ids.logOf(slice.grant))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  Set<Integer> logs() {
+    return logsUnleasedFor(Long.MIN_VALUE);
   }
 
   /** See {@link Request.Status}. A lease may be on its way to a slice that has just come. */

@@ -1,5 +1,7 @@
 package dev.braid.client.core.worker;
 
+import dev.braid.protocol.model.NodeRanking;
+import dev.braid.protocol.model.Ids;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Link;
@@ -25,21 +27,23 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * A worker's side of its group. It tells every node that it is alive and how busy it is; whichever
- * nodes lead lanes then give it slices, which go to its {@link Inbox}.
+ * A worker's side of its group. It tells the nodes of its {@link WorkerRoutes} that it is alive and how busy it is. Those that lead lanes then give it slices, which go to its {@link Inbox}.
  */
 public final class WorkerCore implements Link.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
   private static final long STATUS_NANOS = 250 * Clock.MILLISECOND;
   private static final long IDLE_STATUS_NANOS = Clock.SECOND;
 
-  /** News goes to every node, so the larger the cluster, the less often. */
+  /** News goes to every node that it reports to, so the more of those, the less often. */
   private static final long NEWS_NANOS_PER_NODE = 3 * Clock.MILLISECOND;
 
   private static final double NEWSWORTHY_BUSY = 0.2;
 
   /** A node answers within this time even if it has no lease to renew. */
   private static final long IDLE_LINK_NANOS = Limits.LEASE_NANOS + IDLE_STATUS_NANOS;
+
+  /** After this long without a lease, and as often again, it asks who leads. */
+  private static final long LOCATE_NANOS = Limits.LEASE_NANOS / 3;
 
   /** Who a worker is, and its limits. */
   public record Spec(
@@ -68,7 +72,8 @@ public final class WorkerCore implements Link.Listener {
   private final Inbox inbox;
   private final Map<Integer, Long> toldAt = new HashMap<>();
   private final Set<Integer> toTell = new HashSet<>();
-  private List<Integer> nodes = List.of();
+  private final WorkerRoutes routes;
+  private long locatedAt;
   private long nodesVersion;
   private int topicId;
   private int groupFirstId;
@@ -91,6 +96,7 @@ public final class WorkerCore implements Link.Listener {
     this.spec = spec;
     this.owner = owner;
     this.links = new Links(host, contact, this);
+    this.routes = new WorkerRoutes(loop, links);
     this.inbox =
         new Inbox(
             loop, spec.limits(), (node, request) -> loop.execute(() -> report(node, request)));
@@ -109,7 +115,7 @@ public final class WorkerCore implements Link.Listener {
     Call.start(
         host,
         contact,
-        new Operation.FetchMap(spec.topic()),
+        new Operation.FetchMap(spec.topic(), spec.id()),
         timeoutNanos,
         result -> {
           if (result instanceof Result.TopicMap map) {
@@ -155,14 +161,18 @@ public final class WorkerCore implements Link.Listener {
     if (!stopped) {
       topicId = map.topic();
       groupFirstId = group.firstId();
-      links.bindTo(spec.topic(), map, routes -> nodes = links.nodes());
-      links.learn(map.routes().nodes());
-      nodes = links.nodes();
+      links.bindTo(spec.topic(), map, this::onRediscovered);
+      routes.setSample(map.routes().nodes());
       sampledAt = loop.nanos();
       checkGroupAt = sampledAt + Limits.LEASE_NANOS;
       tick();
       joined.run();
     }
+  }
+
+  private void onRediscovered(Routes found) {
+    routes.widen();
+    routes.setSample(NodeRanking.first(routes.wanted(), found.nodes(), spec.id()));
   }
 
   public void setPaused(boolean value) {
@@ -177,7 +187,7 @@ public final class WorkerCore implements Link.Listener {
   public void leave() {
     leaving = true;
     setPaused(true);
-    if (nodes.isEmpty()) {
+    if (routes.nodes().isEmpty()) {
       abort();
     }
   }
@@ -203,6 +213,9 @@ public final class WorkerCore implements Link.Listener {
       owner.wake();
     } else if (reply instanceof Reply.Lease lease) {
       inbox.lease(link.node(), lease);
+      if (!lease.grants().isEmpty()) {
+        routes.setReplicas(Ids.logOf(lease.grants().get(0)), lease.replicas());
+      }
       tellAllIfNews(status()); // Before other leaders count on room that it no longer has.
       owner.wake();
     } else if (reply instanceof Reply.Assign assign) {
@@ -213,10 +226,15 @@ public final class WorkerCore implements Link.Listener {
       tellSoon(link.node());
     } else if (reply instanceof Reply.Revoke revoke) {
       inbox.revoke(link.node(), revoke.grant());
-    } else if (reply instanceof Reply.Nodes news && news.version() > nodesVersion) {
+    } else if (reply instanceof Reply.Nodes news && news.version() >= nodesVersion) {
       nodesVersion = news.version();
-      links.learn(news.nodes());
-      nodes = news.nodes().stream().map(Routes.ToNode::node).toList();
+      if (routes.setSample(news.nodes())) {
+        tellAll();
+      }
+    } else if (reply instanceof Reply.SampleSize size) {
+      routes.onAdvice(link.node(), size.nodes());
+    } else if (reply instanceof Reply.Located located) {
+      located.routes().logs().forEach(it -> routes.addReplicas(it.log(), located.routes().nodes()));
     } else if (reply instanceof Reply.NoSuchGroup) {
       toldAt.remove(link.node());
       checkGroup();
@@ -286,11 +304,13 @@ public final class WorkerCore implements Link.Listener {
       inbox.onSlowReply();
     }
     inbox.tidy();
+    Set<Integer> leaders = inbox.leaders();
+    updateRoutes(leaders, now);
     Request.Status status = status();
     tellAllIfNews(status);
-    for (int node : nodes) {
+    for (int node : routes.nodes()) {
       long since = now - toldAt.getOrDefault(node, now - IDLE_STATUS_NANOS);
-      if (since >= IDLE_STATUS_NANOS || (since >= STATUS_NANOS && inbox.holdsFrom(node))) {
+      if (since >= IDLE_STATUS_NANOS || (since >= STATUS_NANOS && leaders.contains(node))) {
         tell(node, status);
       }
     }
@@ -303,6 +323,37 @@ public final class WorkerCore implements Link.Listener {
             tick();
           }
         });
+  }
+
+  private void updateRoutes(Set<Integer> leaders, long now) {
+    leaders.forEach(routes::need);
+    routes.keepOnly(inbox.logs());
+    toldAt.keySet().retainAll(routes.nodes());
+    if (routes.resize()) {
+      tellAll();
+    }
+    if (routes.mayOmitNodes() && now - locatedAt >= LOCATE_NANOS) {
+      for (int log : inbox.logsUnleasedFor(LOCATE_NANOS)) {
+        locatedAt = now;
+        locate(log);
+      }
+    }
+  }
+
+  /**
+   * The log may have a leader that no lease has named. That must hear from this worker within a
+   * lease, or it gives the slice away in the middle of a call. The other node that is asked knows
+   * from the controller.
+   */
+  private void locate(int log) {
+    List<Integer> informants = routes.replicasOf(log);
+    informants.add(links.anyUsableNode());
+    for (int node : informants) {
+      Link link = links.isUnusable(node) ? null : links.to(node);
+      if (link != null) {
+        link.send(new Request.Locate(log));
+      }
+    }
   }
 
   /** Ticks now if a tick is long overdue: a loop that ran out of memory may have lost its timer. */
@@ -326,7 +377,7 @@ public final class WorkerCore implements Link.Listener {
     if (broadcast == null
         || (isNews(status)
             && status.stampNanos() - broadcast.stampNanos()
-                >= NEWS_NANOS_PER_NODE * nodes.size())) {
+                >= NEWS_NANOS_PER_NODE * routes.nodes().size())) {
       tellAll();
     }
   }
@@ -360,12 +411,13 @@ public final class WorkerCore implements Link.Listener {
         inbox.size(),
         inbox.oldestGroup(),
         inbox.creditBytes(),
-        groupFirstId);
+        groupFirstId,
+ routes.sampled(), routes.wanted());
   }
 
   private void tellAll() {
     broadcast = status();
-    nodes.forEach(node -> tell(node, broadcast));
+    routes.nodes().forEach(node -> tell(node, broadcast));
   }
 
   /**
@@ -386,7 +438,7 @@ public final class WorkerCore implements Link.Listener {
     Link link = links.to(node);
     if (link != null) {
       toldAt.put(node, status.stampNanos());
-      link.send(status);
+      link.send(routes.samples(node) ? status : status.unsampled());
       if (carrying && inbox.holdsFrom(node)) {
         link.send(new Request.Receiving());
       }
@@ -400,6 +452,7 @@ public final class WorkerCore implements Link.Listener {
     }
     Link link = links.to(node);
     if (link != null) {
+      routes.need(node);
       // A new connection must say whose it is, and a failure is judged by the worker's health.
       if (!toldAt.containsKey(node) || request instanceof Request.Failed) {
         tell(node, status());

@@ -1,0 +1,128 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
+import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.cluster.SimWorker;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** In a large cluster a worker reports to only some nodes, and its group is none the worse. */
+@Execution(ExecutionMode.CONCURRENT)
+class SampledNodesTest {
+  private static final int NODES = 60;
+  private static final int WORKERS = 150;
+
+  private final Shop shop = new Shop(NODES, NODES);
+  private final Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+
+  SampledNodesTest() {
+    ledger.hire(WORKERS, MILLISECOND);
+    shop.run(6);
+  }
+
+  @Test
+  void aWorkerHasFewConnections() {
+    Traffic traffic = shop.everyone().at(500);
+    shop.run(2);
+    int connections = ledger.workers.stream().mapToInt(it -> it.machine().connections()).sum();
+    shop.close();
+
+    assertThat(connections).isLessThan(20 * WORKERS);
+    assertThat(traffic.deliveriesTo(ledger).longest()).isLessThan(QUIET_MILLIS);
+  }
+
+  @Test
+  void theChildrenOfASplitGetWorkersFromTheirOwnNodes() {
+    Traffic mates = shop.matesOf("hot").at(100);
+    Traffic sale = shop.merchant("hot").at(100);
+    shop.run(1);
+    shop.admin.split(shop.startingLaneOf("hot").id(), 8);
+    shop.run(1);
+    shop.close();
+
+    assertThat(shop.openLanes()).hasSize(NODES + 7);
+    assertThat(mates.deliveriesTo(ledger).longest()).isLessThan(QUIET_MILLIS);
+    assertThat(sale.deliveriesTo(ledger).longest()).isLessThan(QUIET_MILLIS);
+  }
+
+  /** While all were paused, each was told that it was the only worker. */
+  @Test
+  void aGroupThatResumesDoesNotDialEveryNode() {
+    ledger.workers.forEach(worker -> worker.setPaused(true));
+    shop.run(5);
+    ledger.workers.forEach(worker -> worker.setPaused(false));
+    shop.run(1);
+
+    assertThat(ledger.workers.stream().mapToInt(it -> it.machine().connections()).sum())
+        .isLessThan(WORKERS * NODES / 2);
+  }
+
+  @Test
+  void theLastWorkerFindsEveryLane() {
+    Traffic traffic = shop.everyone().at(200);
+    ledger.workers.stream().skip(1).forEach(SimWorker::crash);
+    shop.run(10);
+    shop.close();
+
+    assertThat(traffic.deliveriesTo(ledger).longest()).isLessThan(6_000);
+  }
+
+  /** The checker fails the run if a sub-key is in two calls at once. */
+  @Test
+  void aLongCallKeepsItsSliceWhileEveryReplicaOfItsLogIsReplaced() {
+    LaneInfo lane = shop.startingLanes.getLast();
+    List<Integer> replicas = replicasOf(lane);
+    beginLongCall(lane);
+    replicas.forEach(
+        node -> shop.admin.call(new Operation.DrainNode(node, true), Result.Done.class));
+    shop.run(20);
+
+    assertThat(replicasOf(lane)).doesNotContainAnyElementsOf(replicas);
+    shop.close();
+    assertThat(ledger.group.redeliveries()).isZero();
+  }
+
+  @Test
+  void aSoughtGroupWaitsForACallThatOnlyANewLeaderHearsOf() {
+    LaneInfo lane = shop.startingLanes.getLast();
+    SimWorker caller = beginLongCall(lane);
+    ledger.group.forget();
+    shop.admin.call(
+        new Operation.SeekGroup(Shop.TOPIC, "ledger", GroupSettings.BEGINNING), Result.Done.class);
+    shop.cluster.leaderOf(lane.log()).machine().losePower();
+    shop.everyone().burst(100);
+    shop.run(20);
+
+    assertThat(ledger.workers)
+        .filteredOn(it -> it != caller)
+        .allMatch(it -> it.handled().isEmpty());
+    shop.run(10);
+    assertThat(ledger.group.hasCaughtUp()).isTrue();
+  }
+
+  private SimWorker beginLongCall(LaneInfo lane) {
+    ledger.workers.forEach(worker -> worker.delaying(_ -> 25 * SECOND));
+    shop.producers.getFirst().send(Shop.keysIn(lane.range(), 1).getFirst(), "order");
+    shop.run(1);
+    ledger.workers.forEach(worker -> worker.delaying(_ -> 0));
+    return ledger.readerOf(lane);
+  }
+
+  private List<Integer> replicasOf(LaneInfo lane) {
+    return shop.admin.view().logs().stream()
+        .filter(log -> log.id() == lane.log())
+        .flatMap(log -> log.voters().stream())
+        .map(ReplicaId::node)
+        .toList();
+  }
+}
