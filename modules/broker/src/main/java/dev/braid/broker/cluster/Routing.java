@@ -1,7 +1,7 @@
 package dev.braid.broker.cluster;
 
-import dev.braid.protocol.model.NodeRanking;
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeRanking;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Routes;
@@ -74,7 +74,10 @@ public final class Routing {
                         group.firstId(),
                         metadata.unconfirmed(topic.id(), group.id()).isEmpty()))
             .toList();
-    Routes routes = worker == 0 ? toTopic(topic.id()) : new Routes(List.of(), List.of(), toSampleOf(worker, NodeRanking.MIN_SAMPLE));
+    Routes routes =
+        worker == 0
+            ? toTopic(topic.id())
+            : new Routes(List.of(), List.of(), toSampleOf(worker, NodeRanking.MIN_SAMPLE));
     return new Result.TopicMap(metadata.clusterId(), topic.id(), groups, routes);
   }
 }

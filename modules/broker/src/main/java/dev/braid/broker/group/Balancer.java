@@ -80,7 +80,10 @@ final class Balancer {
   /** A parent's leader chooses among its own workers, which may not report to the child's. */
   void replaceUnknownWorkers(LaneDelivery delivery) {
     for (SliceSender sender : delivery.senders()) {
-      if (sender.worker != 0 && sender.isVacant() && sender.member() == null && delivery.members().isLive()) {
+      if (sender.worker != 0
+          && sender.isVacant()
+          && sender.member() == null
+          && delivery.members().isLive()) {
         delivery.move(sender, 0);
       }
     }

@@ -13,7 +13,6 @@ import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
-import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
@@ -209,7 +208,9 @@ public final class DeliveryManager {
           sender.flushIfIdle();
           delivery.commit(sender);
         }
-        if (sender.worker != 0 && sender.member() != null && (commit || sender.awaitsFirstLease())) {
+        if (sender.worker != 0
+            && sender.member() != null
+            && (commit || sender.awaitsFirstLease())) {
           leases.renewAtNextCommit();
         }
       }

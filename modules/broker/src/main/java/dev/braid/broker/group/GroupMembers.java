@@ -117,9 +117,7 @@ public final class GroupMembers {
    * more.
    */
   boolean couldRead(int extraLanes) {
-    return spareWorkers() > 0
-        && live.size() > 1
-        && extraLanes < EXTRA_LANES_PER_WORKER * size;
+    return spareWorkers() > 0 && live.size() > 1 && extraLanes < EXTRA_LANES_PER_WORKER * size;
   }
 
   /** Whether so many extra lanes leave it less than half of those that it may split into. */
@@ -187,10 +185,16 @@ public final class GroupMembers {
     if (now >= refreshAt) {
       refreshAt = now + REFRESH_NANOS;
       members.values().removeIf(member -> now - member.heardAt() > 2 * Limits.LEASE_NANOS);
-      anySucceeds = members.values().stream().anyMatch(it -> it.isAvailable(now) && isSucceeding(it));
+      anySucceeds =
+          members.values().stream().anyMatch(it -> it.isAvailable(now) && isSucceeding(it));
       live = members.values().stream().filter(member -> isUsable(member, now)).toList();
       size = live.stream().mapToDouble(Member::weight).sum();
-      spareWorkers = (int) live.stream().filter(it -> it.reportedBusy() < SPARE_BELOW).mapToDouble(Member::weight).sum();
+      spareWorkers =
+          (int)
+              live.stream()
+                  .filter(it -> it.reportedBusy() < SPARE_BELOW)
+                  .mapToDouble(Member::weight)
+                  .sum();
       long[] costs =
           live.stream()
               .mapToLong(member -> member.costNanos())

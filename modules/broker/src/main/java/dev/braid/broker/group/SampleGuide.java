@@ -45,7 +45,9 @@ final class SampleGuide {
       advise(Math.max(NodeRanking.MIN_SAMPLE, (int) (WORKERS_PER_NODE * nodes / groupSize)));
     }
     if (shouldList(node, status)) {
-      client.send(new Reply.Nodes(metadata.version(), metadata.routing().toSampleOf(status.worker(), status.wanted())));
+      client.send(
+          new Reply.Nodes(
+              metadata.version(), metadata.routing().toSampleOf(status.worker(), status.wanted())));
     } else if (node.nanos() - answeredAt > Limits.LEASE_NANOS) {
       // So that a worker with nothing to do here can tell a live connection from a dead one.
       answeredAt = node.nanos();
@@ -69,6 +71,8 @@ final class SampleGuide {
       relistAt = node.nanos() + RELIST_NANOS;
       due = true;
     }
-    return due && sampled > 0 && (sampled <= LISTERS || node.host().random().nextInt(sampled) < LISTERS);
+    return due
+        && sampled > 0
+        && (sampled <= LISTERS || node.host().random().nextInt(sampled) < LISTERS);
   }
 }

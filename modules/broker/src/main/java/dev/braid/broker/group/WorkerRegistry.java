@@ -1,13 +1,13 @@
 package dev.braid.broker.group;
 
-import dev.braid.protocol.wire.Reply;
-import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,7 +55,8 @@ public final class WorkerRegistry {
             it ->
                 !it.isOvertaken()
                     && (claimed == it.firstId() || claimed == Request.Status.ANY_GROUP));
-    GroupMembers members = group.map(this::members).or(() -> teamToLeave(status, named.isPresent())).orElse(null);
+    GroupMembers members =
+        group.map(this::members).or(() -> teamToLeave(status, named.isPresent())).orElse(null);
     if (members != null) {
       Member member = members.hear(client, status, node.metadata().nodes().size());
       member.hungOn.forEach(this::tellFollowers);
@@ -75,13 +76,16 @@ public final class WorkerRegistry {
         groups.getOrDefault(name, Map.of()).values().stream()
             .filter(it -> it.member(status.worker()) != null)
             .findAny();
-    return known.isEmpty() && status.oldestGroup() != 0 && (isNameTaken || groups.containsKey(name) || isDeparting(name))
+    return known.isEmpty()
+            && status.oldestGroup() != 0
+            && (isNameTaken || groups.containsKey(name) || isDeparting(name))
         ? Optional.of(members(name, NO_GROUP))
         : known;
   }
 
   private boolean isDeparting(Name name) {
-    return node.metadata().departures().stream().anyMatch(it -> it.topic() == name.topic && it.group().equals(name.group));
+    return node.metadata().departures().stream()
+        .anyMatch(it -> it.topic() == name.topic && it.group().equals(name.group));
   }
 
   /** Whether a worker that has not failed is still at work for an earlier group of this name. */
@@ -91,12 +95,17 @@ public final class WorkerRegistry {
 
   /** The same for a group that has been dropped, whether or not another has its name yet. */
   boolean isAtWorkFor(ClusterMetadata.Departure departure) {
-    int successor = node.metadata().group(departure.topic(), departure.group()).map(GroupInfo::id).orElse(Integer.MAX_VALUE);
+    int successor =
+        node.metadata()
+            .group(departure.topic(), departure.group())
+            .map(GroupInfo::id)
+            .orElse(Integer.MAX_VALUE);
     return isAtWorkBefore(new Name(departure.topic(), departure.group()), successor);
   }
 
   private boolean isAtWorkBefore(Name name, int group) {
-    return groups.getOrDefault(name, Map.of()).values().stream().anyMatch(members -> members.isAtWorkBefore(group));
+    return groups.getOrDefault(name, Map.of()).values().stream()
+        .anyMatch(members -> members.isAtWorkBefore(group));
   }
 
   /** At each of the worker's statuses, since a follower may have restarted. */

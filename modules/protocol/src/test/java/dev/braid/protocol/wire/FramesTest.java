@@ -77,7 +77,7 @@ class FramesTest {
         Reply.CODEC,
         new Reply.Assign(9, 1, 2, new Range(0, 64), 3, 1, 5, List.of(new SubKey("a", "b"))),
         "07 12 02 04 00 8001 06 02 0a 02 0261 0262");
-    pinned(Reply.CODEC, new Reply.Lease(-1, List.of(9L), List.of(3)), "08 01 02 12 02 06");
+    pinned(Reply.CODEC, new Reply.Lease(-1, List.of(9L), List.of(3)), "08 01 02 12 02 06 00");
     pinned(
         Reply.CODEC,
         new Reply.Deliver(9, new Page(2, 3, 4, new byte[0]), false),

@@ -1,14 +1,11 @@
 package dev.braid.client.core.worker;
 
-import dev.braid.protocol.model.Ids;
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.HandlerHealth;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
@@ -19,7 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * The slices that a worker holds. Its loop leaves pages and leases here, and whoever runs the

@@ -1,7 +1,5 @@
 package dev.braid.client.core.worker;
 
-import dev.braid.protocol.model.NodeRanking;
-import dev.braid.protocol.model.Ids;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Link;
@@ -10,6 +8,8 @@ import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeRanking;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
@@ -27,7 +27,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * A worker's side of its group. It tells the nodes of its {@link WorkerRoutes} that it is alive and how busy it is. Those that lead lanes then give it slices, which go to its {@link Inbox}.
+ * A worker's side of its group. It tells the nodes of its {@link WorkerRoutes} that it is alive and
+ * how busy it is. Those that lead lanes then give it slices, which go to its {@link Inbox}.
  */
 public final class WorkerCore implements Link.Listener {
   private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
@@ -412,7 +413,8 @@ public final class WorkerCore implements Link.Listener {
         inbox.oldestGroup(),
         inbox.creditBytes(),
         groupFirstId,
- routes.sampled(), routes.wanted());
+        routes.sampled(),
+        routes.wanted());
   }
 
   private void tellAll() {

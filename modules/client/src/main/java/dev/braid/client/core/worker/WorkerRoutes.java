@@ -41,6 +41,7 @@ final class WorkerRoutes {
   private Set<Integer> sample = Set.of();
 
   private int wanted = NodeRanking.MIN_SAMPLE;
+  private boolean askedAgain;
 
   /** The size that each sampled node last advised. */
   private final Map<Integer, Integer> advice = new HashMap<>();
@@ -137,17 +138,20 @@ final class WorkerRoutes {
   }
 
   /**
-   * Follows the median advice, since a node that has just started knows few of the group. Says
-   * whether it now wants another size.
+   * Follows the median advice, since a node that has just started knows few of the group. It asks
+   * twice before it grows: of workers that start together, the first are told that they are few.
+   * Says whether the nodes must now be sent a status.
    */
   boolean resize() {
     advice.keySet().retainAll(sample);
-    if (advice.isEmpty()) {
-      return false;
-    }
-    int median = advice.values().stream().sorted().toList().get(advice.size() / 2);
-    if (median <= wanted * HYSTERESIS && wanted <= median * HYSTERESIS) {
-      return false;
+    int median =
+        advice.isEmpty()
+            ? wanted
+            : advice.values().stream().sorted().toList().get(advice.size() / 2);
+    boolean hadAsked = askedAgain;
+    askedAgain = median > wanted * HYSTERESIS && !hadAsked;
+    if (askedAgain || (median <= wanted * HYSTERESIS && wanted <= median * HYSTERESIS)) {
+      return askedAgain;
     }
     wanted = median;
     sample = new LinkedHashSet<>(sample.stream().limit(wanted).toList());
