@@ -33,15 +33,15 @@ A stopped log does not block the controller for good. If its nodes run, they spe
 
 | Part | Rule |
 | --- | --- |
-| Topics and groups | Those that either side created. If both gave out IDs, the node is refused: a false drain leads there, as do IDs that no log committed and [logs that the controller has lost whole](bugs/nodes-lost-with-the-controller.md) |
+| Topics and groups | Those that either side created. If both gave out IDs, [all are kept](lost-lineage.md) |
 | A lost delete of a topic | It waits until an operator repeats it, if a log may have served the topic since. A restore that was not declared may have been meant to undo it |
 | Settings | The later ones, but never a shorter retention. A group that started at the end starts at the beginning, in a log that never adopted it |
-| Lanes and seals | Those of both sides. If a log says that it lacks one, [the node is refused](bugs/seal-lost-with-the-controller.md) |
-| Members | The later ones, unless the log has a leader, which reports its own. If a log of lanes has reopened without the node, the node is refused. Such a replica of the controller is closed, and its folder is kept |
+| Lanes and seals | Those of both sides. A log that lacks one [commits it again](lost-lineage.md) |
+| Members | The later ones, unless the log has a leader, which reports its own. If a log has reopened without the node, [one side's replicas are set aside](lost-lineage.md) |
 | Admissions | The later disk |
 
-A directory that has seen a restart of its own since the fork is never merged. Two disks that go back past a restart count as lost and open nothing, so that was a restore, and the node is refused as before.
-Nor is the directory of a disk that the controller has not admitted, unless a log waits for that very node.
+A directory that has seen a restart of its own since the fork is not merged, if all the controller's nodes took part in that. Two disks that go back past a restart count as lost and open nothing, so that was a restore, and the node is refused as before.
+Nor is the directory of a disk that the controller has not admitted, unless a log waits for that very node, or such disks have a log's majority.
 
 ## What it costs
 

@@ -925,3 +925,11 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 
 `set-aside-replica.sh` showed that such a replica could be exported. A node is now [refused instead](lost-changes.md), so that state cannot arise, and the export's code for it is gone.
 `log-reopens-without-a-node.sh` takes its place. It has the same rollback, and still requires every saved message once. It also requires that the node stops, and names the export.
+
+## Nodes are no longer refused for a lost seal or a lost member
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `LostChangeTest.soDoPlacements`, `andTheirOtherLogsGoOn`; `NewerThanTheBackupTest.nodesWhoseAdmissions…` | **Stricter:** their marks are gone | [Their bugs are fixed](lost-lineage.md) |
+| `LostChangeTest.aSealThatItsOwnLogHasLostStopsOnly…` | It is now `aLogCommitsAgainASealThatItHasLostToo`, and requires the seal | It required the refusal that was the bug |
+| `LostChangeTest.aLogThatReopensWithItsEarlierMembersDoesNotGoUnnoticed`, `log-reopens-without-a-node.sh` | They require that the node runs on and that health names the export, where they required that it stops and names it. The test also restarts the cluster. The script still requires every message once | The same |

@@ -17,7 +17,7 @@ The controller has lost its majority, and with it a change that gave out an ID o
 
 After two of its replicas have restarted, the controller gives out no ID of a topic or group until every log has reported. A node that knows more offers its directory, and [the controller merges that into its own](../lost-changes.md).
 
-If a log of lanes has lost a seal along with the controller, [the node is still refused](seal-lost-with-the-controller.md).
+If a log of lanes has lost a seal along with the controller, [it commits that again](seal-lost-with-the-controller.md).
 
 ## Cost
 

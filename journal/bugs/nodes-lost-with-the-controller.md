@@ -1,6 +1,6 @@
 # nodes-lost-with-the-controller
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of the fix of [controller-forgets-a-change](controller-forgets-a-change.md)
 
@@ -15,14 +15,13 @@ The controller knows of no log on those nodes, so it waits for none. No node tha
 
 ## Fix
 
-None was built. A restore that is not declared, and misses an added node, looks the same, and to follow that node was [a loss](node-newer-than-the-backup.md).
-
-The nodes delete nothing. **Do not empty their folders.** Export their messages.
+The controller merges the directory of nodes that it does not know, once it has heard a majority of one of their logs. Until then such a node waits, and health names it.
+One added node has no log's majority, so it stops [as before](node-newer-than-the-backup.md). After a restart the controller skips some thousands of IDs, since it cannot wait for nodes that it has forgotten. [The journal](../lost-lineage.md) has the reasons.
 
 ## Cost
 
-None.
+A restore that is not declared, and misses two added nodes of one log, gets their topics back.
 
 ## Test
 
-`NewerThanTheBackupTest.nodesWhoseAdmissionsWereLostByAccidentGoOn`, marked.
+`LostNodesTest` and `NewerThanTheBackupTest`; on real processes, `LostNewsIT`.

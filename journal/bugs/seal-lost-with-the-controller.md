@@ -1,6 +1,6 @@
 # seal-lost-with-the-controller
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: the developer who fixed [controller-forgets-a-change](controller-forgets-a-change.md), of which it is the rest
 
@@ -17,14 +17,13 @@ So it does if a log has moved, and the two snapshots reopen it with its earlier 
 
 ## Fix
 
-None was built. The log would have to commit the lost seal again, which orders what it has taken since before the child's older messages.
-
-The nodes delete nothing. **Do not empty their folders, or vouch for their peers.** Export their messages.
+The log commits the lost seal or birth again (`LineageRepair`). If it has sealed the lane in another way meanwhile, the lanes of both histories are listed, and merged into a new one (`LineageMerge`).
+A replica whose log has reopened without it is set aside, and health names its folder. If the later members are a majority, it is the old copies that are set aside, [unless they have saved messages](log-with-two-histories.md). No node stops. [The journal](../lost-lineage.md) has the reasons.
 
 ## Cost
 
-None.
+Format 4. What the parent took after the rollback is delivered before the child's older messages.
 
 ## Test
 
-`LostChangeTest.andTheirOtherLogsGoOn`, and the late cases of `soDoPlacements`, marked.
+`LostChangeTest`, `LostLineageTest` and `lineage.pml`; on real processes, `LostNewsIT`.

@@ -3,7 +3,7 @@
 #
 #   log-reopens-without-a-node.sh CHECKOUT
 #
-# Ends with 0 if node 4 stops and names the export, and the two histories' exports together have every
+# Ends with 0 if node 4 runs on, health names its folder, and the two histories' exports have every
 # message once; 1 if not; and 2 if it could not tell. It uses 4 ports after PORT (26760).
 # shellcheck disable=SC2034,SC2154 source=/dev/null
 first_port=26760
@@ -27,14 +27,18 @@ for n in 1 2 3; do start $n; done
 for _ in {1..40}; do ! ask cluster health | grep -qE '^1 +[123] +1,2,3 ' || break; sleep 1; done
 send 201 400 --timeout 5s >"$work/later"
 start 4
-for _ in {1..60}; do kill -0 "${pid[4]}" 2>/dev/null || break; sleep 1; done
-grep -q 'braid node export' "$work/4.log" || broken "node 4 hides the loss: $(tail -n 1 "$work/4.log")"
-for n in 1 2 3; do stop $n KILL; done
+for _ in {1..60}; do ! ask cluster health | grep -q 'set aside its folder log-1-.*braid node export' || break; sleep 1; done
+! healthy 1 || broken "the cluster calls itself healthy"
+grep -q '! node 4 .*braid node export' "$work/health" || broken "health hides the loss"
+kill -0 "${pid[4]}" || broken "node 4 stopped: $(tail -n 1 "$work/4.log")"
+for n in 1 2 3 4; do stop $n KILL; done
 
-! "$braid" node export payments "$work"/[1234] >/dev/null 2>&1 || broken "two histories were mixed"
+! "$braid" node export payments "$work"/[1234] >/dev/null 2>&1 || broken "the export hides a history"
+mkdir "$work/aside"
+grep -oP '! node 4 has set aside its folder \K[^,]+' "$work/health" | xargs -I{} mv "$work/4/{}" "$work/aside"
 {
-  "$braid" node export payments "$work/4"
-  "$braid" node export payments "$work"/[123]
+  "$braid" node export payments "$work/aside"
+  "$braid" node export payments "$work"/[1234]
 } 2>"$work/said" | grep -oP '"value":"\K\d+' | sort -n >"$work/values"
 head -n 200 "$work/values" | cmp - <(seq 200) || broken "earlier messages differ: $(<"$work/said")"
 later=$(grep -oP '"saved":\K[1-9]\d*' "$work/later") || give_up "no later messages"

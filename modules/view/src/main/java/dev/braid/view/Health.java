@@ -78,6 +78,7 @@ public record Health(
     logs.forEach(log -> checkMachines(log, nodes, problems));
     now.reports.forEach(report -> checkReplicas(report, problems));
     now.reports.forEach(report -> checkClock(report, problems));
+    problems.addAll(notices(now, true));
 
     Status status = problems.isEmpty() ? Status.HEALTHY : Status.DEGRADED;
     if (!isFounded || logs.stream().anyMatch(log -> log.leader == null)) {
@@ -192,8 +193,16 @@ public record Health(
     }
   }
 
+  private static List<String> notices(Snapshot now, boolean problems) {
+    return now.reports.stream()
+        .flatMap(it -> it.notices().stream())
+        .filter(it -> it.isProblem() == problems)
+        .map(NodeReport.Notice::text)
+        .toList();
+  }
+
   private static List<String> notes(Snapshot now) {
-    List<String> notes = new ArrayList<>();
+    List<String> notes = new ArrayList<>(notices(now, false));
     int fewest =
         now.view.logs().stream().mapToInt(log -> log.wanted().size()).min().orElse(FULL_REPLICAS);
     if (fewest == 1) {

@@ -88,7 +88,8 @@ class ViewsTest {
     NodeReport second = report(2, Role.FOLLOWER, 1);
     NodeReport empty =
         new NodeReport(
-            3, 0, 0, 1L << 40, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
+            3, 0, 0, 1L << 40, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of(),
+            List.of());
 
     for (NodeReport third : List.of(empty, report(3, Role.FOLLOWER, 0))) {
       Health health = Health.of(new Snapshot(view(3), List.of(leader, second, third)));
@@ -156,6 +157,7 @@ class ViewsTest {
         0,
         List.of(replica),
         role == Role.LEADER ? lanes : List.of(),
+        List.of(),
         List.of(),
         List.of(),
         List.of());

@@ -15,11 +15,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A released format never changes. See docs/formats.md. */
 class StoredLayoutTest {
-  private static final int FORMAT = 2;
 
   /** All that the saved directory holds is in the controller's records too. */
   private static final List<String> ROOTS =
@@ -36,12 +36,16 @@ class StoredLayoutTest {
 
   private final Set<String> lines = new TreeSet<>();
 
-  @Test
-  void whateverIsNewIsMarkedWithItsFormat() throws Exception {
+  private int format;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void whateverIsNewIsMarkedWithItsFormat(int released) throws Exception {
+    format = released;
     for (String root : ROOTS) {
       var _ = describe(Class.forName("dev.braid." + root));
     }
-    String name = "format-" + FORMAT + ".txt";
+    String name = "format-" + format + ".txt";
     Path found = Files.write(Path.of("target", name), lines);
     assertThat(found)
         .as("mark additions with @Since; only if you renamed something, copy %s over", found)
@@ -67,22 +71,22 @@ class StoredLayoutTest {
   private Stream<String> partsOf(Class<?> type) {
     if (type.isRecord()) {
       return Stream.of(type.getRecordComponents())
-          .filter(StoredLayoutTest::isReleased)
+          .filter(this::isReleased)
           .map(it -> describe(it.getGenericType()) + " " + it.getName());
     } else if (type.isEnum()) {
       return Stream.of(type.getFields())
           .filter(Field::isEnumConstant)
-          .takeWhile(StoredLayoutTest::isReleased)
+          .takeWhile(this::isReleased)
           .map(Field::getName);
     }
     return Stream.of(type.getPermittedSubclasses())
-        .filter(StoredLayoutTest::isReleased)
+        .filter(this::isReleased)
         .map(it -> describe(it) + " " + it.getAnnotation(Tag.class).value())
         .sorted();
   }
 
-  private static boolean isReleased(AnnotatedElement element) {
+  private boolean isReleased(AnnotatedElement element) {
     Since since = element.getAnnotation(Since.class);
-    return since == null || since.value() <= FORMAT;
+    return since == null || since.value() <= format;
   }
 }

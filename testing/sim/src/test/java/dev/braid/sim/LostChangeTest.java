@@ -4,11 +4,12 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -169,9 +170,6 @@ class LostChangeTest {
   /** Node 3's replicas have all been replaced, that of the controller among them. */
   @ParameterizedTest
   @EnumSource
-  @KnownBug(
-      value = "seal-lost-with-the-controller",
-      cases = {"START_LATE", "START_IN_TURN", "START_LATE_UNDER_THE_OLD_LEADER"})
   void soDoPlacements(Others others) {
     world.runFor(50 * SECOND);
     send("orders");
@@ -191,7 +189,17 @@ class LostChangeTest {
     startTheOthers(Others.START_LATE);
     world.runFor(10 * SECOND);
 
-    assertThat(panics).isNotEmpty().allMatch(it -> it.getMessage().contains("braid node export"));
+    assertThat(panics).isEmpty();
+    for (int starts = 0; starts < 2; starts++) {
+      assertThat(others())
+          .flatMap(it -> it.broker().report().notices())
+          .filteredOn(NodeReport.Notice::isProblem)
+          .isNotEmpty()
+          .allMatch(it -> it.text().contains("braid node export"));
+      cluster.nodes().forEach(it -> it.machine().losePower());
+      cluster.nodes().forEach(SimNode::start);
+      cluster.awaitWhole();
+    }
   }
 
   /** Meanwhile the controller gives up on those nodes, and serves every other command. */
@@ -228,15 +236,14 @@ class LostChangeTest {
   }
 
   @Test
-  void aSealThatItsOwnLogHasLostStopsOnlyTheNodesThatKnowOfIt() {
+  void aLogCommitsAgainASealThatItHasLostToo() {
     long parent = loseASealInItsLogToo();
 
-    assertThat(controllers).allMatch(SimNode::isRunning);
-    assertThat(panics).isNotEmpty().allMatch(it -> it.getMessage().contains("lane " + parent));
+    assertThat(cluster.leaderOf(Ids.logOf(parent)).broker().report().lanes())
+        .anyMatch(it -> it.lane() == parent && it.sealed());
   }
 
   @Test
-  @KnownBug("seal-lost-with-the-controller")
   void andTheirOtherLogsGoOn() {
     loseASealInItsLogToo();
 

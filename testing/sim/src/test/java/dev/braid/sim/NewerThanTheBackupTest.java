@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.WrongFolderException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -145,7 +144,6 @@ class NewerThanTheBackupTest {
   }
 
   @Test
-  @KnownBug("nodes-lost-with-the-controller")
   void nodesWhoseAdmissionsWereLostByAccidentGoOn() {
     cluster.world().runFor(2 * SECOND);
     founders.getLast().machine().kill();

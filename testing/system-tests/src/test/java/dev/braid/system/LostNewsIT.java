@@ -34,6 +34,12 @@ class LostNewsIT {
     Script.passes("pledge-returns-unnoticed", which, folder);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"seal", "nodes", "members"})
+  void whatIntactLogsKnowComesBack(String which, @TempDir Path folder) throws Exception {
+    Script.passes("lost-with-the-controller", which, folder);
+  }
+
   @Test
   void aLogThatReopensWithoutANodeCanBeExportedWhole(@TempDir Path folder) throws Exception {
     Script.passes("log-reopens-without-a-node", "trigger", folder);

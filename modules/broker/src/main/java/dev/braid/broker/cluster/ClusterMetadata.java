@@ -205,7 +205,7 @@ public final class ClusterMetadata {
           log(it.log()).filter(log -> arbitrations.isNews(log, it.request())).isPresent();
       case Change.NodeAdmitted it ->
           admissions.containsKey(it.node()) && it.incarnation() > incarnationOf(it.node());
-      case Change.LanesSealed sealed -> sealed.seal().parents().stream().allMatch(lineage::isOpen);
+      case Change.LanesSealed sealed -> lineage.maySeal(sealed.seal());
       case Change.LaneRetired retired -> lineage.sealOf(retired.lane()).isPresent();
       case Change.GroupOvertaken(int id, long limit) ->
           groups.containsKey(id) && groups.get(id).hold().equals(new RetentionHold(limit, false));

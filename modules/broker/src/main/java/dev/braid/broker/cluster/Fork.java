@@ -3,8 +3,9 @@ package dev.braid.broker.cluster;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -18,15 +19,7 @@ public record Fork(int node, ClusterMetadata ofNode, ClusterMetadata ofControlle
    * only one gives way.
    */
   public boolean mayGiveWay() {
-    return isRecovered()
-        && !ofNode.hasPassed(ofController.lastingPoint())
-        && !hasACopyRun()
-        && ofNode.logsOfLanes().stream().noneMatch(this::hasReopenedWithoutTheNode);
-  }
-
-  /** To go on would hide that the log has lost the messages which this node holds. */
-  private boolean hasReopenedWithoutTheNode(LogInfo log) {
-    return log.voters().stream().anyMatch(it -> it.node() == node && strands(log.id(), it));
+    return isRecovered() && !ofNode.hasPassed(ofController.lastingPoint()) && !hasRun(node);
   }
 
   /** Whether the controller knows every lasting change that the node does. */
@@ -34,16 +27,51 @@ public record Fork(int node, ClusterMetadata ofNode, ClusterMetadata ofControlle
     return ofController.knows(ofNode.lastingPoint());
   }
 
-  /**
-   * Whether the controller may take back the changes that it lacks. Only its own history may have a
-   * restart. Two disks that go back past one count as lost, and open nothing, so that was a
-   * restore.
-   */
+  /** Whether the controller may take back the changes that it lacks. */
   public boolean mayRecover() {
     return !isRecovered()
-        && ofController.knows(lastRestart(ofNode))
+        && !isRestore()
         && !ofNode.knows(lastRestart(ofController))
-        && !hasACopyRun();
+        && !hasRun(node);
+  }
+
+  /**
+   * Whether every replica of the controller took part in a restart that it has forgotten. Two disks
+   * that go back past a restart which the third has witnessed count as lost, and open nothing.
+   */
+  private boolean isRestore() {
+    return !ofController.knows(lastRestart(ofNode))
+        && ofController.log(Ids.CONTROLLER_LOG).orElseThrow().voters().stream()
+            .filter(it -> ofNode.hasPassed(ofController.history().at(it.generation())))
+            .noneMatch(it -> ofNode.lastChanges().isUnseen(it.node()));
+  }
+
+  /**
+   * Whether a log in the node's history has most of its voters on these nodes, counting none that
+   * has run in the controller's. That log has lost nothing, so its messages must stay readable.
+   */
+  public boolean hasIntactLog(IntPredicate isPresent) {
+    return ofNode.logsOfLanes().stream()
+        .anyMatch(log -> isIntact(log, it -> isPresent.test(it.node())));
+  }
+
+  /** Whether that log of the node's is intact on replicas that the controller has forgotten. */
+  public boolean hasMovedAway(LogInfo log) {
+    return isIntact(log, it -> !ofController.knows(ofNode.history().at(it.generation())));
+  }
+
+  private boolean isIntact(LogInfo log, Predicate<ReplicaId> counts) {
+    long intact = log.voters().stream().filter(counts).filter(it -> !hasRun(it.node())).count();
+    return log.term() > 0 && 2 * intact > log.voters().size();
+  }
+
+  /** Whether the controller has taken changes back from this node's history before. */
+  public boolean isPartlyRecovered() {
+    return ofController.lastChanges().recovered().stream()
+        .anyMatch(
+            it ->
+                ofNode.history().at(Math.min(it.version(), ofNode.version())).nonce()
+                    == it.nonce());
   }
 
   /** The last point of each of the node's terms that the controller does not know to its end. */
@@ -62,25 +90,12 @@ public record Fork(int node, ClusterMetadata ofNode, ClusterMetadata ofControlle
    */
   public boolean strands(int log, ReplicaId replica) {
     return !ofController.hasPassed(ofNode.history().at(replica.generation()))
-        && (log == Ids.CONTROLLER_LOG
-            || ofNode.log(log).filter(it -> it.voters().contains(replica)).isPresent())
         && ofController.log(log).filter(it -> it.replicas().contains(replica)).isEmpty();
   }
 
-  /** Whether each history founded a log of its own under this ID. */
-  public boolean isFoundedTwice(LogInfo nodes, LogInfo controllers) {
-    return nodes.term() > 0
-        && controllers.term() > 0
-        && nodes.voters().stream()
-            .noneMatch(it -> ofController.knows(ofNode.history().at(it.generation())))
-        && controllers.voters().stream()
-            .noneMatch(it -> ofNode.knows(ofController.history().at(it.generation())))
-        && Collections.disjoint(nodes.voters(), controllers.voters());
-  }
-
-  /** Whether the node has been up in the controller's history, which this disk never followed. */
-  private boolean hasACopyRun() {
-    return !ofNode.hasPassed(ofController.history().at(ofController.lastChanges().seenAt(node)));
+  /** Whether a node has been up in the controller's history, which this disk never followed. */
+  private boolean hasRun(int id) {
+    return !ofNode.hasPassed(ofController.history().at(ofController.lastChanges().seenAt(id)));
   }
 
   private static History.Point lastRestart(ClusterMetadata metadata) {

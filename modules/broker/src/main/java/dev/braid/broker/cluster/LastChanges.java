@@ -2,6 +2,7 @@ package dev.braid.broker.cluster;
 
 import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,9 @@ public final class LastChanges {
 
   record Seen(int node, long version) {}
 
+  /** A replica that reopened its log on an old copy, and had to give way at this version. */
+  public record Displaced(int log, ReplicaId replica, long version) {}
+
   /** In each format it is a list of one, which earlier versions did not write. */
   public record Image(
       long lasting,
@@ -21,7 +25,8 @@ public final class LastChanges {
       List<Seen> seen,
       @Since(3) boolean inDoubt,
       @Since(3) Optional<History.Point> idGiven,
-      @Since(3) List<History.Point> recovered) {}
+      @Since(3) List<History.Point> recovered,
+      @Since(4) List<Displaced> displaced) {}
 
   private final Map<Integer, Long> seenAt = new TreeMap<>();
   private long lasting;
@@ -31,6 +36,9 @@ public final class LastChanges {
 
   /** The last point of each term of another history whose changes were recovered, newest first. */
   private List<History.Point> recovered = List.of();
+
+  /** Newest first. */
+  private List<Displaced> displaced = List.of();
 
   /** Call it before the change is applied to that directory. */
   void note(Change change, ClusterMetadata before, long version) {
@@ -44,6 +52,10 @@ public final class LastChanges {
       case Change.LogsHeard _ -> inDoubt = false;
       case Change.Recovered it -> {
         idGiven = it.idGiven();
+        displaced =
+            Stream.concat(it.displaced().stream(), displaced.stream())
+                .limit(MOST_RECOVERED)
+                .toList();
         recovered =
             Stream.concat(it.terms().stream(), recovered.stream()).limit(MOST_RECOVERED).toList();
       }
@@ -91,6 +103,25 @@ public final class LastChanges {
     return recovered;
   }
 
+  public boolean hasRecovered() {
+    return !recovered.isEmpty();
+  }
+
+  /** That at which the replica was last {@link Displaced}; or 0. */
+  public long displacedAt(int log, ReplicaId replica) {
+    for (Displaced it : displaced) {
+      if (it.log == log && it.replica.equals(replica)) {
+        return it.version;
+      }
+    }
+    return 0;
+  }
+
+  /** A node whose metadata is older than this may speak for a {@link Displaced} replica. */
+  public long lastDisplaced() {
+    return displaced.isEmpty() ? 0 : displaced.getFirst().version;
+  }
+
   /** That at which the node was last found to be up; or 0. */
   long seenAt(int node) {
     return seenAt.getOrDefault(node, 0L);
@@ -103,20 +134,22 @@ public final class LastChanges {
 
   public List<Image> image() {
     var seen = seenAt.entrySet().stream().map(it -> new Seen(it.getKey(), it.getValue())).toList();
-    return List.of(new Image(lasting, restarted, seen, inDoubt, Optional.of(idGiven), recovered));
+    return List.of(
+        new Image(lasting, restarted, seen, inDoubt, Optional.of(idGiven), recovered, displaced));
   }
 
   /** Where an earlier release kept less, any change up to these may have been of the worst kind. */
   void restore(List<Image> images, long version, History.Point catalog) {
     Image image =
         images.isEmpty()
-            ? new Image(version, 0, List.of(), false, Optional.empty(), List.of())
+            ? new Image(version, 0, List.of(), false, Optional.empty(), List.of(), List.of())
             : images.getFirst();
     lasting = image.lasting;
     restarted = image.restarted;
     inDoubt = image.inDoubt;
     idGiven = image.idGiven.orElse(catalog);
     recovered = image.recovered;
+    displaced = image.displaced;
     seenAt.clear();
     image.seen.forEach(it -> seenAt.put(it.node, it.version));
   }

@@ -30,9 +30,24 @@ public final class Lineage {
   /** How many lanes each topic has, sealed ones included. */
   private final Map<Integer, Integer> counts = new TreeMap<>();
 
+  private long changes;
+  private long restores;
+
   Lineage() {}
 
+  /** It rises whenever a lane is added, sealed or removed. */
+  public long changes() {
+    return changes;
+  }
+
+  /** How often it has been replaced whole. */
+  public long restores() {
+    return restores;
+  }
+
   void restore(ClusterView view) {
+    changes++;
+    restores++;
     Stream.of(lanes, seals, open, counts).forEach(Map::clear);
     Set<Long> listed = view.lanes().stream().map(LaneInfo::id).collect(Collectors.toSet());
     for (Seal seal : view.seals()) {
@@ -42,6 +57,7 @@ public final class Lineage {
   }
 
   void add(LaneInfo lane) {
+    changes++;
     lanes.put(lane.id(), lane);
     counts.merge(lane.topic(), 1, Integer::sum);
     if (!seals.containsKey(lane.id())) {
@@ -63,11 +79,13 @@ public final class Lineage {
   }
 
   void retire(long lane) {
+    changes++;
     seals.remove(lane);
     counts.merge(lanes.remove(lane).topic(), -1, Integer::sum);
   }
 
   void deleteTopic(int topic) {
+    changes++;
     open.remove(topic);
     counts.remove(topic);
     lanes.values().removeIf(lane -> lane.topic() == topic);
@@ -88,6 +106,30 @@ public final class Lineage {
 
   public boolean hasLane(long id) {
     return lanes.containsKey(id);
+  }
+
+  /** Whether it has that very lane. A log that has lost two disks may give an ID to a second. */
+  public boolean lists(LaneInfo lane) {
+    return lane.equals(lanes.get(lane.id()));
+  }
+
+  /** Whether that parent of the child was lost, and its ID is listed for another lane. */
+  public boolean isReused(long parent, LaneInfo child) {
+    LaneInfo listed = lanes.get(parent);
+    return listed != null
+        && (listed.topic() != child.topic()
+            || listed.epoch() >= child.epoch()
+            || !listed.range().overlaps(child.range()));
+  }
+
+  /** Whether the seal follows on from the open lanes. */
+  boolean maySeal(Seal seal) {
+    return seal.parents().stream().allMatch(this::isOpen)
+        && seal.children().stream().noneMatch(child -> hasLane(child.id()))
+        && seal.parents().stream().noneMatch(id -> isReused(id, seal.children().getFirst()))
+        && new Range(
+                seal.children().getFirst().range().start(), seal.children().getLast().range().end())
+            .isTiledBy(seal.parents().stream().map(id -> lanes.get(id).range()).toList());
   }
 
   public boolean isOpen(long lane) {

@@ -14,9 +14,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * The topics and groups of both sides of a {@link Fork}. At most one side has given out IDs. The
- * merge deletes no message that the controller's side may have acknowledged, and shortens no
- * retention, since an operator may have restored the cluster to undo just that.
+ * The topics and groups of both sides of a {@link Fork}. The merge deletes no message that the
+ * controller's side may have acknowledged, and shortens no retention, since an operator may have
+ * restored the cluster to undo just that.
  */
 final class CatalogMerge {
   final Map<Integer, TopicInfo> topics = new TreeMap<>();
@@ -24,6 +24,7 @@ final class CatalogMerge {
   final List<ClusterMetadata.Departure> departures;
   private final ClusterMetadata ours;
   private final ClusterMetadata theirs;
+  private final Map<Integer, String> ourNames;
 
   /** Whether only their side has changed the catalog. */
   private final boolean theirsIsLater;
@@ -33,15 +34,15 @@ final class CatalogMerge {
   CatalogMerge(Fork fork, LogReports reports) throws ConflictException {
     ours = fork.ofController();
     theirs = fork.ofNode();
+    ourNames = namesIn(ours);
     theirsIsLater = theirs.knows(ours.catalogPoint());
     departures = new ArrayList<>(ours.departures());
     version = Math.max(ours.version(), theirs.version()) + 1;
     if (!isNews()) {
       ours.topics().forEach(topic -> topics.put(topic.id(), topic));
       groups.addAll(ours.groups());
-    } else if (hasTheirIds() && !theirs.knows(ours.lastChanges().idGiven())) {
-      throw new ConflictException("the IDs of its topics or groups have been given out again");
     } else {
+      requireOneMeaningForEachId();
       mergeTopics(reports);
       mergeGroups();
     }
@@ -55,6 +56,50 @@ final class CatalogMerge {
     return !ours.knows(theirs.lastChanges().idGiven());
   }
 
+  /**
+   * If so, the order of two IDs no longer shows whether a side has deleted a topic or group that it
+   * lacks, or never knew of it. So it is kept.
+   */
+  boolean haveBothGivenIds() {
+    return !theirs.knows(ours.lastChanges().idGiven())
+        && !ours.hasPassed(theirs.lastChanges().idGiven());
+  }
+
+  private boolean isNewToThem(int id) {
+    return id > theirs.lastId() || haveBothGivenIds();
+  }
+
+  private boolean isNewToUs(int id) {
+    return id > ours.lastId() || (hasTheirIds() && haveBothGivenIds() && !ourNames.containsKey(id));
+  }
+
+  private static Map<Integer, String> namesIn(ClusterMetadata side) {
+    Map<Integer, String> names = new HashMap<>();
+    side.topics().forEach(it -> names.put(it.id(), it.name() + " of " + it.createdMillis()));
+    side.groups().forEach(it -> names.put(it.id(), it.name() + " in " + it.topic()));
+    return names;
+  }
+
+  private void requireOneMeaningForEachId() throws ConflictException {
+    for (var their : namesIn(theirs).entrySet()) {
+      if (!ourNames.getOrDefault(their.getKey(), their.getValue()).equals(their.getValue())) {
+        throw new ConflictException("the IDs of its topics or groups have been given out again");
+      }
+    }
+  }
+
+  /** A topic whose name has been taken since comes back with its ID after that name. */
+  private TopicInfo withFreeName(TopicInfo it) {
+    return topics.values().stream().noneMatch(other -> other.name().equals(it.name()))
+        ? it
+        : new TopicInfo(
+            it.id(),
+            it.name() + "." + it.id(),
+            it.startingLanes(),
+            it.settings(),
+            it.createdMillis());
+  }
+
   /** It is above every version, generation and departure of either side. */
   long version() {
     return version;
@@ -63,7 +108,7 @@ final class CatalogMerge {
   private void mergeTopics(LogReports reports) throws ConflictException {
     for (TopicInfo topic : ours.topics()) {
       Optional<TopicInfo> other = theirs.topic(topic.id());
-      if (other.isPresent() || topic.id() > theirs.lastId()) {
+      if (other.isPresent() || isNewToThem(topic.id())) {
         topics.put(
             topic.id(),
             other.filter(it -> prevails(it.settings(), topic.settings())).orElse(topic));
@@ -79,8 +124,8 @@ final class CatalogMerge {
       }
     }
     theirs.topics().stream()
-        .filter(it -> it.id() > ours.lastId())
-        .forEach(it -> topics.put(it.id(), it));
+        .filter(it -> isNewToUs(it.id()))
+        .forEach(it -> topics.put(it.id(), withFreeName(it)));
   }
 
   private boolean prevails(TopicSettings their, TopicSettings our) {
@@ -92,14 +137,20 @@ final class CatalogMerge {
     theirs.groups().forEach(group -> others.put(group.id(), group));
     theirs.departures().forEach(it -> depart(it.topic(), it.group()));
     for (GroupInfo group : ours.groups()) {
-      if (others.containsKey(group.id()) || group.id() > theirs.lastId()) {
-        groups.add(merge(group, others.getOrDefault(group.id(), group)));
+      if (others.containsKey(group.id())) {
+        groups.add(merge(group, others.get(group.id())));
+      } else if (isNewToThem(group.id())) {
+        groups.add(neverLate(group));
       } else {
         depart(group.topic(), group.name());
       }
     }
     theirs.groups().stream()
-        .filter(it -> it.id() > ours.lastId())
+        .filter(it -> isNewToUs(it.id()))
+        .filter(
+            it ->
+                groups.stream()
+                    .noneMatch(our -> our.topic() == it.topic() && our.name().equals(it.name())))
         .map(CatalogMerge::neverLate)
         .forEach(groups::add);
     groups.removeIf(group -> !topics.containsKey(group.topic()));
@@ -145,7 +196,7 @@ final class CatalogMerge {
       }
     }
     for (GroupInfo group : groups) {
-      if (group.id() > ours.lastId() || ours.unconfirmed(group.topic(), group.id()).isPresent()) {
+      if (isNewToUs(group.id()) || ours.unconfirmed(group.topic(), group.id()).isPresent()) {
         all.add(new ClusterMetadata.Unconfirmed(group.topic(), group.id(), catalogVersion()));
       }
     }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * One replica's metadata, which it changes only by applying what a {@link ControllerLeader}
@@ -114,6 +115,10 @@ public final class Controller implements StateMachine {
   /** Only while it leads. */
   public void onTimes(PeerMessage.Times times) {
     leader.starts.hear(times);
+  }
+
+  public Stream<NodeReport.Notice> notices() {
+    return leader == null ? Stream.empty() : leader.refused.notices(node.nanos());
   }
 
   public void onOffer(PeerMessage.Offer offer) {

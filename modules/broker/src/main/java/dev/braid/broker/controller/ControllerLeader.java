@@ -60,6 +60,7 @@ final class ControllerLeader {
   private final Restarts restarts;
   private final Adoptions adoptions;
   final StartTimes starts;
+  final RefusedNodes refused = new RefusedNodes();
   private final Liveness liveness;
   private final LostChanges lostChanges;
   private final Hints hints;
@@ -122,18 +123,21 @@ final class ControllerLeader {
       // If this replica still leads, that node is of another history, or will be once a term has
       // begun in this one. It does not count. It is sent this metadata, to judge the fork.
       if (forked && restarts.isRecorded()) {
+        refused.onRefused(heartbeat.node(), node.nanos());
         node.peers().answer(heartbeat, metadata, node.id(), LogLoads.UNKNOWN);
       }
       propose();
       return;
     } else if (!liveness.hear(heartbeat, node.nanos())
-        || heartbeat.incarnation() != metadata.incarnationOf(from)) {
-      // Its news does not count, but it must learn which disk is admitted.
+        || heartbeat.incarnation() != metadata.incarnationOf(from)
+        || heartbeat.version() < metadata.lastChanges().lastDisplaced()) {
+      // Its news does not count, but it must learn which disks and replicas do.
       node.peers().answer(heartbeat, metadata, node.id(), LogLoads.UNKNOWN);
       propose();
       return;
     }
     lostChanges.hear(heartbeat);
+    refused.onAccepted(heartbeat.node());
     for (PeerMessage.Adopted adopted : heartbeat.adopted()) {
       highestCatalogVersion = Math.max(highestCatalogVersion, adopted.version());
     }
@@ -180,12 +184,16 @@ final class ControllerLeader {
   private void refuse(PeerMessage.Introduce stranger) {
     NodeInfo it = stranger.node();
     if (lostChanges.awaitsLaterDisk(it.id(), stranger.incarnation())) {
-      var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
-      node.peers().sendToAddress(it.address(), whole); // It offers its own, or stops.
+      node.peers().sendToAddress(it.address(), whole()); // It offers its own, or stops.
     } else if (metadata.lacks(stranger.point()) && !lostChanges.mayYetAdmit(it.id())) {
-      var notice = new PeerMessage.OtherHistory(it.id(), stranger.incarnation());
+      refused.onRefused(it, node.nanos());
+      var notice = new PeerMessage.OtherHistory(it.id(), stranger.incarnation(), whole());
       node.peers().sendToAddress(it.address(), notice);
     }
+  }
+
+  private PeerMessage.Update whole() {
+    return PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
   }
 
   void perform(Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> done) {
@@ -237,7 +245,7 @@ final class ControllerLeader {
               Math.max(founders.size(), node.settings().formatNodes())));
       changes.add(new Change.LogPlaced(Ids.CONTROLLER_LOG, founders));
     } else if (lost.isPresent()) {
-      changes.add(lost.get());
+      changes.addAll(recovery(lost.get()));
     } else if (node.nanos() >= reviewAt) {
       boolean founding = metadata.logs().size() == 1;
       reviewAt = node.nanos() + (founding ? PUSH_NANOS : REVIEW_NANOS);
@@ -265,22 +273,40 @@ final class ControllerLeader {
     }
   }
 
+  /** In a new term, no replica hears from an intact log until its node has closed the displaced. */
+  private List<Change> recovery(Change change) {
+    if (change instanceof Change.Recovered it && !it.displaced().isEmpty()) {
+      forgetNews();
+      answers.add(this::forgetNews); // What comes before the commit may be theirs too.
+      return List.of(change, newTerm());
+    }
+    return List.of(change);
+  }
+
+  private Change newTerm() {
+    return new Change.TermBegun(node.host().random().nextLong(1, Long.MAX_VALUE));
+  }
+
   /** A leader that stalled may go on in a term of which the others have lost the end. */
   private List<Change> opening(boolean mayHaveLostCommits) {
     List<Change> changes = new ArrayList<>();
     if (!begun || mayHaveLostCommits) {
       begun = true;
-      changes.add(new Change.TermBegun(node.host().random().nextLong(1, Long.MAX_VALUE)));
+      changes.add(newTerm());
     }
     if (mayHaveLostCommits) {
       changes.add(new Change.ControllerRestarted());
       // Any pledge may have been released. Whoever runs on will pledge anew.
       changes.addAll(metadata.arbitrations().releasesOfAll());
       // So may one that has yet to be committed. What still holds will come again.
-      news.clear();
-      epochNews.clear();
+      forgetNews();
     }
     return changes;
+  }
+
+  private void forgetNews() {
+    news.clear();
+    epochNews.clear();
   }
 
   /** Whatever does not fit in this entry comes again, with its log's next heartbeat. */
@@ -357,6 +383,7 @@ final class ControllerLeader {
       return changes;
     }
     hints.review();
+    lostChanges.tellUnseenNodes();
     changes.addAll(adoptions.endedLeases());
     Set<Integer> lost = liveness.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);
     if (metadata.version() != tidyVersion || !lost.isEmpty() || stalled.hasAnyStalledLately()) {
@@ -412,6 +439,7 @@ final class ControllerLeader {
     if (deposed) {
       return;
     }
+    lostChanges.tellUnseenNodes();
     Map<Long, List<Integer>> behind = liveness.takeBehind(node.nanos());
     behind.forEach(
         (version, ids) ->

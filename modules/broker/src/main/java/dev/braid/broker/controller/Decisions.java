@@ -3,6 +3,7 @@ package dev.braid.broker.controller;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.LaneCount;
+import dev.braid.broker.cluster.LastChanges;
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
@@ -34,6 +35,12 @@ final class Decisions {
   private static final int MAX_LANES = 20_000;
   private static final int MAX_TOPICS = 1_000;
   private static final int MAX_GROUPS = 1_000;
+
+  /** The least number of IDs that are left out after a restart. */
+  private static final int SKIPPED_IDS = 4_096;
+
+  /** The founding counts as a restart, in a new cluster's second change. */
+  private static final long FOUNDING_RESTART = 2;
 
   private static final String NAME = "[A-Za-z0-9_][A-Za-z0-9._-]{0,199}";
 
@@ -93,6 +100,18 @@ final class Decisions {
     };
   }
 
+  /**
+   * After a restart, nodes that the controller has forgotten may know of IDs that it has lost, and
+   * it cannot wait for those. So it skips ahead, by a random amount in case they have restarted
+   * too.
+   */
+  private int nextId() {
+    LastChanges last = metadata.lastChanges();
+    boolean skips = last.restarted() > Math.max(FOUNDING_RESTART, last.idGiven().version());
+    int random = Math.floorMod(metadata.point().nonce(), 4 * SKIPPED_IDS);
+    return metadata.lastId() + 1 + (skips ? SKIPPED_IDS + random : 0);
+  }
+
   private Decision createTopic(Operation.CreateTopic create) {
     if (!create.topic().matches(NAME)) {
       return badName(create.topic());
@@ -131,7 +150,7 @@ final class Decisions {
               + tenant.note()
               + ": use fewer, delete a topic, or add nodes");
     }
-    int id = metadata.lastId() + 1;
+    int id = nextId();
     return Decision.of(
         new Change.TopicChanged(
             new TopicInfo(id, create.topic(), create.lanes(), create.settings(), nowMillis),
@@ -183,7 +202,7 @@ final class Decisions {
     GroupSettings settings = new GroupSettings(startMillis, group.settings().strict());
     GroupInfo next =
         new GroupInfo(
-                metadata.lastId() + 1,
+                nextId(),
                 group.topic(),
                 group.name(),
                 settings,
@@ -228,13 +247,13 @@ final class Decisions {
   }
 
   private Change created(int topic, String name, GroupSettings settings) {
-    return new Change.GroupCreated(new GroupInfo(metadata.lastId() + 1, topic, name, settings));
+    return new Change.GroupCreated(new GroupInfo(nextId(), topic, name, settings));
   }
 
   /** Parked sub-keys need their dead letters, so a group keeps one dead-letter topic for life. */
   private Decision setDeadLetters(GroupInfo group, Operation.SetDeadLetters set) {
     Optional<TopicInfo> existing = metadata.topic(set.deadLetterTopic());
-    int topic = existing.map(TopicInfo::id).orElse(metadata.lastId() + 1);
+    int topic = existing.map(TopicInfo::id).orElse(nextId());
     if (set.attempts() != DeadLetterPolicy.MANUAL && set.attempts() < 2) {
       return Decision.refuse(
           Problem.Code.INVALID,

@@ -37,6 +37,9 @@ final class Liveness {
     long firstHeardAt;
     long heardAt;
     long version = -1;
+
+    /** The version that it said it had. */
+    long followed;
   }
 
   private final ClusterMetadata metadata;
@@ -68,6 +71,7 @@ final class Liveness {
     last.incarnation = incarnation;
     last.answered = heartbeat.answered();
     last.heardAt = now;
+    last.followed = heartbeat.version();
     last.version = metadata.version();
     return true;
   }
@@ -118,6 +122,9 @@ final class Liveness {
               last.info.address());
           changes.add(new Change.NodeChanged(new NodeStatus(last.info, false, draining)));
         }
+      } else if (last.followed < metadata.lastChanges().restarted()) {
+        continue; // It may yet take a lost history from another node, and so has not run in this
+        // one.
       } else if (known.filter(it -> it.up() && it.info().equals(last.info)).isEmpty()) {
         LOG.info("node {} is up at {}", last.info.id(), last.info.address());
         coldUntil = now + NodeContext.COLD_NANOS;

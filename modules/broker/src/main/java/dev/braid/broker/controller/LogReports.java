@@ -1,15 +1,17 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.Fork;
+import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -24,8 +26,7 @@ final class LogReports {
   private final ClusterMetadata metadata;
   private final Set<Integer> heard = new HashSet<>();
   private final Set<Integer> led = new HashSet<>();
-  private final Set<Integer> withSealsKnown = new HashSet<>();
-  private final Map<Integer, Long> lastLaneNumbers = new HashMap<>();
+  private final Map<Integer, Optional<History.Point>> unusedSince = new HashMap<>();
 
   LogReports(ClusterMetadata metadata) {
     this.metadata = metadata;
@@ -34,12 +35,7 @@ final class LogReports {
   void hear(PeerMessage.Heartbeat heartbeat) {
     heard.add(heartbeat.node().id());
     led.addAll(heartbeat.led());
-    for (PeerMessage.Adopted log : heartbeat.adopted()) {
-      lastLaneNumbers.putIfAbsent(log.log(), log.lastLaneNumber());
-      if (log.sealsKnown()) {
-        withSealsKnown.add(log.log());
-      }
-    }
+    heartbeat.adopted().forEach(log -> unusedSince.put(log.log(), log.unusedSince()));
   }
 
   /** The nodes that may know of an ID which the metadata lacks, once for each of their logs. */
@@ -71,6 +67,13 @@ final class LogReports {
     return led.contains(log);
   }
 
+  /** Whether all the log's voters have run since the controller restarted, or it has a leader. */
+  boolean mayHaveReopened(int log) {
+    return isLed(log)
+        || metadata.log(log).orElseThrow().voters().stream()
+            .noneMatch(it -> metadata.lastChanges().isUnseen(it.node()));
+  }
+
   /** Whether the log may have acknowledged messages since the controller restarted. */
   boolean mayHaveServed(int log) {
     List<ReplicaId> voters = metadata.log(log).orElseThrow().voters();
@@ -78,14 +81,11 @@ final class LogReports {
     return isLed(log) || 2 * seen > voters.size();
   }
 
-  /** Whether the lane's log has said that it has no seal which the metadata lacks. */
-  boolean deniesSealOf(LaneInfo lane) {
-    return withSealsKnown.contains(lane.log());
-  }
-
-  /** Whether the child's log has said that it never numbered it. */
-  boolean deniesBirthOf(LaneInfo lane) {
-    return !lane.parents().isEmpty()
-        && Ids.numberOf(lane.id()) > lastLaneNumbers.getOrDefault(lane.log(), Long.MAX_VALUE);
+  /** Whether the log's leader has said that it saved no message since the histories parted. */
+  boolean isUnusedSince(Fork fork, int log) {
+    return unusedSince
+        .getOrDefault(log, Optional.empty())
+        .filter(fork.ofNode()::hasPassed)
+        .isPresent();
   }
 }

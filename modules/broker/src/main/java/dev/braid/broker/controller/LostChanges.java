@@ -3,8 +3,10 @@ package dev.braid.broker.controller;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fork;
+import dev.braid.broker.cluster.LastChanges;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.Strays;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Problem;
@@ -42,6 +44,14 @@ final class LostChanges {
   /** The latest; or null. Each node repeats its own with every heartbeat. */
   private PeerMessage.Offer offer;
 
+  /** The incarnation of each node that has offered its metadata. */
+  private final Map<Integer, Long> offerers = new HashMap<>();
+
+  private long tellAt;
+
+  /** The latest. Each log repeats its own with every heartbeat. */
+  private Strays strays = Strays.NONE;
+
   /** Why each node's offer was last refused. */
   private final Map<Integer, String> conflicts = new HashMap<>();
 
@@ -77,10 +87,30 @@ final class LostChanges {
     if (heartbeat.savedVersion() >= restarted) {
       reports.hear(heartbeat);
     }
+    for (PeerMessage.Adopted log : heartbeat.adopted()) {
+      if (!log.strays().isEmpty() && !log.strays().unknownTo(metadata).isEmpty()) {
+        strays = log.strays();
+      }
+    }
   }
 
   void onOffer(PeerMessage.Offer latest) {
     offer = latest;
+    offerers.put(latest.node(), latest.incarnation());
+  }
+
+  /** Sends the merged metadata to the nodes that have yet to follow it. */
+  void tellUnseenNodes() {
+    LastChanges last = metadata.lastChanges();
+    if (last.hasRecovered() && node.nanos() >= tellAt) {
+      tellAt = node.nanos() + REPORT_NANOS;
+      List<Integer> unseen =
+          metadata.nodes().stream().map(NodeStatus::id).filter(last::isUnseen).toList();
+      if (!unseen.isEmpty()) {
+        var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
+        node.peers().sendToAll(unseen, new PeerMessage.Merged(whole));
+      }
+    }
   }
 
   /** Whether a log waits for that node, and this disk's admission may be among the lost changes. */
@@ -134,7 +164,31 @@ final class LostChanges {
       }
     }
     boolean heard = metadata.lastChanges().isInDoubt() && reports.awaited().findAny().isEmpty();
-    return heard ? Optional.of(new Change.LogsHeard()) : Optional.empty();
+    return heard ? Optional.of(new Change.LogsHeard()) : listStrays();
+  }
+
+  private Optional<Change> listStrays() {
+    Strays unknown = strays.isEmpty() ? strays : strays.unknownTo(metadata);
+    strays = Strays.NONE;
+    if (unknown.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      Change change = fitting(MetadataMerge.withStrays(metadata, unknown, node.clock().millis()));
+      node.marks().hit("controller.strays_listed");
+      return Optional.of(change);
+    } catch (ConflictException e) {
+      LOG.warn("a log has lanes that cannot be listed: {}", e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private static Change.Recovered fitting(Change.Recovered change) throws ConflictException {
+    if (ClusterMetadata.Image.CODEC.encode(change.image()).length
+        > ControllerLeader.DECISION_BYTES) {
+      throw new ConflictException("its directory is too large to commit");
+    }
+    return change;
   }
 
   /** The node's own logs may be waiting for it. */
@@ -149,14 +203,18 @@ final class LostChanges {
     Fork fork = new Fork(taken.node(), taken.directory().toDirectory(), metadata);
     ClusterMetadata admitting =
         awaitsLaterDisk(taken.node(), taken.incarnation()) ? fork.ofNode() : metadata;
-    if (taken.incarnation() != admitting.incarnationOf(taken.node()) || !fork.mayRecover()) {
+    // One stranger may be a node that a restore missed. Those that have a log's majority are owed
+    // it.
+    boolean believed =
+        taken.incarnation() == admitting.incarnationOf(taken.node())
+            || fork.hasIntactLog(
+                id -> offerers.getOrDefault(id, -1L) == fork.ofNode().incarnationOf(id));
+    if (!believed || !fork.mayRecover()) {
       return Optional.empty();
     }
-    Change.Recovered recovered = new MetadataMerge(fork, reports).merge();
-    if (ClusterMetadata.Image.CODEC.encode(recovered.image()).length
-        > ControllerLeader.DECISION_BYTES) {
-      throw new ConflictException("its directory is too large to commit");
-    }
+    Change.Recovered recovered =
+        fitting(new MetadataMerge(fork, reports).merge(node.clock().millis()));
+    tellAt = 0;
     LOG.warn("the controller had lost changes, and takes them back from node {}", taken.node());
     node.marks().hit("controller.changes_recovered");
     return Optional.of(recovered);

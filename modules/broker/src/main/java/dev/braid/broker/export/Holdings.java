@@ -1,7 +1,7 @@
 package dev.braid.broker.export;
 
 import dev.braid.broker.cluster.ClusterMetadata;
-import dev.braid.broker.node.Replicas;
+import dev.braid.broker.node.ReplicaFolders;
 import dev.braid.broker.node.SavedMetadata;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
@@ -36,7 +36,18 @@ final class Holdings {
               findings.note(
                   folder.name()
                       + " has no readable directory, so its node and its cluster are unknown"));
-      addReplicas(folder, saved.map(SavedMetadata::owner).orElse(Ids.NO_NODE));
+      List<String> setAside = saved.map(SavedMetadata::setAside).orElse(List.of());
+      setAside.stream()
+          .filter(it -> folder.folders().containsKey(it) && ReplicaFolders.hasMessages(it))
+          .forEach(
+              it ->
+                  findings.miss(
+                      folder.name()
+                          + "/"
+                          + it
+                          + ", which has another history: move it into an empty folder, and export"
+                          + " that"));
+      addReplicas(folder, saved.map(SavedMetadata::owner).orElse(Ids.NO_NODE), setAside);
     }
     metadata =
         directories.values().stream()
@@ -61,11 +72,11 @@ final class Holdings {
     directories.put(folder, added);
   }
 
-  private void addReplicas(StoppedFolder folder, int node) {
+  private void addReplicas(StoppedFolder folder, int node, List<String> setAside) {
     for (var each : folder.folders().entrySet()) {
-      Matcher name = Replicas.FOLDER.matcher(each.getKey());
+      Matcher name = ReplicaFolders.NAME.matcher(each.getKey());
       int log = name.matches() ? Integer.parseInt(name.group(1)) : Ids.CONTROLLER_LOG;
-      if (log != Ids.CONTROLLER_LOG) {
+      if (log != Ids.CONTROLLER_LOG && !setAside.contains(each.getKey())) {
         ReplicaId id = new ReplicaId(node, Long.parseLong(name.group(2)));
         replicas.add(new StoredReplica(folder.name(), log, id, each.getValue()));
       }

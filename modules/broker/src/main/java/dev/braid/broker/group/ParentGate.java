@@ -1,5 +1,6 @@
 package dev.braid.broker.group;
 
+import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Parking;
@@ -77,10 +78,20 @@ final class ParentGate {
 
   /** Answers if it can, and says whether the question may be forgotten. */
   private boolean settle(PeerMessage.Await question, int from) {
-    LaneDelivery parent = feeds.of(question.parent(), question.group());
+    Lineage lineage = context.metadata().lineage();
+    boolean lost =
+        lineage
+            .lane(question.child())
+            .filter(
+                it ->
+                    it.parents().contains(question.parent())
+                        && lineage.isReused(question.parent(), it))
+            .isPresent();
+    LaneDelivery parent = lost ? null : feeds.of(question.parent(), question.group());
     boolean finished =
         parent == null
-            ? context.lanes().isGone(question.parent()) && !isGroupDeleted(question.group())
+            ? (lost || context.lanes().isGone(question.parent()))
+                && !isGroupDeleted(question.group())
             : parent.hasFinished(question.range());
     if (finished) {
       long child = question.child();

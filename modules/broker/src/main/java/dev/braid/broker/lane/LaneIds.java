@@ -44,6 +44,19 @@ public final class LaneIds {
     lastStartingNumber = Math.max(lastStartingNumber, Ids.numberOf(id));
   }
 
+  /** Counts this ID, and all of its kind below it, as used. */
+  void skipTo(long id) {
+    if (isStarting(id)) {
+      onStartingLane(id);
+    } else {
+      lastNumber = Math.max(lastNumber, Ids.numberOf(id));
+    }
+  }
+
+  public boolean isUnused(long id) {
+    return !isPast(id) && !isReserved(id);
+  }
+
   long reserve(Command.Reserve reserve) {
     long first = Ids.of(lastNumber + 2, log);
     int count = Math.max(1, reserve.count()); // One for its own name.

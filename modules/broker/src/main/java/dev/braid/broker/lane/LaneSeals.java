@@ -75,6 +75,24 @@ final class LaneSeals {
     return seal.children().getFirst().id();
   }
 
+  void restore(Command.Restore lost) {
+    // Nothing says whether the parents had named producers, so their logs are asked.
+    Command.Adopt catalog = lanes.catalog();
+    long now = lanes.clock().timeMillis();
+    var birth = new Lane.Birth(Optional.empty(), now, catalog.lastId(), catalog.version(), true);
+    List<Command.Child> born =
+        lost.born().stream()
+            .filter(lane -> ids.isUnused(lane.id()))
+            .map(lane -> new Command.Child(lane, List.of()))
+            .toList();
+    born.forEach(child -> ids.skipTo(child.lane().id()));
+    lost.gone().forEach(ids::skipTo);
+    openChildren(born, birth, List.of());
+    for (Seal seal : lost.seals()) {
+      end(present(seal.parents()).stream().filter(LaneSeals::isWritable).toList(), seal);
+    }
+  }
+
   private void end(List<Lane> parents, Seal seal) {
     for (Lane parent : parents) {
       check(seal.parents().contains(parent.id()), "a lane's seal names it");

@@ -45,6 +45,10 @@ public final class OpenSegment {
     firstMillis = messages++ == 0 ? clock.timeMillis() : firstMillis;
   }
 
+  public int savedCount() {
+    return messages;
+  }
+
   void onRefused(long lane, int bytes) {
     unusedBytes.merge(lane, (long) bytes, Long::sum);
   }

@@ -1,7 +1,6 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.RolledBackException;
-import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.Fork;
@@ -51,6 +50,7 @@ public final class MetadataCache {
   private final Fence fence;
   private final Folder folder;
   private final CatalogGate gate;
+  private final Offers offers;
   private Replicas replicas;
   private LogLoads loads = LogLoads.UNKNOWN;
   private int controller = Ids.NO_NODE;
@@ -63,7 +63,6 @@ public final class MetadataCache {
   private long saveAt;
   private boolean saving;
   private long askedCatalog;
-  private String refusal = "";
 
   /** The disk's incarnation. The {@link Fence} uses it once it has been saved. */
   private long incarnation;
@@ -77,6 +76,7 @@ public final class MetadataCache {
     this.fence = node.peers().fence();
     this.folder = node.disk().open(SavedMetadata.FOLDER);
     this.gate = new CatalogGate(metadata);
+    this.offers = new Offers(node, this::isAnswered);
     this.startedAt = node.nanos();
   }
 
@@ -116,7 +116,7 @@ public final class MetadataCache {
     fence.keepClusterId(saved.image().view().clusterId());
     metadata.restore(saved.image(), saved.terms(), saved.arbitrations(), saved.lastChanges());
     incarnation = saved.incarnation();
-    replicas.foldersSetAside().addAll(saved.setAside());
+    replicas.folders().load(saved.setAside());
     fence.onSaved(incarnation, metadata.fenceVersion(), saved.promises());
     gate.onSaved(metadata.image(), metadata.catalogPoint(), replicas::onMessage);
   }
@@ -191,6 +191,7 @@ public final class MetadataCache {
         || metadata.catalogVersion() > savedVersion
         || metadata.lastChanges().restarted() > savedVersion
         || fence.hasUnsavedFence()
+        || replicas.folders().hasUnsaved()
         || fence.incarnation() != incarnation;
   }
 
@@ -209,7 +210,7 @@ public final class MetadataCache {
             metadata.history().terms(),
             metadata.arbitrations().all(),
             metadata.lastChanges().image(),
-            List.copyOf(replicas.foldersSetAside()));
+            replicas.folders().allSetAside());
     History.Point catalog = metadata.catalogPoint();
     saving = true;
     savedVersion = metadata.version();
@@ -224,6 +225,10 @@ public final class MetadataCache {
           }
           fence.onSaved(saved.incarnation(), saved.image().fenceVersion(), saved.promises());
           gate.onSaved(saved.image(), catalog, replicas::onMessage);
+          if (replicas.folders().hasUnsaved()) {
+            replicas.folders().onSaved(saved.setAside());
+            replicas.onMetadataChanged();
+          }
           replicas.leaders().forEach(Leader::onMetadataChanged);
           if (metadata.lastChanges().isInDoubt()) {
             beatSoon();
@@ -266,7 +271,7 @@ public final class MetadataCache {
             replicas.stalled(),
             replicas.led(),
             replicas.leaders().map(Leader::load).toList(),
-            replicas.leaders().map(Leader::adopted).toList(),
+            replicas.adopted(),
             replicas.controller().map(Controller::epochsToReport).orElse(List.of()));
     Set<Integer> targets = new TreeSet<>(List.of(controller()));
     gate.senders().forEach(targets::add);
@@ -370,7 +375,7 @@ public final class MetadataCache {
     }
     Fork fork = new Fork(node.id(), metadata, update.toDirectory());
     if (fork.mayRecover()) {
-      offerTo(from);
+      offers.offerTo(from, fork);
     } else if (!fork.mayGiveWay()) {
       throw new RolledBackException(Ids.CONTROLLER_LOG, "this node has another history");
     } else if (!saving) {
@@ -386,24 +391,15 @@ public final class MetadataCache {
     }
   }
 
-  /** A history whose own controller answers has lost nothing. */
-  private void offerTo(int leader) {
-    if (!isAnswered()) {
-      var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, Ids.NO_NODE);
-      node.peers().send(leader, new PeerMessage.Offer(node.id(), fence.incarnation(), whole));
+  void onMerged(int from, PeerMessage.Update update) {
+    Fork fork = new Fork(node.id(), metadata, update.toDirectory());
+    if (fork.isPartlyRecovered() && (fork.mayRecover() || fork.mayGiveWay())) {
+      onForkedUpdate(from, update);
     }
   }
 
-  void onOfferRefused(PeerMessage.OfferRefused answer) {
-    if (answer.incarnation() != fence.incarnation() || isAnswered()) {
-      return;
-    } else if (answer.forGood()) {
-      throw new RolledBackException(
-          Ids.CONTROLLER_LOG, "this node has another history, and " + answer.why());
-    } else if (!answer.why().equals(refusal)) {
-      refusal = answer.why();
-      LOG.warn("the controller has lost changes, and refuses this node: {}", refusal);
-    }
+  Offers offers() {
+    return offers;
   }
 
   private void adopt(PeerMessage.Update update) {
@@ -430,15 +426,6 @@ public final class MetadataCache {
       }
     }
     onReplacedBy(metadata.incarnationOf(node.id()));
-  }
-
-  void onOtherHistory(PeerMessage.OtherHistory notice) {
-    if (notice.equals(new PeerMessage.OtherHistory(node.id(), fence.incarnation()))) {
-      throw new WrongFolderException(
-          "this folder is newer than the backup that the cluster was restored from:"
-              + " move it aside, and start the node on an empty one. If you meant no restore,"
-              + " it may have the only copy of some messages: 'braid node export' reads them");
-    }
   }
 
   /** Does nothing unless that incarnation is later than this disk's. */

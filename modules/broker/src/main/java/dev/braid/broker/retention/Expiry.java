@@ -57,7 +57,7 @@ public final class Expiry {
   private List<Long> unexpiredParents(Lane lane) {
     Lineage lineage = context.metadata().lineage();
     return lane.info().parents().stream()
-        .filter(parent -> !expired.contains(parent))
+        .filter(parent -> !expired.contains(parent) && !lineage.isReused(parent, lane.info()))
         .filter(parent -> lineage.hasLane(parent) || !lineage.hasLane(lane.id()))
         .toList();
   }

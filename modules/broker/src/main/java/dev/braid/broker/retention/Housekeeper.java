@@ -4,6 +4,7 @@ import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.Strays;
 import dev.braid.broker.lane.Batch;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lead.LeaderContext;
@@ -22,7 +23,7 @@ public final class Housekeeper {
   private final Expiry expiry;
   private final Retention retention;
   private final LaggingGroups lagging;
-  private final RollbackCheck rollback;
+  private final LineageRepair repair;
   private final Supplier<ClusterMetadata.Image> saved;
   private final Runnable onAdopted;
   private long adopting;
@@ -34,8 +35,16 @@ public final class Housekeeper {
     this.expiry = new Expiry(context);
     this.retention = new Retention(context, expiry);
     this.lagging = new LaggingGroups(context);
-    this.rollback = new RollbackCheck(context);
+    this.repair = new LineageRepair(context, onAdopted);
     this.onAdopted = onAdopted;
+  }
+
+  public Strays strays() {
+    return repair.strays();
+  }
+
+  public void onUnlisted(LaneInfo child) {
+    repair.onUnlisted(child);
   }
 
   public Expiry expiry() {
@@ -54,7 +63,8 @@ public final class Housekeeper {
                   lane ->
                       lane.log() == context.log()
                           && lane.parents().isEmpty()
-                          && lane.topic() > adopted.lastId())
+                          && lane.topic() > adopted.lastId()
+                          && context.lanes().ids().isUnused(lane.id()))
               .toList();
       List<TopicInfo> topics = directory.view().topics();
       // To a log, a group that has been overtaken is as good as deleted.
@@ -66,11 +76,12 @@ public final class Housekeeper {
               new Command.Adopt(adopting, directory.lastId(), topics, groups, starting),
               _ -> onAdopted.run());
     }
+    repair.onMetadataChanged();
   }
 
   public void tick() {
     context.clock().tick();
-    rollback.tick();
+    repair.tick();
     forgetSilentProducers();
     retention.tick();
     lagging.review();

@@ -164,7 +164,8 @@ final class Retention {
     return lane.isSpent()
         && lane.lastStampMillis() < context.lanes().forgottenBeforeMillis()
         && lineage.sealOf(lane.id()).isPresent()
-        && lane.info().parents().stream().noneMatch(lineage::hasLane)
+        && lane.info().parents().stream()
+            .noneMatch(id -> lineage.hasLane(id) && !lineage.isReused(id, lane.info()))
         && lane.seal().orElseThrow().timeMillis() < context.lanes().forgottenBeforeMillis()
         && (lane.end() > 0
             || expiry.isDoomed(lane)

@@ -6,6 +6,7 @@ import dev.braid.broker.lane.NamedProducers;
 import dev.braid.broker.lane.Transfer;
 import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.broker.lead.LeaderContext;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.port.Clock;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,8 +58,15 @@ public final class WatermarkExports {
   /** A frozen parent will not do: a deposed leader may know only of a merge that was called off. */
   private boolean isComplete(Transfer wanted) {
     Lane parent = context.lanes().get(wanted.parent());
-    return (parent == null ? context.lanes().isGone(wanted.parent()) : parent.isSealed())
+    return (parent == null
+            ? context.lanes().isGone(wanted.parent())
+            : parent.isSealed() || isAnother(parent.info(), wanted))
         && before(wanted).stream().allMatch(Transfer::isPartlyDone);
+  }
+
+  /** A log that has lost the parent with two disks may have given its ID to another lane. */
+  private static boolean isAnother(LaneInfo lane, Transfer wanted) {
+    return lane.topic() != wanted.topic() || !lane.range().overlaps(wanted.range());
   }
 
   /** What this log still lacks for the parent. It must not wait for a later one, which needs it. */

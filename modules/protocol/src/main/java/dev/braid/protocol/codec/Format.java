@@ -17,7 +17,7 @@ public final class Format {
   public static final int OLDEST = 2;
 
   /** What this release writes. */
-  public static final int CURRENT = 3;
+  public static final int CURRENT = 4;
 
   private static final Map<Class<?>, Object> ABSENT =
       Map.ofEntries(

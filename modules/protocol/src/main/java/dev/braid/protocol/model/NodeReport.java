@@ -21,7 +21,11 @@ public record NodeReport(
     List<OfLane> lanes,
     List<OfQuota> quotas,
     List<OfWorker> workers,
-    List<Count> counts) {
+    List<Count> counts,
+    List<Notice> notices) {
+  /** Something for an operator to know. A problem keeps the cluster from being healthy. */
+  public record Notice(boolean isProblem, String text) {}
+
   /** A wall clock that is further than this from the median of the nodes' is reported. */
   public static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
 
@@ -45,7 +49,8 @@ public record NodeReport(
         lanes.stream().filter(it -> topics.contains(it.topic())).toList(),
         quotas.stream().filter(it -> topics.contains(it.topic())).toList(),
         workers.stream().filter(it -> groups.contains(it.group())).toList(),
-        List.of());
+        List.of(),
+        notices);
   }
 
   public enum Role {

@@ -14,6 +14,12 @@ public record Seal(
     MERGE
   }
 
+  /** The same, as the seal of only these of its parents. */
+  public Seal ofOnly(List<Long> lanes) {
+    return new Seal(
+        kind, parents.stream().filter(lanes::contains).toList(), children, reason, timeMillis);
+  }
+
   /**
    * Each seal once. They are told apart by their first parents, since a wide one is slow to hash.
    */

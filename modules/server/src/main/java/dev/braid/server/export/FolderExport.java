@@ -3,7 +3,7 @@ package dev.braid.server.export;
 import dev.braid.broker.export.Export;
 import dev.braid.broker.export.Findings;
 import dev.braid.broker.export.StoppedFolder;
-import dev.braid.broker.node.Replicas;
+import dev.braid.broker.node.ReplicaFolders;
 import dev.braid.broker.node.SavedMetadata;
 import dev.braid.protocol.model.Delivery;
 import java.io.IOException;
@@ -61,7 +61,7 @@ public final class FolderExport {
     StoppedFolder folder = new StoppedFolder(path.toString(), new TreeMap<>());
     new ReadOnlyFiles(path)
         .list().stream()
-            .filter(Replicas.FOLDER.asMatchPredicate().or(SavedMetadata.FOLDER::equals))
+            .filter(ReplicaFolders.NAME.asMatchPredicate().or(SavedMetadata.FOLDER::equals))
             .forEach(name -> folder.folders().put(name, new ReadOnlyFiles(path.resolve(name))));
     if (folder.folders().isEmpty()) {
       throw new IllegalArgumentException(

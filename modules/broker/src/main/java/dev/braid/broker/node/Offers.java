@@ -1,0 +1,83 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.RolledBackException;
+import dev.braid.broker.WrongFolderException;
+import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.Fence;
+import dev.braid.broker.cluster.Fork;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.model.Ids;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Offers this node's metadata to a controller of another history, or stops the node. */
+final class Offers {
+  private static final Logger LOG = LoggerFactory.getLogger(Offers.class);
+
+  private final NodeContext node;
+  private final ClusterMetadata metadata;
+  private final Fence fence;
+  private final BooleanSupplier hasController;
+  private String refusal = "";
+
+  Offers(NodeContext node, BooleanSupplier hasController) {
+    this.node = node;
+    this.metadata = node.metadata();
+    this.fence = node.peers().fence();
+    this.hasController = hasController;
+  }
+
+  /**
+   * A history whose own controller answers has lost nothing, but a merge that has begun must end.
+   */
+  void offerTo(int leader, Fork fork) {
+    if (!hasController.getAsBoolean() || fork.isPartlyRecovered()) {
+      var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, Ids.NO_NODE);
+      var offer = new PeerMessage.Offer(node.id(), fence.incarnation(), whole);
+      if (metadata.node(leader).isPresent()) {
+        node.peers().send(leader, offer);
+      } else {
+        fork.ofController()
+            .node(leader)
+            .ifPresent(it -> node.peers().sendToAddress(it.info().address(), offer));
+      }
+    }
+  }
+
+  void onOfferRefused(PeerMessage.OfferRefused answer) {
+    if (answer.incarnation() != fence.incarnation() || hasController.getAsBoolean()) {
+      return;
+    } else if (answer.forGood()) {
+      throw new RolledBackException(
+          Ids.CONTROLLER_LOG, "this node has another history, and " + answer.why());
+    } else if (!answer.why().equals(refusal)) {
+      refusal = answer.why();
+      LOG.warn("the controller has lost changes, and refuses this node: {}", refusal);
+    }
+  }
+
+  /** A stranger stops, unless it is in a history that may have an intact log. */
+  void onOtherHistory(int from, PeerMessage.OtherHistory notice) {
+    if (notice.node() != node.id() || notice.incarnation() != fence.incarnation()) {
+      return;
+    }
+    Fork fork = new Fork(node.id(), metadata, notice.directory().toDirectory());
+    if (fork.mayRecover() && fork.hasIntactLog(_ -> true)) {
+      offerTo(from, fork);
+    } else if (notice.directory().forksFrom(metadata) && !isTakenBack(fork)) {
+      throw new WrongFolderException(
+          "this folder is newer than the backup that the cluster was restored from:"
+              + " move it aside, and start the node on an empty one. If you meant no restore,"
+              + " it may have the only copy of some messages: 'braid node export' reads them");
+    }
+  }
+
+  /** A node that is behind may have gone on reporting it as a stranger. */
+  private boolean isTakenBack(Fork fork) {
+    return fork.isPartlyRecovered()
+        && fork.ofController().node(node.id()).isPresent()
+        && fork.ofController().incarnationOf(node.id()) == fence.incarnation();
+  }
+}
