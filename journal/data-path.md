@@ -13,7 +13,7 @@ A skeleton that works **once for each packet or entry, and treats a message as b
 | relay | a producer, its relay | a node's ID, and a frame for that node |
 | relayed | a relay and a leader, both ways | the frames of many clients, each behind its client's ID. The relay copies them, and does not decode them |
 
-These four are written by hand and read in place. A frame's bounds are checked once, before any of it takes effect. Refusals and all other frames remain records under `Codec`.
+The first two are written by hand, and all four are read in place. A frame's bounds are checked once, before any of it takes effect. Refusals and all other frames remain records under `Codec`.
 A client gets its acknowledgements and refusals in the order in which the leader decided them.
 
 Records and log entries keep their bytes, so stored data needs no migration.

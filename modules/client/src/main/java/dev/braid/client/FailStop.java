@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import java.util.OptionalInt;
 import dev.braid.net.ClientThreads;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
@@ -106,6 +107,11 @@ final class FailStop implements Loop, Network {
                 run(() -> listener.onClosed(connection));
               }
             });
+  }
+
+  @Override
+  public OptionalInt machineNumber() {
+    return shared.network().machineNumber();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.braid.net;
 
+import java.net.InetSocketAddress;
+import java.math.BigInteger;
+import java.util.OptionalInt;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Network;
@@ -32,6 +35,7 @@ final class Dialer implements Network {
   private final Bootstrap sockets;
   private final Optional<Tls> tls;
   private final Map<Address, HandshakeLimiter> limiters = new HashMap<>();
+  private OptionalInt machineNumber = OptionalInt.empty();
 
   Dialer(NettyLoop loop, Optional<Tls> tls) {
     this.tls = tls;
@@ -114,11 +118,18 @@ final class Dialer implements Network {
     return opened.addListener(
         done -> {
           if (done.isSuccess()) {
-            use.accept(opened.getNow());
+            Channel socket = opened.getNow();
+ machineNumber = MachineNumber.of(socket.localAddress(), socket.remoteAddress());
+use.accept(socket);
           } else if (!done.isCancelled()) {
             later(() -> fail(address, connection, done.cause()));
           }
         });
+  }
+
+  @Override
+  public OptionalInt machineNumber() {
+    return machineNumber;
   }
 
   private static void fail(Address address, NettyConnection connection, Throwable cause) {

@@ -1,95 +1,86 @@
 package dev.braid.broker.relay;
 
+import java.util.function.IntSupplier;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import dev.braid.broker.cluster.PeerMessage.RelayedBack;
 import dev.braid.broker.cluster.Client;
-import dev.braid.broker.cluster.NodeContext;
-import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.PeerMessage.Relayed;
+import dev.braid.broker.cluster.PeerMessage.RelayedBack.ToClient;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Clock;
-import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
-import java.util.concurrent.Executor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
- * The receiving end of a relay's {@link RelaySender}. It reports how much it has read, which makes
- * room in the relay's window and shows that this node is alive.
+ * The receiving end of a relay's {@link RelaySender}. One turn's answers go back in one frame. That
+ * also reports how much has been read, which makes room in the relay's window and shows that this
+ * node is alive.
  */
 public final class RelayReceiver {
+  /** The way back to the relay. */
+  record Way(Consumer<RelayedBack> answers, BooleanSupplier isWritable, Executor inTurn) {}
+
   /** It reports what it has read after this much, or after so long with no answer to send. */
   static final int REPORTED_WEIGHT = 32 << 10;
 
   private static final long QUIET_NANOS = 4 * Clock.MILLISECOND;
 
+  /** For a busy relay it waits this much longer, by when there are usually answers. */
+  static final long BUSY_QUIET_NANOS = 20 * Clock.MILLISECOND;
+
   /** What a request costs beyond its bytes. */
   private static final int REQUEST_WEIGHT = 256;
 
+  private static final int FULL_REPLY_BYTES = 16 << 10;
+
   private final Loop loop;
-  private final Consumer<PeerMessage.OfRelay> answers;
-  private final BooleanSupplier isWritable;
-  private final Executor inTurn;
+  private final Way way;
+  private final IntSupplier ownClients;
   private final BiConsumer<Client, Request> handler;
+  private final Runnable sendReplies = this::sendReplies;
+  private List<ToClient> replies = new ArrayList<>();
+  private int replyBytes;
   private int takenWeight;
-  private long spokeAt;
+  private long reportAt;
   private boolean reportDue;
 
-  public RelayReceiver(Loop loop, Connection connection, BiConsumer<Client, Request> handler) {
-    this(
-        loop,
-        it -> connection.send(PeerMessage.CODEC.encode(it)),
-        connection::isWritable,
-        connection::runInTurn,
-        handler);
-  }
-
-  private RelayReceiver(
-      Loop loop,
-      Consumer<PeerMessage.OfRelay> answers,
-      BooleanSupplier isWritable,
-      Executor inTurn,
-      BiConsumer<Client, Request> handler) {
+  RelayReceiver(Loop loop, Way way, IntSupplier ownClients, BiConsumer<Client, Request> handler) {
     this.loop = loop;
-    this.answers = answers;
-    this.isWritable = isWritable;
-    this.inTurn = inTurn;
+    this.way = way;
+    this.ownClients = ownClients;
     this.handler = handler;
   }
 
-  /** For one request that came on a peer's usual connection, and is answered the same way. */
-  static RelayReceiver ofDetour(
-      NodeContext node,
-      int relay,
-      PeerMessage.Detoured request,
-      BiConsumer<Client, Request> handler) {
-    return new RelayReceiver(
-        node.loop(),
-        it ->
-            node.peers()
-                .send(relay, new PeerMessage.Detoured(request.principal(), request.outlet(), it)),
-        () -> node.peers().isOpenTo(relay),
-        Runnable::run,
-        handler);
+  static int weigh(Relayed.FromClient request) {
+    return REQUEST_WEIGHT + request.frame().length();
   }
 
-  static int weigh(PeerMessage.Relayed relayed) {
-    return REQUEST_WEIGHT + relayed.request().length;
-  }
-
-  public void onRelayed(PeerMessage.Relayed relayed) {
-    takenWeight += weigh(relayed);
-    if (takenWeight >= REPORTED_WEIGHT) {
-      send(new PeerMessage.Taken(takenWeight));
-    } else if (!reportDue) {
-      reportDue = true;
-      loop.schedule(QUIET_NANOS, this::report);
+  public void onRelayed(Relayed relayed) {
+    if (takenWeight == 0) {
+      reportAt = loop.nanos() + QUIET_NANOS + (relayed.busy() ? BUSY_QUIET_NANOS : 0);
     }
-    Client client = new RelayedClient(relayed.client());
+    for (Relayed.FromClient request : relayed.requests()) {
+      takenWeight += weigh(request);
+      handle(request);
+    }
+    if (takenWeight >= REPORTED_WEIGHT) {
+      send();
+    } else if (!reportDue) {
+      report();
+    }
+  }
+
+  private void handle(Relayed.FromClient request) {
+    Client client = new RelayedClient(request.client());
     try {
-      handler.accept(client, Request.CODEC.decode(relayed.request()));
+      handler.accept(client, Request.CODEC.decode(request.frame()));
     } catch (MalformedException e) {
       // The fault is the client's, and must not cost the relay its connection.
       client.send(
@@ -99,19 +90,36 @@ public final class RelayReceiver {
   }
 
   private void report() {
-    long quiet = loop.nanos() - spokeAt;
-    reportDue = takenWeight > 0 && quiet < QUIET_NANOS;
+    reportDue = takenWeight > 0 && loop.nanos() < reportAt;
     if (reportDue) {
-      loop.schedule(QUIET_NANOS - quiet, this::report);
+      loop.schedule(reportAt - loop.nanos(), this::report);
     } else if (takenWeight > 0) {
-      send(new PeerMessage.Taken(takenWeight));
+      send();
     }
   }
 
-  private void send(PeerMessage.OfRelay message) {
-    spokeAt = loop.nanos();
+  private void add(ToClient reply) {
+    if (replyBytes + reply.frame().length > FULL_REPLY_BYTES) {
+      sendReplies();
+    }
+    if (replies.isEmpty()) {
+      loop.execute(sendReplies);
+    }
+    replies.add(reply);
+    replyBytes += reply.frame().length;
+  }
+
+  private void sendReplies() {
+    if (!replies.isEmpty()) {
+      send();
+    }
+  }
+
+  private void send() {
+    way.answers.accept(new RelayedBack(takenWeight, ownClients.getAsInt(), replies));
+    replies = new ArrayList<>();
+    replyBytes = 0;
     takenWeight = 0;
-    answers.accept(message);
   }
 
   private final class RelayedClient implements Client {
@@ -123,18 +131,17 @@ public final class RelayReceiver {
 
     @Override
     public void send(Reply reply) {
-      RelayReceiver.this.send(
-          new PeerMessage.RelayedBack(id, Reply.CODEC.encode(reply), takenWeight));
+      add(new ToClient(id, Reply.CODEC.encode(reply)));
     }
 
     @Override
     public boolean isWritable() {
-      return isWritable.getAsBoolean();
+      return way.isWritable.getAsBoolean();
     }
 
     @Override
     public void runInTurn(Runnable work) {
-      inTurn.execute(work);
+      way.inTurn.execute(work);
     }
   }
 }

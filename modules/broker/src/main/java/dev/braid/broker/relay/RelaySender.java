@@ -1,5 +1,8 @@
 package dev.braid.broker.relay;
 
+import java.util.List;
+import java.util.ArrayList;
+import dev.braid.broker.cluster.PeerMessage.Relayed.FromClient;
 import dev.braid.broker.cluster.FrameCounts;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -40,7 +43,10 @@ final class RelaySender implements Connection.Listener {
 
   private static final long IDLE_NANOS = 60 * Clock.SECOND;
 
-  private record Waiting(PeerMessage.Relayed request, long since) {}
+  /** So much is worth a packet, and waits for no tick. A frame holds no more, or one request. */
+  private static final int FULL_WEIGHT = 16 << 10;
+
+  private record Waiting(FromClient request, long since) {}
 
   private final NodeContext node;
   private final int to;
@@ -48,6 +54,8 @@ final class RelaySender implements Connection.Listener {
   private final Consumer<PeerMessage.RelayedBack> replies;
   private final ForwardingRoom.Charge charge;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final RelayTick tick;
+  private final Runnable onTurnEnded = this::onTurnEnded;
   private Connection connection;
   private boolean welcomed;
   private boolean detoured;
@@ -64,6 +72,11 @@ final class RelaySender implements Connection.Listener {
   private long heardAt = Long.MIN_VALUE / 2;
   private long flushedAt;
   private boolean flushDue;
+  private boolean awaitsEndOfTurn;
+
+  /** How long the node was last allowed to put off saying what it has read. */
+  private long allowedNanos;
+
   private long lostAt;
   private long redialAt;
   private long complainAt;
@@ -73,11 +86,13 @@ final class RelaySender implements Connection.Listener {
       int to,
       String principal,
       ForwardingRoom room,
+      RelayTick tick,
       Consumer<PeerMessage.RelayedBack> replies) {
     this.principal = principal;
     this.charge = room.chargeTo(principal);
     this.node = node;
     this.to = to;
+    this.tick = tick;
     this.replies = replies;
   }
 
@@ -98,7 +113,8 @@ final class RelaySender implements Connection.Listener {
   }
 
   /** It may be lost, as it may on any connection. */
-  void send(PeerMessage.Relayed request) {
+  void send(FromClient request) {
+    tick.onRequest(node.nanos());
     complainIfUnanswered();
     if (silentNanos() > LOST_NANOS) {
       hangUp();
@@ -109,8 +125,17 @@ final class RelaySender implements Connection.Listener {
     } else {
       waiting.add(new Waiting(request, node.nanos()));
       waitingWeight += RelayReceiver.weigh(request);
-      pump();
+      charge.set(waitingWeight + inFlight.weight());
+      if (!awaitsEndOfTurn) {
+        awaitsEndOfTurn = true;
+        node.loop().execute(onTurnEnded);
+      }
     }
+  }
+
+  private void onTurnEnded() {
+    awaitsEndOfTurn = false;
+    pump();
   }
 
   /** It goes ahead of any detour, whose requests may be too large to get through. */
@@ -153,7 +178,7 @@ final class RelaySender implements Connection.Listener {
   Reply.Reached reach() {
     complainIfUnanswered();
     long excused = crowded ? EXCUSED_NANOS : Math.min(4 * inFlight.standingNanos(), EXCUSED_NANOS);
-    long silent = silentNanos() < excused ? 0 : silentNanos();
+    long silent = silentNanos() < excused ? 0 : Math.max(0, silentNanos() - allowedNanos);
     return new Reply.Reached(
         to,
         (node.nanos() - lostAt) / Clock.MILLISECOND,
@@ -175,11 +200,15 @@ final class RelaySender implements Connection.Listener {
     return inFlight.isEmpty() ? 0 : node.nanos() - silentSince;
   }
 
-  /** While the way is crowded, requests wait a moment to share a packet. */
+  /** While the relay is busy or the way is crowded, requests wait a moment to share a packet. */
   private void pump() {
-    long early = flushedAt + inFlight.gapNanos() - node.nanos();
-    if (early <= 0 || inFlight.isEmpty()) {
-      flush();
+    long tickNanos = tick.isBusy(node.nanos()) && waitingWeight < FULL_WEIGHT ? RelayTick.NANOS : 0;
+    long gapNanos = Math.max(tickNanos, inFlight.isEmpty() ? 0 : inFlight.gapNanos());
+    long early = flushedAt + gapNanos - node.nanos();
+    if (early <= 0) {
+      while ((detoured || connection != null) && inFlight.hasRoom() && !waiting.isEmpty()) {
+        sendFrame();
+      }
     } else if (!flushDue && !waiting.isEmpty()) {
       flushDue = true;
       node.loop().schedule(early, this::onFlushDue);
@@ -192,18 +221,29 @@ final class RelaySender implements Connection.Listener {
     pump();
   }
 
-  private void flush() {
-    while ((detoured || connection != null) && inFlight.hasRoom() && !waiting.isEmpty()) {
-      PeerMessage.Relayed request = waiting.poll().request;
-      silentSince = inFlight.isEmpty() ? node.nanos() : silentSince;
-      flushedAt = node.nanos();
-      waitingWeight -= RelayReceiver.weigh(request);
-      inFlight.onSent(node.nanos(), RelayReceiver.weigh(request));
-      if (detoured) {
-        node.peers().send(to, new PeerMessage.Detoured(principal, id(), request));
-      } else {
-        connection.send(PeerMessage.CODEC.encode(request));
-      }
+  private void sendFrame() {
+    long now = node.nanos();
+    silentSince = inFlight.isEmpty() ? now : silentSince;
+    flushedAt = now;
+    List<FromClient> requests = new ArrayList<>();
+    long room = FULL_WEIGHT;
+    do {
+      FromClient request = waiting.remove().request;
+      int weight = RelayReceiver.weigh(request);
+      requests.add(request);
+      room -= weight;
+      waitingWeight -= weight;
+      inFlight.onSent(now, weight);
+    } while (inFlight.hasRoom()
+        && !waiting.isEmpty()
+        && RelayReceiver.weigh(waiting.peek().request) <= room);
+    boolean busy = tick.isBusy(now);
+    allowedNanos = busy ? RelayReceiver.BUSY_QUIET_NANOS : 0;
+    PeerMessage.Relayed relayed = new PeerMessage.Relayed(busy, requests);
+    if (detoured) {
+      node.peers().send(to, new PeerMessage.Detoured(principal, id(), relayed));
+    } else {
+      connection.send(PeerMessage.CODEC.encode(relayed));
     }
   }
 
@@ -278,7 +318,6 @@ final class RelaySender implements Connection.Listener {
         inFlight.onTaken(node.nanos(), back.weight());
         replies.accept(back);
       }
-      case PeerMessage.Taken taken -> inFlight.onTaken(node.nanos(), taken.weight());
       default -> throw new MalformedException("it does not answer as node " + to);
     }
     heardAt = node.nanos();

@@ -1,5 +1,6 @@
 package dev.braid.broker.relay;
 
+import dev.braid.protocol.port.Clock;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -25,15 +26,34 @@ public final class Relays {
   /** The most that being passed on adds to a request's size. */
   private static final int WRAPPING_BYTES = 32;
 
+  /** A client that stays is asked again after this long. */
+  private static final long ASK_TO_LEAVE_NANOS = 5 * Clock.SECOND;
+
+  /** One principal's senders, by node. */
+  private record Senders(RelayTick tick, Int2ObjectHashMap<RelaySender> byNode) {}
+
+  private static final class OwnClient {
+    final Consumer<byte[]> replies;
+    long mayAskAt = Long.MIN_VALUE;
+
+    OwnClient(Consumer<byte[]> replies) {
+      this.replies = replies;
+    }
+  }
+
   private final NodeContext node;
+  private final BiConsumer<Client, Request> handler;
+  private final Crowding crowding = new Crowding();
   private final ForwardingRoom room;
 
-  /** By principal, then by node. */
-  private final Map<String, Int2ObjectHashMap<RelaySender>> senders = new TreeMap<>();
+  /** By principal. */
+  private final Map<String, Senders> senders = new TreeMap<>();
 
-  private final Long2ObjectHashMap<Consumer<byte[]>> clients = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<OwnClient> clients = new Long2ObjectHashMap<>();
 
-  public Relays(NodeContext node) {
+  /** {@code handler} takes the requests that other nodes pass on to this one. */
+  public Relays(NodeContext node, BiConsumer<Client, Request> handler) {
+    this.handler = handler;
     this.node = node;
     this.room =
         new ForwardingRoom(() -> node.buffers().of(node.settings().heap().forwardingBytes()));
@@ -45,15 +65,15 @@ public final class Relays {
 
   /** The answers will go to {@code replies}, until the client is forgotten. */
   public void pass(long client, String principal, Consumer<byte[]> replies, Request.Relay relay) {
-    if (relay.request().length > Limits.REQUEST_BYTES - WRAPPING_BYTES) {
+    if (relay.request().length() > Limits.REQUEST_BYTES - WRAPPING_BYTES) {
       throw new MalformedException("a request is too large to relay");
     }
-    RelaySender sender = outletTo(principal, relay.node());
+    RelaySender sender = senderTo(principal, relay.node());
     if (sender == null) {
       return;
     } else if (!sender.isBackedUp()) {
-      clients.put(client, replies);
-      sender.send(new PeerMessage.Relayed(client, relay.request()));
+      onRequestOf(client, replies);
+      sender.send(new PeerMessage.Relayed.FromClient(client, relay.request()));
     } else if (Request.CODEC.decode(relay.request()) instanceof Request.Appends appends) {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
@@ -61,30 +81,60 @@ public final class Relays {
     }
   }
 
-  /** A request for this node, or an answer to one that it passed on. */
-  public void onDetoured(
-      int from, PeerMessage.Detoured detoured, BiConsumer<Client, Request> handler) {
+  private void onRequestOf(long id, Consumer<byte[]> replies) {
+    OwnClient client = clients.get(id);
+    if (client == null) {
+      client = new OwnClient(replies);
+      clients.put(id, client);
+    }
+    if (node.nanos() >= client.mayAskAt && crowding.takeExcess(clients.size(), node.nanos())) {
+      client.mayAskAt = node.nanos() + ASK_TO_LEAVE_NANOS;
+      node.marks().hit("relay.crowded");
+      replies.accept(Reply.CODEC.encode(new Reply.Crowded()));
+    }
+  }
+
+  /** For a connection on which another node relays to this one. */
+  public RelayReceiver newReceiver(Connection connection) {
+    return newReceiver(
+        new RelayReceiver.Way(
+            it -> connection.send(PeerMessage.CODEC.encode(it)),
+            connection::isWritable,
+            connection::runInTurn));
+  }
+
+  private RelayReceiver newReceiver(RelayReceiver.Way way) {
+    return new RelayReceiver(node.loop(), way, clients::size, handler);
+  }
+
+  /** Requests for this node, which are answered the same way; or answers to some of its own. */
+  public void onDetoured(int from, PeerMessage.Detoured detoured) {
     if (detoured.message() instanceof PeerMessage.Relayed relayed) {
-      RelayReceiver.ofDetour(node, from, detoured, handler).onRelayed(relayed);
-    } else if (outletsOf(detoured.principal()).containsKey(from)) {
-      outletsOf(detoured.principal()).get(from).onDetoured(detoured);
+      Consumer<PeerMessage.RelayedBack> answers =
+          it ->
+              node.peers()
+                  .send(from, new PeerMessage.Detoured(detoured.principal(), detoured.outlet(), it));
+      newReceiver(new RelayReceiver.Way(answers, () -> node.peers().isOpenTo(from), Runnable::run))
+          .onRelayed(relayed);
+    } else if (sendersOf(detoured.principal()).byNode.containsKey(from)) {
+      sendersOf(detoured.principal()).byNode.get(from).onDetoured(detoured);
     }
   }
 
   /** Whether a node that this one relays to may be gone. */
   public boolean isSilent(String principal, int to) {
-    RelaySender sender = outletsOf(principal).get(to);
+    RelaySender sender = sendersOf(principal).byNode.get(to);
     return sender != null && sender.isSilent();
   }
 
   public Reply.Reached reach(String principal, int to) {
-    RelaySender sender = outletsOf(principal).get(to);
+    RelaySender sender = sendersOf(principal).byNode.get(to);
     return sender == null ? new Reply.Reached(to, 0, 0, Long.MAX_VALUE) : sender.reach();
   }
 
   /** Detours would otherwise leave a relay connected to every node. */
   public void closeIdle() {
-    senders.values().forEach(byNode -> byNode.values().removeIf(RelaySender::closeIfIdle));
+    senders.values().forEach(its -> its.byNode.values().removeIf(RelaySender::closeIfIdle));
   }
 
   public void forget(long client) {
@@ -92,22 +142,27 @@ public final class Relays {
   }
 
   /** Null if no such node is known. */
-  private RelaySender outletTo(String principal, int to) {
-    Int2ObjectHashMap<RelaySender> byNode = outletsOf(principal);
-    if (!byNode.containsKey(to) && node.metadata().node(to).isPresent()) {
-      byNode.put(to, new RelaySender(node, to, principal, room, this::onReply));
+  private RelaySender senderTo(String principal, int to) {
+    Senders its = sendersOf(principal);
+    if (!its.byNode.containsKey(to) && node.metadata().node(to).isPresent()) {
+      its.byNode.put(
+          to, new RelaySender(node, to, principal, room, its.tick, back -> onAnswers(to, back)));
     }
-    return byNode.get(to);
+    return its.byNode.get(to);
   }
 
-  private Int2ObjectHashMap<RelaySender> outletsOf(String principal) {
-    return senders.computeIfAbsent(principal, _ -> new Int2ObjectHashMap<>());
+  private Senders sendersOf(String principal) {
+    return senders.computeIfAbsent(
+        principal, _ -> new Senders(new RelayTick(), new Int2ObjectHashMap<>()));
   }
 
-  private void onReply(PeerMessage.RelayedBack back) {
-    Consumer<byte[]> replies = clients.get(back.client());
-    if (replies != null) {
-      replies.accept(back.reply());
+  private void onAnswers(int from, PeerMessage.RelayedBack back) {
+    crowding.onPeer(from, back.clients());
+    for (PeerMessage.RelayedBack.ToClient reply : back.replies()) {
+      OwnClient client = clients.get(reply.client());
+      if (client != null) {
+        client.replies.accept(reply.frame());
+      }
     }
   }
 }

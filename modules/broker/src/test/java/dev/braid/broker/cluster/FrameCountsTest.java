@@ -15,7 +15,7 @@ class FrameCountsTest {
   private static final Request REQUEST = new Request.Receiving();
   private static final Request RELAYED = new Request.Relay(2, Request.CODEC.encode(REQUEST));
   private static final byte[] REPLY = Reply.CODEC.encode(new Reply.Receiving());
-  private static final PeerMessage MESSAGE = new PeerMessage.Taken(1);
+  private static final PeerMessage MESSAGE = new PeerMessage.Unanswered();
 
   private final Marks marks = new Marks();
 
@@ -33,7 +33,7 @@ class FrameCountsTest {
     assertThat(marks.counts())
         .containsExactly(
             new Count("frames.from_client.Receiving", FRAMES),
-            new Count("frames.from_node.Taken", FRAMES),
+            new Count("frames.from_node.Unanswered", FRAMES),
             new Count("frames.to_client.Receiving", FRAMES),
             new Count("frames.to_relay.Receiving", FRAMES));
   }

@@ -88,6 +88,10 @@ public final class Codec<T> {
     return bytes.length == 0 ? type : kinds[bytes[0] & 0xFF];
   }
 
+  public Class<?> kindOf(ByteSlice slice) {
+    return slice.length() == 0 ? type : kinds[slice.bytes()[slice.from()] & 0xFF];
+  }
+
   public byte[] encode(T value) {
     ByteWriter out = new ByteWriter();
     write(out, value);

@@ -1,9 +1,18 @@
 package dev.braid.protocol.port;
 
+import java.util.OptionalInt;
 import dev.braid.protocol.model.Address;
 
 /** Dials connections, whose events all arrive on the owner's {@link Loop}. */
 public interface Network {
   /** Returns at once. Frames sent meanwhile are queued; a failure to connect is a close. */
   Connection connect(Address address, Connection.Listener listener);
+
+  /**
+   * A number that this machine's clients share, and that other machines' clients do not. Empty
+   * until it has connected to another machine.
+   */
+  default OptionalInt machineNumber() {
+    return OptionalInt.empty();
+  }
 }

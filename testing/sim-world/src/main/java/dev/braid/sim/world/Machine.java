@@ -1,5 +1,6 @@
 package dev.braid.sim.world;
 
+import java.util.OptionalInt;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.protocol.model.Address;
@@ -21,6 +22,7 @@ public final class Machine {
   private final Dice dice;
   private final SimDisk disk;
   private long[] heardAt = {};
+  OptionalInt number = OptionalInt.empty();
   private SimProcess process;
   private Bottleneck outward;
   private Bottleneck inward;
@@ -217,5 +219,10 @@ public final class Machine {
   @Override
   public String toString() {
     return address.host();
+  }
+
+  /** Producers that start on machines of one number share their relays. */
+  public void number(int value) {
+    number = OptionalInt.of(value);
   }
 }

@@ -1,5 +1,6 @@
 package dev.braid.sim.world;
 
+import java.util.OptionalInt;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Loop;
@@ -88,6 +89,11 @@ final class SimProcess implements Loop, Network {
   @Override
   public Connection connect(Address address, Connection.Listener listener) {
     return SimConnection.dial(world, this, world.network().find(address), listener);
+  }
+
+  @Override
+  public OptionalInt machineNumber() {
+    return machine.number;
   }
 
   /** Hands the loop an event from outside. Events keep their order. */

@@ -1,5 +1,9 @@
 package dev.braid.sim.crowd;
 
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Network;
+import java.util.OptionalInt;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
@@ -70,7 +74,7 @@ final class CrowdClients {
       Host host = machines.get(index).boot();
       MapFetcher maps = new MapFetcher(host, contact);
       for (int i = index; i < options.producers(); i += machines.size()) {
-        startProducer(host, contact, maps, options.districts);
+        startProducer(host, index, contact, maps, options);
       }
       for (int i = index; i < options.workers(); i += machines.size()) {
         startWorker(host, contact, i + 1);
@@ -79,10 +83,24 @@ final class CrowdClients {
     cluster.await("all have joined", () -> ready == cores.size() + options.workers());
   }
 
-  private void startProducer(Host host, Contact contact, MapFetcher maps, int districts) {
-    ProducerBudget budget = new ProducerBudget(districts);
-    for (int connections = 0; connections < CONNECTIONS; connections += districts) {
-      var core = new ProducerCore(host, contact, TOPIC, budget);
+  private record Numbered(Network network, OptionalInt machineNumber) implements Network {
+    @Override
+    public Connection connect(Address address, Connection.Listener listener) {
+      return network.connect(address, listener);
+    }
+  }
+
+  /** Each of its cores stands for other districts, so it has a machine number of its own. */
+  private void startProducer(
+      Host host, int machine, Contact contact, MapFetcher maps, CrowdOptions options) {
+    ProducerBudget budget = new ProducerBudget(options.districts);
+    for (int i = 0; i * options.districts < CONNECTIONS; i++) {
+      OptionalInt number =
+          options.unshared
+              ? OptionalInt.empty()
+              : OptionalInt.of(machine + i * CrowdOptions.LOAD_MACHINES);
+      Host numbered = new Host(host.loop(), new Numbered(host.network(), number), host.random());
+      var core = new ProducerCore(numbered, contact, TOPIC, budget);
       cores.add(core);
       host.loop().execute(() -> core.start(maps, Runnable::run, 60 * SECOND, _ -> ready++));
     }

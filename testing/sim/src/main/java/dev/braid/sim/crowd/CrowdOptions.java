@@ -25,6 +25,9 @@ final class CrowdOptions {
   @Option(names = "--districts", description = "How many districts the 30 brokers form.")
   int districts = 3;
 
+  @Option(names = "--unshared", description = "Each producer chooses its relays at random.")
+  boolean unshared;
+
   @Option(names = "--top-rank", description = "The busiest key's rank among Tallyway's.")
   int topRank = 15;
 

@@ -55,8 +55,7 @@ final class FrameKinds implements SimNetwork.Tap {
   private static String name(Object message) {
     return switch (message) {
       case Request.Relay it -> name(Request.CODEC.decode(it.request()));
-      case PeerMessage.Relayed it -> name(Request.CODEC.decode(it.request()));
-      case PeerMessage.RelayedBack it -> name(Reply.CODEC.decode(it.reply()));
+      case PeerMessage.RelayedBack it when it.replies().isEmpty() -> "RelayedBack, empty";
       case Request.Appends it when it.first().round() > 0 -> "Append, in a later round";
       case Reply.Refused it -> "Refused: " + name(it.refusal());
       default -> message.getClass().getSimpleName();

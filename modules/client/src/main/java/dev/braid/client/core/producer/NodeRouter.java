@@ -1,5 +1,6 @@
 package dev.braid.client.core.producer;
 
+import java.util.OptionalInt;
 import dev.braid.client.core.Link;
 import dev.braid.client.core.Links;
 import dev.braid.protocol.TokenBucket;
@@ -16,8 +17,8 @@ import java.util.TreeMap;
  * Carries a producer's requests to nodes, over a bounded number of connections.
  *
  * <p>In a small cluster they go straight there. A larger one is divided by node ID into as many
- * districts as there may be connections, and in each a random node, the producer's home there,
- * relays to the rest. So a relay talks to its district, and not to the whole cluster. In a small
+ * districts as there may be connections, and in each one node, the producer's home there,
+ * relays to the rest ({@link RelayChoice}). So a relay talks to its district, and not to the whole cluster. In a small
  * cluster each node is a district, and relays only to nodes that are unusable directly.
  */
 final class NodeRouter {
@@ -25,6 +26,7 @@ final class NodeRouter {
   private static final long ANSWER_NANOS = Clock.SECOND;
   private static final long OVERTAKEN_NANOS = 5 * Clock.SECOND;
   private static final long BORROWED_NANOS = 10 * Clock.SECOND;
+  private static final long REVIEW_NANOS = 30 * Clock.SECOND;
 
   private static final class Home {
     int node;
@@ -59,6 +61,12 @@ final class NodeRouter {
 
     final RelayTrips trips = new RelayTrips();
 
+    /** Null in a small cluster. */
+    RelayChoice choice;
+
+    /** When to see whether a node that it ranks higher may be tried again. */
+    long reviewAt;
+
     long bypassedUntil(int other) {
       return bypassedUntil.getOrDefault(other, 0L);
     }
@@ -70,6 +78,7 @@ final class NodeRouter {
   private final ProducerBudget budget;
   private final Map<Integer, Home> homes = new TreeMap<>();
   private boolean relays;
+  private OptionalInt machine = OptionalInt.empty();
 
   /** The last relayed round trip, and the last before it that went through another home. */
   private Home lastHome;
@@ -88,6 +97,7 @@ final class NodeRouter {
   void start() {
     List<Integer> nodes = links.nodes();
     relays = nodes.size() > districts;
+    machine = host.network().machineNumber();
     for (int node : nodes) {
       links.to(homeFor(node).node);
     }
@@ -165,7 +175,24 @@ final class NodeRouter {
   /** The relay has refused this client, or is slow, so another node of its district is tried. */
   void replace(Link relay) {
     if (relays) {
-      moveHomeTo(neighbourOf(relay.node(), false), Ids.NO_NODE, budget.relayDials);
+      moveHomeTo(giveUp(relay.node()), Ids.NO_NODE, budget.relayDials);
+    }
+  }
+
+  /** The relay has far more producers than its peers. This one no longer follows its machine. */
+  void onCrowded(Link relay) {
+    Home home = homeFor(relay.node());
+    if (relays && home.node == relay.node() && host.loop().nanos() >= home.borrowedUntil) {
+      home.choice.rankAtRandom();
+      replace(relay);
+    }
+  }
+
+  /** Otherwise every fault would leave a machine's producers on more relays. */
+  private void returnToFirstChoice(Home home, long now) {
+    if (now >= home.reviewAt && now >= home.borrowedUntil) {
+      home.reviewAt = now + REVIEW_NANOS;
+      moveHomeTo(home.choice.among(districtOf(home.node), now), Ids.NO_NODE, budget.relayDials);
     }
   }
 
@@ -182,6 +209,7 @@ final class NodeRouter {
       home.trips.restart();
       home.overtakenUntil = 0;
       home.borrowedUntil = 0;
+      home.reviewAt = host.loop().nanos() + REVIEW_NANOS;
       if (home.successorFor != Ids.NO_NODE) {
         borrow(home, link);
       }
@@ -266,6 +294,8 @@ final class NodeRouter {
     if (otherTripNanos >= 0
         && home.trips.onTrip(node / districts, tripNanos, otherTripNanos, host.loop().nanos())) {
       replace(link);
+    } else {
+      returnToFirstChoice(home, host.loop().nanos());
     }
   }
 
@@ -288,18 +318,22 @@ final class NodeRouter {
   /** Finds a new home in place of one that was lost. Without the budget, it is dialled again. */
   void onLost(Link link) {
     Home home = homeFor(link.node());
-    home.successor = home.successor == link.node() ? Ids.NO_NODE : home.successor;
+    if (home.successor == link.node()) {
+      home.successor = Ids.NO_NODE;
+      home.choice.avoid(link.node(), host.loop().nanos());
+    }
     if (relays && home.node == link.node()) {
       home.lost = true;
+      int next = giveUp(link.node());
       if (home.successor != Ids.NO_NODE) {
         home.node = home.successor;
       } else if (link.wasWelcomed() || budget.relayDials.take(host.loop().nanos())) {
-        home.node = neighbourOf(link.node(), false);
+        home.node = next;
       }
       home.successor = Ids.NO_NODE;
-      Link next = links.to(home.node);
-      if (next != null) {
-        expectAnswer(next);
+      Link dialled = links.to(home.node);
+      if (dialled != null) {
+        expectAnswer(dialled);
       }
     }
   }
@@ -309,19 +343,27 @@ final class NodeRouter {
     Home home = homes.get(district);
     if (home == null) {
       home = new Home();
-      home.node = relays ? neighbourOf(node, true) : node;
+      home.node = node;
+      if (relays) {
+        home.choice = new RelayChoice(machine.orElseGet(host.random()::nextInt), host.random());
+        home.node = home.choice.among(districtOf(node), host.loop().nanos());
+      }
       homes.put(district, home);
     }
     return home;
   }
 
-  /** A random node of the same district; the node itself if there is no other. */
-  private int neighbourOf(int node, boolean orItself) {
+  /** Returns the best other node of its district; or the node itself, if there is no other. */
+  private int giveUp(int node) {
+    RelayChoice choice = homeFor(node).choice;
+    choice.avoid(node, host.loop().nanos());
+    return choice.among(districtOf(node), host.loop().nanos());
+  }
+
+  private List<Integer> districtOf(int node) {
     List<Integer> district =
-        links.nodes().stream()
-            .filter(other -> other % districts == node % districts && (orItself || other != node))
-            .toList();
-    return district.isEmpty() ? node : district.get(host.random().nextInt(district.size()));
+        links.nodes().stream().filter(other -> other % districts == node % districts).toList();
+    return district.isEmpty() ? List.of(node) : district;
   }
 
   private boolean isSuspect(Home home) {

@@ -202,6 +202,8 @@ public final class ProducerCore implements Link.Listener {
       onLocated(located.routes());
     } else if (reply instanceof Reply.Reached reached) {
       outboxesOn(link).forEach(outbox -> hedges.onReached(outbox, reached));
+    } else if (reply instanceof Reply.Crowded) {
+      router.onCrowded(link);
     } else if (reply instanceof Reply.Welcome welcome) {
       onWelcome(link, welcome);
     } else if (reply instanceof Reply.Goodbye goodbye) {

@@ -1,0 +1,55 @@
+# Relays: a tick, and relays that a machine shares
+
+**Decision.** A busy relay sends each node of its district one frame every 10 ms, which holds its clients' frames as bytes. The answers come back in one frame.
+The producers of one machine use the same relay in each district.
+
+## The problem
+On 300 brokers a message cost 4.4 packets at d4f5477, and 3.6 in a skeleton with only the packets and fsyncs. Every packet there passes through a software tunnel, whose cost also grows with a machine's peers.
+In the skeleton, sharing relays took other keys' p99 from 63 ms to 39, and a tick took the worst second from 60 to 41 and 48.
+
+By count, a message at full size needs 2.9 packets between producer and relay: the send, the answer, and TCP's acknowledgement of the answer. A connection carries 2.3 sends a second, so nothing can share those.
+Raft and pages take 0.3 to 0.55, by the pace of commits. That leaves 0.35 for the relays, if the whole is to be 3.8.
+
+## What each change gains
+`./braid sim crowd calm --size 3 --seconds 4 --unshared`, which gives each broker its load at full size. Seed 1, one run each, and each row adds to the one above.
+Workers' statuses to far nodes are 0.36 packets in every row.
+
+| change | packets a message | median, ms | p99 |
+| --- | ---: | ---: | ---: |
+| d196642b | 4.83 | 27 | 61 |
+| one frame for a turn's requests, and one for its answers | 4.81 | 26 | 58 |
+| a busy relay is told what was read after 24 ms, and not 4, so that this goes with the answers | 4.62 | 26 | 57 |
+| a tick of 5 ms | 4.06 | 28 | 55 |
+| **a tick of 10 ms** | 3.89 | 30 | 57 |
+
+The first change saves frames, and the simulation has no cost of CPU. Nor has it a cost for each peer, so it cannot show what sharing gains.
+
+**Why 10 ms, where the skeleton has 5.** The skeleton has one connection for each pair of nodes, and both requests and answers wait for its tick: 200 packets a second each way, and a wait of 5 ms in the mean and 10 at most.
+Braid has a connection for each direction, since the leader charges a connection that it accepted to one principal. But a frame's appends join one entry, so their answers are ready together, and need no tick.
+One wait of up to 10 ms therefore gives the skeleton's packets and its mean wait, with no shared connection.
+
+## Which relay
+A producer ranks a district's nodes by its machine's number (`RelayChoice`), and uses the first that it has not lately given up. So a machine's producers also agree on a failed relay's successor, and go back after a minute or two.
+
+| the machine's number | verdict |
+| --- | --- |
+| random, for each process | By count, 150 machines give the fullest of 300 relays about 1.7 times its share. Used where the address cannot be trusted |
+| its IP address, modulo the district's size, as in d4f5477 | Addresses that are 256 apart all choose one relay of eight |
+| its IP address, by Fibonacci hashing | Even for the spacings that we tried. But containers behind a NAT have one address on every host |
+| **that, only if the first half of the address is the node's too** | Chosen |
+
+A relay that has half as many producers again as the nodes that answer it asks the excess to choose at random (`Crowding`). That covers a few large machines.
+
+**A wrong guess: that this would cover containers too.** With one address for all, and the full load from the first second (`calm --size 0.5`), three relays had queues of 3.7 s. Their requests to leave waited in those queues, and the run did not recover.
+That can still happen if a NAT's own network has the nodes' prefix, and the load starts at its full rate.
+
+## Recovery
+`sim crowd` at size 1, on seed 1, before and after. All recovered.
+
+| case | closing p99, ms | longest write | packets | seals |
+| --- | --- | --- | --- | --- |
+| `cold-start` | 73; 66 | 1,274; 2,349 | 6.41; 5.45 | 3; 4 |
+| `lossy-broker` | 63; 64 | 2,075; 2,558 | 6.04; 5.35 | 3; 1 |
+| `slow-broker` | 62; 65 | 1,952; 1,888 | 6.05; 5.31 | 3; 3 |
+| `lost-zone` | 76; 73 | 2,121; 1,513 | 6.13; 5.36 | 0; 0 |
+| `double-load` | 57; 59 | 753; 404 | 5.24; 4.14 | 12; 3 |
