@@ -178,7 +178,7 @@ final class RelaySender implements Connection.Listener {
   Reply.Reached reach() {
     complainIfUnanswered();
     long excused = crowded ? EXCUSED_NANOS : Math.min(4 * inFlight.standingNanos(), EXCUSED_NANOS);
-    long silent = silentNanos() < excused ? 0 : Math.max(0, silentNanos() - allowedNanos);
+    long silent = node.nanos() - heardAt < excused ? 0 : Math.max(0, silentNanos() - allowedNanos);
     return new Reply.Reached(
         to,
         (node.nanos() - lostAt) / Clock.MILLISECOND,
