@@ -12,7 +12,7 @@ Raft and pages take 0.3 to 0.55, by the pace of commits. That leaves 0.35 for th
 
 ## What each change gains
 `./braid sim crowd calm --size 3 --seconds 4 --unshared`, which gives each broker its load at full size. Seed 1, one run each, and each row adds to the one above.
-Workers' statuses to far nodes are 0.36 packets in every row.
+The simulation's other traffic, which stands for the statuses that workers then sent to every node, is 0.36 packets in every row.
 
 | change | packets a message | median, ms | p99 |
 | --- | ---: | ---: | ---: |

@@ -1,12 +1,12 @@
 package dev.braid.client;
 
-import java.util.OptionalInt;
 import dev.braid.net.ClientThreads;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.port.Network;
+import java.util.OptionalInt;
 
 /**
  * One client's view of a loop and a network that it shares with others. Once any of its tasks has

@@ -1,8 +1,5 @@
 package dev.braid.net;
 
-import java.net.InetSocketAddress;
-import java.math.BigInteger;
-import java.util.OptionalInt;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Network;
@@ -16,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -119,8 +117,8 @@ final class Dialer implements Network {
         done -> {
           if (done.isSuccess()) {
             Channel socket = opened.getNow();
- machineNumber = MachineNumber.of(socket.localAddress(), socket.remoteAddress());
-use.accept(socket);
+            machineNumber = MachineNumber.of(socket.localAddress(), socket.remoteAddress());
+            use.accept(socket);
           } else if (!done.isCancelled()) {
             later(() -> fail(address, connection, done.cause()));
           }

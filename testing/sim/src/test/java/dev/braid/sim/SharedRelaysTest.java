@@ -57,7 +57,8 @@ class SharedRelaysTest {
     }
     cluster
         .aim()
-        .atRequest(Request.class, it -> it instanceof Request.Relay || it instanceof Request.Appends)
+        .atRequest(
+            Request.class, it -> it instanceof Request.Relay || it instanceof Request.Appends)
         .always()
         .then(frame -> sendsByRelay.merge(frame.to(), 1, Integer::sum));
     sendFor(2);

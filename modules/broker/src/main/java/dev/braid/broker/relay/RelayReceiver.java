@@ -1,12 +1,8 @@
 package dev.braid.broker.relay;
 
-import java.util.function.IntSupplier;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-import dev.braid.broker.cluster.PeerMessage.RelayedBack;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage.Relayed;
+import dev.braid.broker.cluster.PeerMessage.RelayedBack;
 import dev.braid.broker.cluster.PeerMessage.RelayedBack.ToClient;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Clock;
@@ -16,7 +12,11 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * The receiving end of a relay's {@link RelaySender}. One turn's answers go back in one frame. That

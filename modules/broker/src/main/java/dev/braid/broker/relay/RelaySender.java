@@ -1,16 +1,16 @@
 package dev.braid.broker.relay;
 
-import java.util.List;
-import java.util.ArrayList;
-import dev.braid.broker.cluster.PeerMessage.Relayed.FromClient;
 import dev.braid.broker.cluster.FrameCounts;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.PeerMessage.Relayed.FromClient;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Reply;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**

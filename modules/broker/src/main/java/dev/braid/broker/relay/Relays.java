@@ -1,12 +1,12 @@
 package dev.braid.broker.relay;
 
-import dev.braid.protocol.port.Clock;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
@@ -113,7 +113,8 @@ public final class Relays {
       Consumer<PeerMessage.RelayedBack> answers =
           it ->
               node.peers()
-                  .send(from, new PeerMessage.Detoured(detoured.principal(), detoured.outlet(), it));
+                  .send(
+                      from, new PeerMessage.Detoured(detoured.principal(), detoured.outlet(), it));
       newReceiver(new RelayReceiver.Way(answers, () -> node.peers().isOpenTo(from), Runnable::run))
           .onRelayed(relayed);
     } else if (sendersOf(detoured.principal()).byNode.containsKey(from)) {

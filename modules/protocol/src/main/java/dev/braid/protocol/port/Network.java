@@ -1,7 +1,7 @@
 package dev.braid.protocol.port;
 
-import java.util.OptionalInt;
 import dev.braid.protocol.model.Address;
+import java.util.OptionalInt;
 
 /** Dials connections, whose events all arrive on the owner's {@link Loop}. */
 public interface Network {

@@ -1,6 +1,5 @@
 package dev.braid.sim.world;
 
-import java.util.OptionalInt;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.protocol.model.Address;
@@ -9,6 +8,7 @@ import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**

@@ -1,6 +1,5 @@
 package dev.braid.sim.world;
 
-import java.util.OptionalInt;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Loop;
@@ -8,6 +7,7 @@ import dev.braid.protocol.port.Network;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 

@@ -25,8 +25,8 @@ import java.util.function.Consumer;
  * and packets, and does not check order or loss.
  */
 final class Crowd {
-  /** Workers' statuses to the nodes that are left out are charged as packets only. */
-  private static final int FAR_NODES = 270;
+  /** Other traffic, charged as packets only: this many exchanges a second for each worker. */
+  private static final int OTHER_EXCHANGES = 270;
 
   /** The part of a broker's budget that does not follow the size: Raft's packets and probes. */
   private static final double FIXED_SHARE = 0.1;
@@ -96,7 +96,7 @@ final class Crowd {
     world.watch(this::onLine);
     world.after(options.faultSecond * SECOND, this::strike);
     offer();
-    tellFarNodes();
+    addOtherTraffic();
     double hopeless =
         options.rate() * (HOPELESS_SECONDS + (options.surge - 1) * options.surgeSeconds);
     List<Second> seconds = new ArrayList<>();
@@ -122,9 +122,9 @@ final class Crowd {
     world.after((long) (sends * SECOND / rate), this::offer);
   }
 
-  private void tellFarNodes() {
+  private void addOtherTraffic() {
     budgets.exchange(dice.pick(loadPorts), dice.pick(brokerPorts));
-    world.after(SECOND / options.workers() / FAR_NODES, this::tellFarNodes);
+    world.after(SECOND / options.workers() / OTHER_EXCHANGES, this::addOtherTraffic);
   }
 
   private void onLine(Machine machine, String line) {

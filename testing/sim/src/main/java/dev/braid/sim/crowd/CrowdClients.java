@@ -1,9 +1,5 @@
 package dev.braid.sim.crowd;
 
-import dev.braid.protocol.model.Address;
-import dev.braid.protocol.port.Connection;
-import dev.braid.protocol.port.Network;
-import java.util.OptionalInt;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
@@ -14,13 +10,16 @@ import dev.braid.client.core.producer.ProducerCore;
 import dev.braid.client.core.producer.Send;
 import dev.braid.client.core.worker.HandlerCall;
 import dev.braid.client.core.worker.WorkerCore;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Network;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimWorker;
@@ -32,6 +31,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Queue;
 
 /**

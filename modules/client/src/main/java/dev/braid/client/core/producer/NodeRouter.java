@@ -1,6 +1,5 @@
 package dev.braid.client.core.producer;
 
-import java.util.OptionalInt;
 import dev.braid.client.core.Link;
 import dev.braid.client.core.Links;
 import dev.braid.protocol.TokenBucket;
@@ -11,15 +10,16 @@ import dev.braid.protocol.wire.Request;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /**
  * Carries a producer's requests to nodes, over a bounded number of connections.
  *
  * <p>In a small cluster they go straight there. A larger one is divided by node ID into as many
- * districts as there may be connections, and in each one node, the producer's home there,
- * relays to the rest ({@link RelayChoice}). So a relay talks to its district, and not to the whole cluster. In a small
- * cluster each node is a district, and relays only to nodes that are unusable directly.
+ * districts as there may be connections, and in each one node, the producer's home there, relays to
+ * the rest ({@link RelayChoice}). So a relay talks to its district, and not to the whole cluster.
+ * In a small cluster each node is a district, and relays only to nodes that are unusable directly.
  */
 final class NodeRouter {
   private static final long SUSPECT_NANOS = Clock.SECOND;

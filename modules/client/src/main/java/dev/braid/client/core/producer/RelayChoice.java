@@ -13,7 +13,9 @@ import java.util.TreeMap;
  * nodes alike, so that it talks to few. See journal/relays.md.
  */
 final class RelayChoice {
-  /** Fibonacci hashing spreads evenly spaced IP addresses more evenly than a random choice would. */
+  /**
+   * Fibonacci hashing spreads evenly spaced IP addresses more evenly than a random choice would.
+   */
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private static final long FIRST_AVOIDED_NANOS = 60 * Clock.SECOND;
