@@ -915,6 +915,12 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | --- | --- | --- |
 | `WriteProbes` | It reads the directory before the faults begin. Its limit and its excuses are the same | In seed 931689 at 6c6729fb, all three volumes were unmounted before the first write. The judge then knew of no log, so it found none without a majority, and timed a write to a cluster with no disks |
 
+## The flat producer
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `BufferedNamedProducerTest.anErrorOnTheWayToTheLoop…` | The loop takes the earlier send before the error, and so learns of it at a timer, as in `FullHeapTest`. `anErrorOnTheLoopFailsTheSends…` is new, and covers sends that it has not taken | The error strikes where a task is submitted. A send that joins an earlier one's batch submits none |
+
 ## Budgets for a producer
 
 | Test | Change | Why |

@@ -48,7 +48,7 @@ final class FailureReport {
   }
 
   void hold(PendingSend pending) {
-    held.put(pending.messageId.counter(), pending);
+    held.put(pending.counter, pending);
   }
 
   /** In the order of their sends. */
@@ -97,8 +97,8 @@ final class FailureReport {
   void resume(PausedSubKeys paused, SubKey resumed) {
     forgetReported();
     if (!unreported.isEmpty() && resumed.equals(subKey)) {
-      long last = unreported.getLast().messageId.counter();
-      paused.resume(resumed, unreported.peek().messageId.counter(), last + 1);
+      long last = unreported.getLast().counter;
+      paused.resume(resumed, unreported.peek().counter, last + 1);
     } else {
       paused.resume(resumed, 0, 0);
     }

@@ -1,18 +1,29 @@
 package dev.braid.client;
 
 import dev.braid.client.SendException.Outcome;
+import dev.braid.client.core.producer.Send;
 import dev.braid.protocol.model.MessageId;
-import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.SubKey;
 import java.util.concurrent.CompletableFuture;
 
 /** A message of a {@link BufferedProducer}, through all its failures and resends. */
-final class PendingSend extends UnansweredSends.Linked<PendingSend> implements Runnable {
+final class PendingSend extends Send implements Runnable {
   /** What a {@link SendException} needs to be resent: its message, and which failure of it. */
   record Retry(PendingSend pending, int failures) {}
 
   final BufferedProducer producer;
-  final MessageId messageId;
+
+  /** That of its ID. */
+  final long counter;
+
+  /** The room that it needs in the {@link SendBuffer}. */
+  final int bytes;
+
+  // Guarded by the lock.
+  boolean holdsRoom;
+
+  /** Null unless it is in the index of {@link UnansweredSends}. */
+  SubKey indexedAs;
 
   // Written under the lock, and by other threads only while the core owes it no answer.
   CompletableFuture<MessageId> future;
@@ -29,10 +40,11 @@ final class PendingSend extends UnansweredSends.Linked<PendingSend> implements R
   /** Whether the core owes it an answer. Used only on the loop. */
   boolean isInCore;
 
-  PendingSend(BufferedProducer producer, byte[] record, long deadlineNanos) {
+  PendingSend(BufferedProducer producer, long counter, byte[] record, long deadlineNanos) {
     super(record, deadlineNanos);
     this.producer = producer;
-    this.messageId = Records.id(record, 0, record.length);
+    this.counter = counter;
+    this.bytes = record.length + SendBuffer.SEND_OVERHEAD_BYTES;
   }
 
   /** Hands it to the core, on the loop and in order, unless it has failed on its way. */
@@ -64,13 +76,12 @@ final class PendingSend extends UnansweredSends.Linked<PendingSend> implements R
       producer.onStuck(this, reason);
     }
     future.completeExceptionally(
-        new SendException(messageId, outcome(), reason, isRetriable() ? retry() : null));
+        new SendException(id(), outcome(), reason, isRetriable() ? retry() : null));
   }
 
   @Override
   protected void saved() {
-    future.complete(messageId);
-    producer.onSaved(this);
+    producer.saves.add(this);
   }
 
   @Override

@@ -14,7 +14,7 @@ final class SendBuffer {
   private final long limitBytes;
 
   /** At most one entry for each of the application's threads. Empty while there is room. */
-  private final Map<Waiters.Waiter, UnansweredSends.Linked<?>> queue = new LinkedHashMap<>();
+  private final Map<Waiters.Waiter, PendingSend> queue = new LinkedHashMap<>();
 
   private long bytes;
 
@@ -26,16 +26,16 @@ final class SendBuffer {
     return limitBytes / SEND_OVERHEAD_BYTES;
   }
 
-  boolean hasRoomFor(UnansweredSends.Linked<?> send) {
+  boolean hasRoomFor(PendingSend send) {
     return send.holdsRoom || bytes < limitBytes;
   }
 
-  void take(UnansweredSends.Linked<?> send) {
+  void take(PendingSend send) {
     bytes += send.holdsRoom ? 0 : send.bytes;
     send.holdsRoom = true;
   }
 
-  void free(UnansweredSends.Linked<?> send) {
+  void free(PendingSend send) {
     bytes -= send.holdsRoom ? send.bytes : 0;
     send.holdsRoom = false;
     while (bytes < limitBytes && !queue.isEmpty()) {
@@ -46,7 +46,7 @@ final class SendBuffer {
   }
 
   /** Gives it room, now or in its turn. */
-  void request(UnansweredSends.Linked<?> send, Waiters.Waiter waiter) {
+  void request(PendingSend send, Waiters.Waiter waiter) {
     if (hasRoomFor(send)) {
       take(send);
     } else {

@@ -59,12 +59,28 @@ class BufferedNamedProducerTest {
   void anErrorOnTheWayToTheLoopFailsEverySend() {
     NamedProducer producer = start(ProducerOptions.DEFAULT);
     var earlier = producer.send(1, ROW);
+    runTasks(); // Or the next send would share its task.
     fake.onExecute = BufferedNamedProducerTest::runOutOfMemory;
     assertThatThrownBy(() -> producer.send(2, ROW)).isInstanceOf(OutOfMemoryError.class);
     fake.onExecute = () -> {};
+    fake.timers.remove().run(); // The caller could not tell the loop.
     runTasks();
 
     assertThat(earlier).isCompletedExceptionally();
+    assertStopped(producer);
+    producer.close();
+  }
+
+  @Test
+  void anErrorOnTheLoopFailsTheSendsThatAreOnTheirWay() {
+    NamedProducer producer = start(ProducerOptions.DEFAULT);
+    var onTheirWay = List.of(producer.send(1, ROW), producer.send(2, ROW));
+    fake.onClockRead = BufferedNamedProducerTest::runOutOfMemory;
+    fake.tasks.remove().run();
+    fake.onClockRead = () -> {};
+    runTasks();
+
+    assertThat(onTheirWay).allMatch(sent -> sent.isCompletedExceptionally());
     assertStopped(producer);
     producer.close();
   }

@@ -9,9 +9,7 @@ import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * A producer whose ID and message numbers are given by the caller, so that it can be replaced, or
@@ -32,7 +30,7 @@ public final class NamedProducerCore {
   private final long memoryMillis;
 
   /** In order of their numbers. */
-  private final Set<NumberedSend> unanswered = new LinkedHashSet<>();
+  private final IntrusiveList<NumberedSend> unanswered = new IntrusiveList<>();
 
   private long lastNumber = Numbering.NONE;
   private String stoppedBecause;
@@ -75,7 +73,7 @@ public final class NamedProducerCore {
     if (stoppedBecause == null) {
       stoppedBecause = reason;
       core.stop(reason);
-      List<NumberedSend> failed = List.copyOf(unanswered);
+      List<NumberedSend> failed = unanswered.toList();
       unanswered.clear();
       failed.forEach(send -> send.onFailed(send == conflicting, reason));
     }
@@ -91,7 +89,7 @@ public final class NamedProducerCore {
   /** Of the send that the outbox has just launched. */
   Numbering number(Send send, Outbox outbox) {
     Send ahead = outbox.aheadOfLast();
-    long floor = numberOf(unanswered.iterator().next());
+    long floor = numberOf(unanswered.first());
     long after = ahead == null ? Numbering.NONE : numberOf(ahead);
     return new Numbering(owner, floor, after, core.map.rangeAt(send.position), memoryMillis);
   }
@@ -144,6 +142,6 @@ public final class NamedProducerCore {
   }
 
   private static long numberOf(Send send) {
-    return ((NumberedSend) send).id().counter();
+    return ((NumberedSend) send).number();
   }
 }

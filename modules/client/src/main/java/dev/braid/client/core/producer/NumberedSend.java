@@ -1,13 +1,12 @@
 package dev.braid.client.core.producer;
 
 import dev.braid.protocol.model.Message;
-import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.wire.NumberOutcome;
 
 /** A send of a {@link NamedProducerCore}. Exactly one of its two callbacks is called, once. */
 public abstract class NumberedSend extends Send {
-  private final MessageId id;
+  private final long number;
   NamedProducerCore producer;
 
   /** Null until it is acknowledged. */
@@ -16,11 +15,11 @@ public abstract class NumberedSend extends Send {
   /** Throws {@link IllegalArgumentException} if the message is over a limit. */
   protected NumberedSend(long producer, long number, Message message, long deadlineNanos) {
     super(Records.encodeNumbered(producer, number, message), deadlineNanos);
-    this.id = Records.id(record, 0, record.length);
+    this.number = number;
   }
 
-  public final MessageId id() {
-    return id;
+  public final long number() {
+    return number;
   }
 
   public final int recordBytes() {

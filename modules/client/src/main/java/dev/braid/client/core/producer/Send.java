@@ -1,6 +1,7 @@
 package dev.braid.client.core.producer;
 
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Records;
 
@@ -8,7 +9,7 @@ import dev.braid.protocol.model.Records;
  * A message on its way, from the call that sends it until it is saved or fails. One that has failed
  * may be {@linkplain ProducerCore#resend resent}, and is stored once at most.
  */
-public abstract class Send {
+public abstract class Send extends IntrusiveList.Element {
   enum State {
     /** In no outbox, and not written. */
     UNWRITTEN,
@@ -26,6 +27,12 @@ public abstract class Send {
   long deadlineNanos;
   State state = State.UNWRITTEN;
 
+  /** The next in its outbox. */
+  Send behind;
+
+  /** Whether its lane has only a part of its key. */
+  boolean isSplit;
+
   long sequence;
   int digest;
   long stampMillis;
@@ -39,6 +46,9 @@ public abstract class Send {
   /** It failed for a reason that does not pass, as a deleted topic or a stopped producer. */
   boolean rejected;
 
+  /** Null until it is first asked for. Threads that race to set it set equal, immutable values. */
+  private MessageId lazyId;
+
   protected Send(byte[] record, long deadlineNanos) {
     this.record = record;
     this.position = Records.position(record, 0, record.length);
@@ -48,6 +58,28 @@ public abstract class Send {
   /** Only before it is handed to the core. */
   public final void setDeadline(long nanos) {
     deadlineNanos = nanos;
+  }
+
+  /** From any thread. The first call hashes the record. */
+  public MessageId id() {
+    MessageId id = lazyId;
+    if (id == null) {
+      id = Records.id(record, 0, record.length);
+      lazyId = id;
+    }
+    return id;
+  }
+
+  /**
+   * Spares the loop the hash of {@link #id}. It never throws, since the send may be on its way, and
+   * its caller would take it for failed.
+   */
+  public final void prepareId() {
+    try {
+      id();
+    } catch (Error fullHeap) {
+      // The loop tries again, and stops the producer if it cannot either.
+    }
   }
 
   public final Message message() {
