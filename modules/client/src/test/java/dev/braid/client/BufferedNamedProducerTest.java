@@ -63,7 +63,7 @@ class BufferedNamedProducerTest {
     fake.onExecute = BufferedNamedProducerTest::runOutOfMemory;
     assertThatThrownBy(() -> producer.send(2, ROW)).isInstanceOf(OutOfMemoryError.class);
     fake.onExecute = () -> {};
-    fake.timers.remove().run(); // The caller could not tell the loop.
+    List.copyOf(fake.timers).forEach(Runnable::run); // The caller could not tell the loop.
     runTasks();
 
     assertThat(earlier).isCompletedExceptionally();

@@ -62,6 +62,15 @@ final class Hedges {
     return outbox.link.hasDelivered(outbox.progressAt + RESEND_NANOS / 2);
   }
 
+  /** A silence that is shorter than this sets nothing off. */
+  long graceNanos() {
+    return Math.min(patienceNanos(), Leaders.ASK_NANOS);
+  }
+
+  private long patienceNanos() {
+    return Math.max(RELAY_PATIENCE_NANOS, 2 * trips.typicalNanos());
+  }
+
   /** For an outbox that has sends in flight. */
   void onTick(Outbox outbox) {
     long now = loop.nanos();
@@ -117,7 +126,7 @@ final class Hedges {
   }
 
   private void onRelaySilence(Outbox outbox, long now) {
-    long patience = Math.max(RELAY_PATIENCE_NANOS, 2 * trips.typicalNanos());
+    long patience = patienceNanos();
     long unanswered = now - outbox.doubtedAt;
     if (outbox.link.isStalled()
         && now - Math.max(outbox.progressAt, outbox.link.heardAt()) >= patience

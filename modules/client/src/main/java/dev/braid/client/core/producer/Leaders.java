@@ -3,9 +3,8 @@ package dev.braid.client.core.producer;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /** A producer's guess at who leads each log, and the delay that it last saw there. */
 final class Leaders {
@@ -32,16 +31,29 @@ final class Leaders {
     }
   }
 
-  private final Map<Integer, Guess> guesses = new HashMap<>();
+  /** By log. Logs are numbered densely. */
+  private Guess[] guesses = {};
+
+  /** Null if it has no route to the log. */
+  private Guess guessAt(int log) {
+    return log >= 0 && log < guesses.length ? guesses[log] : null;
+  }
+
+  private Guess add(int log) {
+    if (log >= guesses.length) {
+      guesses = Arrays.copyOf(guesses, Math.max(log + 1, 2 * guesses.length));
+    }
+    guesses[log] = new Guess();
+    return guesses[log];
+  }
 
   /** Takes each route that is newer than what is known. */
   void learn(List<Routes.ToLog> routes) {
     for (Routes.ToLog route : routes) {
-      Guess guess = guesses.get(route.log());
-      if (guess == null) {
-        guess = new Guess();
-        guesses.put(route.log(), guess);
-      } else if (route.term() < guess.term || route.leader() == Ids.NO_NODE) {
+      Guess guess = guessAt(route.log());
+      if (guess == null && route.log() >= 0 && route.log() < Ids.LOGS) {
+        guess = add(route.log());
+      } else if (guess == null || route.term() < guess.term || route.leader() == Ids.NO_NODE) {
         continue;
       }
       guess.take(route);
@@ -52,7 +64,7 @@ final class Leaders {
   /** The node that was taken for the leader says otherwise, so even an older hint is better. */
   void correct(int denier, List<Routes.ToLog> routes) {
     for (Routes.ToLog route : routes) {
-      Guess guess = guesses.get(route.log());
+      Guess guess = guessAt(route.log());
       if (guess != null && guess.node == denier) {
         guess.take(route);
         guess.node =
@@ -65,12 +77,12 @@ final class Leaders {
   }
 
   int of(int log) {
-    Guess guess = guesses.get(log);
+    Guess guess = guessAt(log);
     return guess == null ? Ids.NO_NODE : guess.node;
   }
 
   void onDelay(int log, long nanos, long now) {
-    Guess guess = guesses.get(log);
+    Guess guess = guessAt(log);
     if (guess != null) {
       guess.delayMillis = (int) Math.max(0, nanos / Clock.MILLISECOND) + 1;
       guess.delayAt = now;
@@ -79,13 +91,13 @@ final class Leaders {
 
   /** 0 if none is recent. */
   int delayMillis(int log, long now) {
-    Guess guess = guesses.get(log);
+    Guess guess = guessAt(log);
     return guess == null || now - guess.delayAt > DELAY_FRESH_NANOS ? 0 : guess.delayMillis;
   }
 
   /** Each of the log's other replicas in turn. */
   int another(int log) {
-    Guess guess = guesses.get(log);
+    Guess guess = guessAt(log);
     if (guess == null) {
       return Ids.NO_NODE;
     }
@@ -99,7 +111,7 @@ final class Leaders {
    * too recent, whichever of its lanes that was for. Long runs slow down.
    */
   int question(int log, long now) {
-    Guess guess = guesses.get(log);
+    Guess guess = guessAt(log);
     if (guess == null) {
       return 1;
     }
@@ -114,7 +126,7 @@ final class Leaders {
 
   /** The log has answered, which ends its run of questions. */
   void onAnswered(int log) {
-    Guess guess = guesses.get(log);
+    Guess guess = guessAt(log);
     if (guess != null) {
       guess.questions = 0;
     }

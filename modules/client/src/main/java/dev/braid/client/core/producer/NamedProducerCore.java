@@ -86,9 +86,8 @@ public final class NamedProducerCore {
     }
   }
 
-  /** Of the send that the outbox has just launched. */
-  Numbering number(Send send, Outbox outbox) {
-    Send ahead = outbox.aheadOfLast();
+  /** Of a send that is leaving, behind another that is in flight to its lane, or null. */
+  Numbering number(Send send, Send ahead) {
     long floor = numberOf(unanswered.first());
     long after = ahead == null ? Numbering.NONE : numberOf(ahead);
     return new Numbering(owner, floor, after, core.map.rangeAt(send.position), memoryMillis);
@@ -111,13 +110,26 @@ public final class NamedProducerCore {
   }
 
   /** Answers come in order. One that skips a send is dropped, and both are sent again. */
-  void onAnswer(Link link, Outbox outbox, AcksReader saved) {
-    if (outbox != null
-        && outbox.first() instanceof NumberedSend first
-        && first.sequence == saved.sequence()) {
-      first.outcome = saved.outcome();
-      core.onSaved(link, outbox, saved, first.digest);
+  void onAcks(Link link, AcksReader row) {
+    for (boolean hasRow = row.next(); hasRow; ) {
+      Outbox outbox = core.outboxes.get(row.lane());
+      if (outbox == null || !answers(row, outbox, outbox.first())) {
+        hasRow = row.next();
+        continue;
+      }
+      core.noteLeadersLoad(outbox, row);
+      long next = row.sequence();
+      for (Send send = outbox.first(); hasRow && answers(row, outbox, send); send = send.behind) {
+        ((NumberedSend) send).outcome = row.outcome();
+        next++;
+        hasRow = row.next();
+      }
+      core.onSaved(link, outbox, next);
     }
+  }
+
+  private static boolean answers(AcksReader row, Outbox outbox, Send send) {
+    return send != null && row.lane() == outbox.lane && row.sequence() == send.sequence;
   }
 
   /**

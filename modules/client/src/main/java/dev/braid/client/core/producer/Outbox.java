@@ -4,11 +4,10 @@ import dev.braid.client.core.Link;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Clock;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -21,6 +20,9 @@ import java.util.stream.Stream;
  * <p>Sends that are in doubt at their deadline fail, but are <i>kept</i> under their numbers, and
  * tried until the lane settles them. Nothing else can tell a resend whether it would be a second
  * copy. Later sends wait until then, since their floor would overwrite the lane's answer.
+ *
+ * <p>In a large cluster nearly every send has an outbox to itself, so sends are linked through
+ * themselves: first those in flight, and then those that wait.
  */
 final class Outbox {
   private static final int WINDOW_BYTES = 2 << 20;
@@ -29,9 +31,19 @@ final class Outbox {
   private static final long PROMPT_NANOS = 40 * Clock.MILLISECOND;
 
   final long lane;
-  private final ArrayDeque<Send> flying = new ArrayDeque<>();
-  private final ArrayDeque<Send> waiting = new ArrayDeque<>();
+
+  /** The number of the first send that it ever had. A later outbox has a higher one. */
+  final long firstSequence;
+
   final Window window = new Window();
+
+  // Each is null if there is none.
+  private Send first;
+  private Send lastFlying;
+  private Send last;
+
+  private int flying;
+  private int waiting;
   private long nextSequence;
   private int lastDigest;
   private long flyingBytes;
@@ -50,6 +62,9 @@ final class Outbox {
   int setbacks;
   int hedges;
   boolean paused;
+
+  /** Whether the {@link Transmitter} is to look at it in this turn. */
+  boolean isPumped;
 
   /**
    * How many it has asked since its last save. Those that have asked least get the budget first.
@@ -82,6 +97,7 @@ final class Outbox {
 
   Outbox(long lane, long firstSequence) {
     this.lane = lane;
+    this.firstSequence = firstSequence;
     this.nextSequence = firstSequence;
   }
 
@@ -96,16 +112,46 @@ final class Outbox {
     send.doubts = 0;
     send.state = Send.State.QUEUED;
     send.resent |= isHeldUp(); // It will arrive in a burst that is not heat.
-    waiting.add(send);
+    if (last == null) {
+      first = send;
+    } else {
+      last.behind = send;
+    }
+    last = send;
+    waiting++;
   }
 
   private boolean isHeldUp() {
-    return window.isNarrowed() && (link == null || flying.size() >= window.sends());
+    return window.isNarrowed() && (link == null || flying + waiting >= window.sends());
   }
 
   /** Null if there is none. */
   Send first() {
-    return flying.isEmpty() ? waiting.peek() : flying.peek();
+    return first;
+  }
+
+  /** Null if none is in flight. */
+  Send lastFlying() {
+    return lastFlying;
+  }
+
+  boolean hasWaiting() {
+    return waiting > 0;
+  }
+
+  private Send poll() {
+    Send send = first;
+    if (flying > 0) {
+      flying--;
+      flyingBytes -= send.record.length;
+    } else {
+      waiting--;
+    }
+    first = send.behind;
+    send.behind = null;
+    lastFlying = flying == 0 ? null : lastFlying;
+    last = first == null ? null : last;
+    return send;
   }
 
   /**
@@ -113,58 +159,47 @@ final class Outbox {
    * first is known to be unwritten, all are.
    */
   boolean isInDoubtBefore(long millis) {
-    Send first = first();
     return first != null && first.doubts > 0 && first.stampMillis < millis;
   }
 
   /** The next send that the window lets out, now counted as in flight; or null. */
   Send launch() {
-    boolean full = flying.size() >= window.sends() || flyingBytes >= WINDOW_BYTES;
-    if (waiting.isEmpty()
-        || (full && !flying.isEmpty())
-        || (hasKept() && waiting.peek().sequence >= keptBelow)) {
+    if (waiting == 0 || flying >= window.sends() || flyingBytes >= WINDOW_BYTES) {
       return null;
     }
-    Send send = waiting.poll();
-    flying.add(send);
+    Send send = lastFlying == null ? first : lastFlying.behind;
+    if (hasKept() && send.sequence >= keptBelow) {
+      return null;
+    }
+    lastFlying = send;
+    waiting--;
+    flying++;
     flyingBytes += send.record.length;
     return send;
   }
 
-  /** The send in flight ahead of the one that was launched last; or null. */
-  Send aheadOfLast() {
-    Iterator<Send> backwards = flying.descendingIterator();
-    backwards.next();
-    return backwards.hasNext() ? backwards.next() : null;
-  }
-
   /** Whether the appends that the lane has saved below {@code next} are this outbox's own. */
   boolean matches(long next, int digest) {
-    Send first = first();
     if (first == null || next <= first.sequence) {
       return true;
     }
-    Send last = next - 1 == first.sequence ? first : find(next - 1);
-    return last != null && last.digest == digest;
+    Send saved = find(next - 1);
+    return saved != null && saved.digest == digest;
   }
 
   /** Null if it has no send of that number. */
   Send find(long sequence) {
-    for (ArrayDeque<Send> queue : List.of(flying, waiting)) {
-      for (Send send : queue) {
-        if (send.sequence >= sequence) {
-          return send.sequence == sequence ? send : null;
-        }
-      }
+    Send send = first;
+    while (send != null && send.sequence < sequence) {
+      send = send.behind;
     }
-    return null;
+    return send != null && send.sequence == sequence ? send : null;
   }
 
   /** Completes the sends numbered below {@code next}. */
   void saveBelow(long next) {
-    while (first() != null && first().sequence < next) {
-      Send send = flying.isEmpty() ? waiting.poll() : flying.poll();
-      flyingBytes = flying.isEmpty() ? 0 : flyingBytes - send.record.length;
+    while (first != null && first.sequence < next) {
+      Send send = poll();
       if (send.leave(Send.State.SAVED)) {
         send.saved();
       }
@@ -173,15 +208,19 @@ final class Outbox {
     }
   }
 
-  /** Sizes the window by the first send's round trip, which is ending. */
-  void measure(long now, RoundTrips trips) {
-    Send send = first();
+  /**
+   * Sizes the window by the first send's round trip, which is ending with those below {@code next}.
+   */
+  void measure(long now, long next, RoundTrips trips) {
+    Send send = first;
     long trip = Math.max(0, now - send.sentAt - tookNanos);
     tookNanos = 0;
     if (send.doubts == 1) {
       trips.onTrip(now, trip);
     }
-    window.onSaved(now, send.sentAt, trips.queuedNanos(trip), flying.size(), waiting.size());
+    for (int saved = 0; saved < next - send.sequence; saved++) {
+      window.onSaved(now, send.sentAt, trips.queuedNanos(trip), flying - saved, waiting);
+    }
   }
 
   /** One attempt at this send is known not to have been written. */
@@ -194,7 +233,7 @@ final class Outbox {
 
   /** The node closed the connection before reading any of this round. */
   void acquitRound() {
-    flying.forEach(send -> send.doubts = Math.max(0, send.doubts - 1));
+    sends().limit(flying).forEach(send -> send.doubts = Math.max(0, send.doubts - 1));
   }
 
   /** Returns how many nodes have. */
@@ -207,14 +246,14 @@ final class Outbox {
   /** If its sends have lost no time here, their next lane is to count them as heat. */
   void refreshIfPrompt(long now) {
     if (round == 0 && now - progressAt < PROMPT_NANOS) {
-      flying.forEach(send -> send.resent = false);
+      sends().limit(flying).forEach(send -> send.resent = false);
     }
   }
 
   void rewind(boolean probe) {
-    while (!flying.isEmpty()) {
-      waiting.addFirst(flying.pollLast());
-    }
+    waiting += flying;
+    flying = 0;
+    lastFlying = null;
     flyingBytes = 0;
     if (probe) {
       window.restart();
@@ -226,24 +265,26 @@ final class Outbox {
   /** Empties it, and returns what it held in order. */
   List<Send> drain() {
     rewind(false);
-    List<Send> sends = List.copyOf(waiting);
-    waiting.clear();
+    List<Send> sends = new ArrayList<>(waiting);
+    while (first != null) {
+      sends.add(poll());
+    }
     return sends;
   }
 
   /** The lane has ended without any of its sends. Returns those that are owed an answer. */
   List<Send> drainUnwritten() {
-    List<Send> owed = new ArrayList<>(drain());
+    List<Send> owed = drain();
     owed.removeIf(send -> !send.leave(Send.State.UNWRITTEN));
     return owed;
   }
 
   private Stream<Send> sends() {
-    return Stream.concat(flying.stream(), waiting.stream());
+    return Stream.iterate(first, Objects::nonNull, send -> send.behind);
   }
 
   private boolean hasKept() {
-    return first() != null && first().sequence < keptBelow;
+    return first != null && first.sequence < keptBelow;
   }
 
   private Stream<Send> kept() {
@@ -253,7 +294,7 @@ final class Outbox {
   /** Kept sends may have been resent in any order, so any of them may be due, or the next after. */
   boolean isExpired(long now) {
     if (!hasKept()) {
-      return first() != null && now >= first().deadlineNanos;
+      return first != null && now >= first.deadlineNanos;
     }
     return Stream.concat(kept(), sends().filter(send -> send.sequence >= keptBelow).limit(1))
         .anyMatch(send -> !send.isKept() && now >= send.deadlineNanos);
@@ -272,13 +313,27 @@ final class Outbox {
       return;
     }
     List<Send> owed = sends().filter(send -> !send.isKept()).toList();
-    while (flying.size() + waiting.size() > doubted.size()) {
-      flyingBytes -= waiting.isEmpty() ? flying.peekLast().record.length : 0;
-      (waiting.isEmpty() ? flying : waiting).pollLast().leave(Send.State.UNWRITTEN);
-    }
+    dropBehind(doubted);
     doubted.forEach(send -> send.state = Send.State.KEPT);
     keptBelow = nextSequence;
     owed.forEach(send -> send.failed(reason));
+  }
+
+  /** Takes out, as unwritten, all but these first sends. */
+  private void dropBehind(List<Send> kept) {
+    last = kept.get(kept.size() - 1);
+    if (flying > kept.size()) {
+      lastFlying = last;
+      flying = kept.size();
+      flyingBytes = kept.stream().mapToLong(send -> send.record.length).sum();
+    }
+    waiting = kept.size() - flying;
+    List<Send> dropped = sends().skip(kept.size()).toList();
+    last.behind = null;
+    for (Send send : dropped) {
+      send.behind = null;
+      send.leave(Send.State.UNWRITTEN);
+    }
   }
 
   /** Whether it keeps sends of which none will be resent. */
@@ -296,7 +351,7 @@ final class Outbox {
     }
     rewind(true);
     while (hasKept()) {
-      waiting.poll().leave(Send.State.FORGOTTEN);
+      poll().leave(Send.State.FORGOTTEN);
     }
     return true;
   }

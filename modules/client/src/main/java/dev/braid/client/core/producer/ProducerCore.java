@@ -13,8 +13,6 @@ import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Result;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +28,6 @@ import java.util.function.Consumer;
  */
 @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes its counts.
 public final class ProducerCore implements Link.Listener {
-  private static final long TICK_NANOS = 50 * Clock.MILLISECOND;
-  private static final long RELAY_TICK_NANOS = 5 * Clock.MILLISECOND;
-
   private static final String FORGOTTEN = "its lane can no longer tell whether it is stored";
 
   private final Host host;
@@ -43,6 +38,7 @@ public final class ProducerCore implements Link.Listener {
   private final NodeRouter router;
   private final Transmitter transmitter;
   private final Hedges hedges;
+  private final Timeouts timeouts;
   private final Stamps stamps;
   private final Leaders leaders = new Leaders();
   private final RoundTrips trips;
@@ -57,7 +53,6 @@ public final class ProducerCore implements Link.Listener {
   /** Above every sequence number used so far, so that any lane can be started afresh. */
   private long sequences;
 
-  private boolean ticking;
   private String stoppedBecause;
 
   // Written only by the loop, and read from any thread.
@@ -78,6 +73,7 @@ public final class ProducerCore implements Link.Listener {
     Locator locator = new Locator(loop, links, router, leaders, budget.locates);
     this.transmitter = new Transmitter(host, router, leaders, locator, stamps, budget);
     this.hedges = new Hedges(loop, router, leaders, locator, budget, transmitter::pump);
+    this.timeouts = new Timeouts(loop, outboxes, firstMap, router, hedges, transmitter);
   }
 
   /**
@@ -114,7 +110,7 @@ public final class ProducerCore implements Link.Listener {
     links.bindTo(topic, fetched, this::onLocated);
     map = LaneMap.of(fetched.routes().lanes()).orElse(null);
     if (map != null && stoppedBecause == null) {
-      transmitter.bindTo(fetched.topic(), map);
+      transmitter.bindTo(fetched.topic());
       learn(fetched.routes());
       router.start();
       firstMap.drain().forEach(this::send);
@@ -129,15 +125,21 @@ public final class ProducerCore implements Link.Listener {
     sequences = host.random().nextInt(Integer.MAX_VALUE);
   }
 
+  /** It leaves once the loop has done the work in hand, with all others that are sent by then. */
   public void send(Send send) {
     if (stoppedBecause != null) {
       send.reject(stoppedBecause);
     } else if (map == null) {
       firstMap.add(send);
-      keepTicking();
+      timeouts.onSend();
     } else {
       transmitter.onEnqueued(enqueue(send), send);
     }
+  }
+
+  /** Lets earlier sends leave at once, as far as their windows allow. */
+  public void transmit() {
+    transmitter.flush();
   }
 
   /** Gives a failed send more time. The failed sends of a sub-key must come in their order. */
@@ -181,9 +183,10 @@ public final class ProducerCore implements Link.Listener {
   private Outbox enqueue(Send send) {
     Outbox outbox =
         outboxes.computeIfAbsent(map.laneOf(send.position), lane -> new Outbox(lane, sequences));
+    send.isSplit = map.isSplit(send.position);
     outbox.add(send);
     sequences++;
-    keepTicking();
+    timeouts.onSend();
     return outbox;
   }
 
@@ -191,8 +194,10 @@ public final class ProducerCore implements Link.Listener {
   public void onReply(Link link, Reply reply) {
     if (named != null && named.takes(reply)) {
       return;
+    } else if (named != null && reply instanceof Reply.Acks acks) {
+      named.onAcks(link, acks.reader());
     } else if (reply instanceof Reply.Acks acks) {
-      onAcks(link, acks);
+      onAcks(link, acks.reader());
     } else if (reply instanceof Reply.Refused refused) {
       onRefused(link, outboxes.get(refused.lane()), refused);
     } else if (reply instanceof Reply.Moved moved) {
@@ -251,25 +256,27 @@ public final class ProducerCore implements Link.Listener {
     return outboxes.values().stream().filter(outbox -> outbox.link == link).toList();
   }
 
-  private void onAcks(Link link, Reply.Acks acks) {
-    for (AcksReader row = acks.reader(); row.next(); ) {
+  private void onAcks(Link link, AcksReader row) {
+    while (row.next()) {
       Outbox outbox = outboxes.get(row.lane());
-      if (outbox != null && row.tookMillis() > 0) {
-        outbox.tookNanos = row.tookMillis() * Clock.MILLISECOND;
-      }
-      if (named == null) {
-        onSaved(link, outbox, row, row.digest());
-      } else {
-        named.onAnswer(link, outbox, row);
+      long next = row.sequence() + 1;
+      if (outbox != null
+          && next > outbox.first().sequence
+          && !stopIfCloned(outbox, next, row.digest())) {
+        noteLeadersLoad(outbox, row);
+        onSaved(link, outbox, next);
       }
     }
   }
 
-  void onSaved(Link link, Outbox outbox, AcksReader saved, int digest) {
-    long next = saved.sequence() + 1;
-    if (outbox == null || next <= outbox.first().sequence || stopIfCloned(outbox, next, digest)) {
-      return;
+  void noteLeadersLoad(Outbox outbox, AcksReader row) {
+    outbox.tookNanos = row.tookMillis() * Clock.MILLISECOND;
+    if (row.busy()) {
+      transmitter.onLeaderBusy();
     }
+  }
+
+  void onSaved(Link link, Outbox outbox, long next) {
     long now = loop.nanos();
     if (link == outbox.link && link.node() != outbox.node) {
       router.trust(link);
@@ -277,12 +284,9 @@ public final class ProducerCore implements Link.Listener {
           link, outbox.node, Math.max(0, now - outbox.first().sentAt - outbox.tookNanos));
     }
     hedges.onSaved(outbox, link);
-    outbox.measure(now, trips);
-    if (!map.isSplit(outbox.first().position)) { // Or it may have lingered on purpose.
+    outbox.measure(now, next, trips);
+    if (!outbox.first().isSplit) { // Or it may have lingered on purpose.
       leaders.onDelay(outbox.log(), trips.queuedNanos(now - outbox.first().sentAt), now);
-    }
-    if (saved.busy()) {
-      transmitter.onLeaderBusy();
     }
     outbox.saveBelow(next);
     trips.onAnswer(now - outbox.progressAt);
@@ -440,34 +444,5 @@ public final class ProducerCore implements Link.Listener {
 
   private boolean removeIfEmpty(Outbox outbox) {
     return outbox.first() == null && outboxes.remove(outbox.lane, outbox);
-  }
-
-  private void keepTicking() {
-    if (!ticking) {
-      ticking = true;
-      loop.schedule(router.relays() ? RELAY_TICK_NANOS : TICK_NANOS, this::tick);
-    }
-  }
-
-  private void tick() {
-    ticking = false;
-    firstMap.expire(loop.nanos());
-    Outbox[] inTurn = outboxes.values().toArray(new Outbox[0]);
-    Arrays.sort(inTurn, Comparator.comparingInt(outbox -> outbox.questions));
-    for (Outbox outbox : inTurn) {
-      if (outbox.isExpired(loop.nanos())) {
-        outbox.expire("the deadline passed: " + outbox.trouble);
-      } else if (outbox.keepsInVain() && outbox.forgetKept()) {
-        transmitter.retryLater(outbox, outbox.trouble);
-      } else if (outbox.link != null && hedges.mayResend(outbox)) {
-        transmitter.retryLater(outbox, "no answer from node " + outbox.node);
-      } else if (outbox.link != null) {
-        hedges.onTick(outbox);
-      }
-      removeIfEmpty(outbox);
-    }
-    if (!outboxes.isEmpty() || firstMap.hasSends()) {
-      keepTicking();
-    }
   }
 }

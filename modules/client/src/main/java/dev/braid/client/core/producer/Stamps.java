@@ -19,20 +19,22 @@ final class Stamps {
   private final Map<Integer, Long> welcomeOffsetsMillis = new HashMap<>();
 
   /** For the logs that have said that their clocks differ from the rest. */
-  private final Map<Integer, Long> logOffsetsMillis = new HashMap<>();
+  private Map<Integer, Long> logOffsetsMillis = Map.of();
 
   private long offsetMillis;
+  private boolean areSet;
 
   Stamps(Clock clock) {
     this.clock = clock;
   }
 
   boolean areSet() {
-    return !welcomeOffsetsMillis.isEmpty();
+    return areSet;
   }
 
   /** The first welcome counts until there are enough for a median. */
   void onWelcome(int node, long brokersMillis) {
+    areSet = true;
     if (welcomeOffsetsMillis.size() < WITNESSES) {
       welcomeOffsetsMillis.put(node, brokersMillis - monotonicMillis());
       List<Long> sorted = welcomeOffsetsMillis.values().stream().sorted().toList();
@@ -43,11 +45,12 @@ final class Stamps {
   }
 
   void correct(int log, long logMillis) {
+    logOffsetsMillis = logOffsetsMillis.isEmpty() ? new HashMap<>() : logOffsetsMillis;
     logOffsetsMillis.put(log, logMillis - monotonicMillis());
   }
 
   long nowIn(int log) {
-    Long own = logOffsetsMillis.get(log);
+    Long own = logOffsetsMillis.isEmpty() ? null : logOffsetsMillis.get(log);
     return monotonicMillis() + (own == null ? offsetMillis : own);
   }
 

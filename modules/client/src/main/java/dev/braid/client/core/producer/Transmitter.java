@@ -6,8 +6,14 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.AppendsWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
-/** Puts an outbox's sends on the wire: now, with others, or after a pause. */
+/**
+ * Puts outboxes' sends on the wire: in this turn of the loop, with later ones, or after a pause. A
+ * turn's sends for one leader share a frame, in which each lane's are side by side.
+ */
 @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes its counts.
 final class Transmitter {
   private static final long OVERDUE_NANOS = 12 * Clock.MILLISECOND;
@@ -20,6 +26,10 @@ final class Transmitter {
   /** Once the budget is spent, the longest pause comes after three refusals, and not ten. */
   private static final int UNBUDGETED_DOUBLINGS = 3;
 
+  private static final Comparator<Outbox> BY_ROUTE =
+      Comparator.<Outbox>comparingInt(outbox -> outbox.node)
+          .thenComparingInt(outbox -> outbox.link.node());
+
   private final Host host;
   private final Loop loop;
   private final NodeRouter router;
@@ -29,8 +39,13 @@ final class Transmitter {
   private final Locator locator;
   private final ProducerBudget budget;
   private final Coalescer coalescer;
-  private int topicId;
-  private LaneMap map;
+  private AppendsWriter frame;
+
+  /** Whether every append in the frame may. */
+  private boolean frameMayLinger = true;
+
+  /** The outboxes to look at when the work in hand is done; or null. */
+  private List<Outbox> pumped;
 
   /** Null unless it sends for a named producer. */
   NamedProducerCore named;
@@ -58,9 +73,8 @@ final class Transmitter {
     this.coalescer = new Coalescer(loop, trips, this::pump);
   }
 
-  void bindTo(int topicId, LaneMap map) {
-    this.topicId = topicId;
-    this.map = map;
+  void bindTo(int topicId) {
+    frame = new AppendsWriter(topicId);
   }
 
   long resends() {
@@ -72,7 +86,9 @@ final class Transmitter {
   }
 
   void onEnqueued(Outbox outbox, Send send) {
-    if (!(isOverdue(outbox, send) && send.sharesKeyWith(outbox.first())) && !coalesce(outbox)) {
+    if (!outbox.isPumped
+        && !(isOverdue(outbox, send) && send.sharesKeyWith(outbox.first()))
+        && !coalesce(outbox)) {
       pump(outbox);
     }
   }
@@ -99,49 +115,79 @@ final class Transmitter {
     // Time spent lingering is not the lane's. A send that waited for it would then linger again.
     return outbox.link != null
         && silence > Math.max(OVERDUE_NANOS, 2 * trips.typicalNanos())
-        && (silence > OVERDUE_NANOS + Linger.NANOS || !mayLinger(send));
+        && (silence > OVERDUE_NANOS + Linger.NANOS || !mayLinger(send, loop.nanos()));
   }
 
-  private boolean mayLinger(Send send) {
-    return loop.nanos() < lingerUntil
-        && !send.resent
-        && !router.relays()
-        && map.isSplit(send.position);
+  private boolean mayLinger(Send send, long now) {
+    return send.isSplit && now < lingerUntil && !send.resent && !router.relays();
   }
 
+  /** What its window allows will leave once the work in hand is done. */
   void pump(Outbox outbox) {
-    if (outbox.paused
-        || outbox.first() == null
-        || (outbox.link == null && !aim(outbox))
-        || !stamps.areSet()) {
+    if (outbox.isPumped || outbox.paused || !outbox.hasWaiting()) {
+      return;
+    } else if (pumped == null) {
+      pumped = new ArrayList<>(2);
+      loop.execute(this::flush);
+    }
+    outbox.isPumped = true;
+    pumped.add(outbox);
+  }
+
+  void flush() {
+    if (pumped == null) {
       return;
     }
-    for (Send send = outbox.launch(); send != null; send = outbox.launch()) {
+    List<Outbox> outboxes = pumped;
+    pumped = null;
+    long now = loop.nanos();
+    List<Outbox> aimed = new ArrayList<>(outboxes.size());
+    for (Outbox outbox : outboxes) {
+      outbox.isPumped = false;
+      if (!outbox.paused
+          && outbox.hasWaiting()
+          && (outbox.link != null || aim(outbox, now))
+          && stamps.areSet()) {
+        aimed.add(outbox);
+      }
+    }
+    aimed.sort(BY_ROUTE);
+    for (int i = 0; i < aimed.size(); i++) {
+      Outbox outbox = aimed.get(i);
+      launch(outbox, now);
+      Outbox next = i + 1 < aimed.size() ? aimed.get(i + 1) : null;
+      if (next == null || next.node != outbox.node || next.link != outbox.link) {
+        sendFrame(outbox.link, outbox.node);
+      }
+    }
+  }
+
+  private void launch(Outbox outbox, long now) {
+    long stampMillis = stamps.nowIn(outbox.log());
+    int delayMillis = leaders.delayMillis(outbox.log(), now);
+    Send ahead = outbox.lastFlying();
+    for (Send send = outbox.launch(); send != null; ahead = send, send = outbox.launch()) {
+      if (!frame.hasRoomFor(send.record.length)) {
+        sendFrame(outbox.link, outbox.node);
+      }
       if (send.doubts++ == 0) {
-        send.stampMillis = stamps.nowIn(outbox.log());
+        send.stampMillis = stampMillis;
       }
-      send.sentAt = loop.nanos();
-      byte[] append =
-          new AppendsWriter(topicId)
-              .add(
-                  outbox.lane,
-                  send.sequence,
-                  outbox.first().sequence,
-                  send.digest,
-                  send.stampMillis,
-                  outbox.round,
-                  send.resent,
-                  leaders.delayMillis(outbox.log(), send.sentAt),
-                  named == null ? null : named.number(send, outbox),
-                  send.record,
-                  0,
-                  send.record.length)
-              .finish();
-      if (mayLinger(send)) {
-        outbox.link.sendSoon(append);
-      } else {
-        NodeRouter.send(outbox.link, outbox.node, append);
-      }
+      send.sentAt = now;
+      frame.add(
+          outbox.lane,
+          send.sequence,
+          outbox.first().sequence,
+          send.digest,
+          send.stampMillis,
+          outbox.round,
+          send.resent,
+          delayMillis,
+          named == null ? null : named.number(send, ahead),
+          send.record,
+          0,
+          send.record.length);
+      frameMayLinger &= mayLinger(send, now);
       if (send.resent) {
         resends++;
       }
@@ -149,10 +195,21 @@ final class Transmitter {
     }
   }
 
-  private boolean aim(Outbox outbox) {
+  private void sendFrame(Link link, int node) {
+    if (frame.isEmpty()) {
+      return;
+    } else if (frameMayLinger && link.node() == node) {
+      link.sendSoon(frame.finish());
+    } else {
+      NodeRouter.send(link, node, frame.finish());
+    }
+    frameMayLinger = true;
+  }
+
+  private boolean aim(Outbox outbox, long now) {
     if (outbox.node != leaders.of(outbox.log())) {
       outbox.node = leaders.of(outbox.log());
-      outbox.unansweredSince = loop.nanos();
+      outbox.unansweredSince = now;
       outbox.failedRelays = 0;
     }
     outbox.hedges = 0;
@@ -160,7 +217,7 @@ final class Transmitter {
     Link link = router.linkFor(outbox.node);
     // A stalled link may still hold an earlier copy.
     outbox.link = link != null && link.isStalled() && outbox.first().doubts > 0 ? null : link;
-    outbox.progressAt = loop.nanos();
+    outbox.progressAt = now;
     if (outbox.link == null) {
       locator.locate(outbox);
       retryLater(outbox, "cannot reach node " + outbox.node);
