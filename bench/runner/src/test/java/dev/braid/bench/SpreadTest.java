@@ -104,7 +104,8 @@ class SpreadTest {
     assertThat(report.get("problems")).isEmpty();
     long sent = report.get("sent").longValue();
     assertThat(report.get("delivered").longValue()).isGreaterThan(8_000).isEqualTo(sent);
-    assertThat(report.get("frames").get("from_client.Appends").longValue()).isGreaterThan(sent / 2);
+    assertThat(report.get("frames").get("from_client.Appends").longValue())
+        .isGreaterThan(sent / 20);
     assertThat(starts()).as(this::output).containsExactlyInAnyOrder(1L, 1L, 2L);
     assertThat(output())
         .containsPattern("safe +yes")

@@ -187,6 +187,10 @@ final class SimConnection implements Connection {
     if (frame == null) {
       peer.owner.deliver(peer::shut);
     } else if (!peer.closed) {
+      if (remote.nanosPerEvent() > 0) {
+        var arrival = new SimNetwork.Frame(owner.machine(), remote, number, frame);
+        peer.owner.spend(network.eventsIn(arrival) - 1);
+      }
       peer.owner.deliver(() -> peer.read(frame));
     } else if (peer.inFlight.isEmpty()) {
       peer.launch(0, null); // A machine answers a frame for a connection that it has forgotten.

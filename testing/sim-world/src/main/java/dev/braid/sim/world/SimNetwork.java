@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.ToIntFunction;
 
 /**
  * The wires. As with TCP, a connection never loses, repeats or reorders a frame: a cut stalls it
@@ -34,6 +35,7 @@ public final class SimNetwork {
   private final World world;
   private final Dice dice;
   private final Map<Address, Machine> machines = new LinkedHashMap<>();
+  private ToIntFunction<Frame> eventsInFrame = frame -> 1;
   private final List<BitSet> cuts = new ArrayList<>();
   private final Map<Machine, Impairment> impairments = new LinkedHashMap<>();
   private final List<BiPredicate<Machine, Machine>> blocks = new ArrayList<>();
@@ -246,6 +248,15 @@ public final class SimNetwork {
       resent = 2 * resent + RETRANSMISSION_NANOS;
     }
     return impairment.delayNanos + resent;
+  }
+
+  /** Says how many events a frame is to a {@linkplain Machine#limitCpu limited CPU}. */
+  public void countEventsBy(ToIntFunction<Frame> count) {
+    eventsInFrame = count;
+  }
+
+  public int eventsIn(Frame frame) {
+    return eventsInFrame.applyAsInt(frame);
   }
 
   long showTaps(Frame frame) {

@@ -106,9 +106,13 @@ final class SimProcess implements Loop, Network {
     if (machine.nanosPerEvent() == 0 && busyUntil <= world.now()) {
       runUnlessPaused(task, missed);
     } else {
-      busyUntil = Math.max(busyUntil, world.now()) + machine.nanosPerEvent();
+      spend(1);
       world.after(busyUntil - world.now(), () -> runUnlessPaused(task, missed));
     }
+  }
+
+  void spend(int events) {
+    busyUntil = Math.max(busyUntil, world.now()) + events * machine.nanosPerEvent();
   }
 
   private void runUnlessPaused(Runnable task, Queue<Runnable> missed) {

@@ -1,5 +1,6 @@
 package dev.braid.sim.cluster;
 
+import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -67,6 +68,27 @@ public final class Aim {
             fault.accept(machine);
           }
         });
+  }
+
+  /** Each append is an event, so that a load stays as heavy however its producers batch it. */
+  int eventsIn(Frame frame) {
+    try {
+      return isClient.test(frame.from()) ? eventsIn(Request.CODEC.decode(frame.bytes())) : 1;
+    } catch (MalformedException garbage) {
+      return 1;
+    }
+  }
+
+  private static int eventsIn(Request request) {
+    int appends = 0;
+    if (request instanceof Request.Relay relay) {
+      return eventsIn(Request.CODEC.decode(relay.request()));
+    } else if (request instanceof Request.Appends frame) {
+      for (AppendsReader each = frame.reader(); each.next(); ) {
+        appends++;
+      }
+    }
+    return Math.max(1, appends);
   }
 
   private static <T> boolean is(Object message, Class<T> type, Predicate<T> test) {

@@ -71,6 +71,7 @@ public final class SimCluster {
 
   private SimCluster(World world, int size, int zones, LogSettings log, Tuning tuning) {
     this.world = world;
+    world.network().countEventsBy(aim()::eventsIn);
     this.zones = zones;
     this.log = log;
     this.tuning = tuning;

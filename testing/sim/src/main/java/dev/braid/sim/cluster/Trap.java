@@ -14,6 +14,7 @@ public final class Trap {
   private int skips;
   private int limit = 1;
   private int sprung;
+  private int events;
 
   Trap(SimNetwork network, Predicate<Frame> test) {
     this.network = network;
@@ -58,8 +59,9 @@ public final class Trap {
     return sprung > 0;
   }
 
+  /** A frame counts once, or once for each append in it. */
   public int count() {
-    return sprung;
+    return events;
   }
 
   private long onSend(Frame frame) {
@@ -67,6 +69,7 @@ public final class Trap {
       return 0;
     }
     sprung++;
+    events += network.eventsIn(frame);
     action.accept(frame);
     return holdNanos;
   }
