@@ -7,8 +7,9 @@ package dev.braid.broker;
  *
  * @param commonHeapBytes the heap that every node can be taken to have. It bounds what a leader
  *     makes its followers hold
+ * @param gatewayBytes the full limit on what its ports for other protocols hold; 0 if it has none
  */
-public record HeapBudget(long heapBytes, long commonHeapBytes) {
+public record HeapBudget(long heapBytes, long commonHeapBytes, long gatewayBytes) {
   /** The heap of a node on the smallest machine, which has a gigabyte. */
   public static final HeapBudget DEFAULT = new HeapBudget(600L << 20);
 
@@ -40,12 +41,17 @@ public record HeapBudget(long heapBytes, long commonHeapBytes) {
   private static final long MOST_WATERMARK_BYTES = 32 << 20;
 
   public HeapBudget(long heapBytes) {
-    this(heapBytes, heapBytes);
+    this(heapBytes, heapBytes, 0);
   }
 
   /** Of a heap that was sized from its machine, and so may be larger than its peers'. */
   public static HeapBudget automatic(long heapBytes) {
-    return new HeapBudget(heapBytes, Math.min(heapBytes, DEFAULT.heapBytes));
+    return new HeapBudget(heapBytes, Math.min(heapBytes, DEFAULT.heapBytes), 0);
+  }
+
+  /** For a node that is also a gateway, which is one more of its buffers. */
+  public HeapBudget withGateway() {
+    return new HeapBudget(heapBytes, commonHeapBytes, heapBytes / 4);
   }
 
   /** The full limit on the requests that it is passing on, in relays and tunnels. */
@@ -73,7 +79,8 @@ public record HeapBudget(long heapBytes, long commonHeapBytes) {
   public double bufferScale(long stateBytes, int leaders) {
     long spare = (long) (USABLE * heapBytes) - BASE_BYTES - stateBytes;
     long room = Math.max(spare, heapBytes / LEAST_BUFFERS_DIVISOR);
-    long full = NODE_BUFFER_BYTES + forwardingBytes() + leaders * LEADER_BUFFER_BYTES;
+    long full =
+        NODE_BUFFER_BYTES + forwardingBytes() + gatewayBytes + leaders * LEADER_BUFFER_BYTES;
     return Math.min(1, (double) room / full);
   }
 }

@@ -23,7 +23,8 @@ class DependenciesTest {
           broker,    protocol log
           view,      protocol client
           console,   protocol net client view
-          server,    protocol net log broker client console sim.world
+          gateway,   protocol net client
+          server,    protocol net log broker client console gateway sim.world
           cli,       protocol client view server
           sim.world, protocol
           sim,       protocol log broker client
@@ -46,7 +47,7 @@ class DependenciesTest {
   }
 
   @ParameterizedTest(name = "{0} is used only in {1}")
-  @CsvSource({"io.microraft.., log sim", "io.netty.., net console.http"})
+  @CsvSource({"io.microraft.., log sim", "io.netty.., net console.http gateway"})
   void aLibraryStaysBehindItsAdapter(String library, String modules) {
     noClasses()
         .that()

@@ -1,5 +1,6 @@
 package dev.braid.console.metrics;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -34,6 +35,11 @@ public final class Metrics {
   }
 
   private Metrics() {}
+
+  /** For meters that live as long as the process. */
+  public static MeterRegistry ofProcess() {
+    return PROCESS;
+  }
 
   public static String scrape(Vitals vitals) {
     PrometheusMeterRegistry broker = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

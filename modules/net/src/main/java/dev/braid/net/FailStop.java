@@ -1,6 +1,5 @@
-package dev.braid.client;
+package dev.braid.net;
 
-import dev.braid.net.ClientThreads;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
@@ -12,24 +11,24 @@ import java.util.OptionalInt;
  * One client's view of a loop and a network that it shares with others. Once any of its tasks has
  * thrown, as any may when the heap is full, its state is unknown, and no more of them run.
  */
-final class FailStop implements Loop, Network {
+public final class FailStop implements Loop, Network {
   private final Host shared;
   private final Runnable onFailure;
   private final Runnable report = this::report;
   private volatile Throwable failure;
   private volatile boolean isReported;
 
-  FailStop(Host shared, Runnable onFailure) {
+  public FailStop(Host shared, Runnable onFailure) {
     this.shared = shared;
     this.onFailure = onFailure;
   }
 
-  Host host() {
+  public Host host() {
     return new Host(this, this, shared.random());
   }
 
   /** The first; or null. */
-  Throwable failure() {
+  public Throwable failure() {
     return failure;
   }
 
@@ -37,14 +36,14 @@ final class FailStop implements Loop, Network {
    * From any thread. It allocates nothing until it has recorded the failure, and does not wait for
    * memory, which the caller may be holding: if the owner cannot be told now, that is thrown.
    */
-  void fail(Throwable cause) {
+  public void fail(Throwable cause) {
     failure = failure == null ? cause : failure;
     isReported = false;
     report();
   }
 
   /** From any thread: runs a step that must not be left half done, and throws what it throws. */
-  void failOnError(Runnable step) {
+  public void failOnError(Runnable step) {
     try {
       step.run();
     } catch (RuntimeException | Error e) {
@@ -54,7 +53,7 @@ final class FailStop implements Loop, Network {
   }
 
   /** Tells the owner of a failure, unless that has been done. */
-  void report() {
+  public void report() {
     if (failure != null && !isReported) {
       onFailure.run();
       isReported = true;
@@ -62,7 +61,7 @@ final class FailStop implements Loop, Network {
   }
 
   /** At once, on the loop. */
-  void run(Runnable task) {
+  public void run(Runnable task) {
     try {
       if (failure == null) {
         task.run();

@@ -1,0 +1,64 @@
+package dev.braid.gateway;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * What one principal's producers, or its workers, hold of a gateway's memory. Any thread may use
+ * it.
+ *
+ * <p>An account may hold twice what is free. So a lone one gets two thirds of the memory, and no
+ * number of them can starve one that holds little.
+ */
+public final class MemoryAccount {
+  private static final int HELD_PER_FREE = 2;
+
+  private final LongSupplier gatewayLimit;
+  private final AtomicLong gatewayBytes;
+  private final AtomicLong heldBytes = new AtomicLong();
+
+  MemoryAccount(LongSupplier gatewayLimit, AtomicLong gatewayBytes) {
+    this.gatewayLimit = gatewayLimit;
+    this.gatewayBytes = gatewayBytes;
+  }
+
+  /** Call before allocating. If there is no room, wait or refuse the request. */
+  public boolean hasRoom() {
+    return hasRoomFor(0);
+  }
+
+  /** Whether there would still be room after charging this many bytes, which may be negative. */
+  public boolean hasRoomFor(long bytes) {
+    return heldBytes() + bytes < limitBytes();
+  }
+
+  /** Charges nothing, and returns false, if there is no room. */
+  public boolean tryCharge(long bytes) {
+    boolean fits = hasRoomFor(bytes);
+    if (fits) {
+      charge(bytes);
+    }
+    return fits;
+  }
+
+  /** Whether or not there is room: for memory that is already held. */
+  public void charge(long bytes) {
+    heldBytes.addAndGet(bytes);
+    gatewayBytes.addAndGet(bytes);
+  }
+
+  public void release(long bytes) {
+    charge(-bytes);
+  }
+
+  public long heldBytes() {
+    return heldBytes.get();
+  }
+
+  /** The most that it could hold if the other accounts kept what they have. */
+  public long limitBytes() {
+    long heldByOthers = gatewayBytes.get() - heldBytes();
+    long left = Math.max(0, gatewayLimit.getAsLong() - heldByOthers);
+    return left / (HELD_PER_FREE + 1) * HELD_PER_FREE;
+  }
+}
