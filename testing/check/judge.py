@@ -60,6 +60,7 @@ PROMISES = {
     "J11": "a failure is final only with cause",
 }
 NEVER = math.inf
+NO_ID = "?"  # in an answer to an outside client whose protocol gives it no ID
 REPORT_SECONDS = 0.25  # the most that a producer takes to report its failures, but for stalls
 HUNG_SECONDS = 0.9  # the group "hanging" has a handlerTimeout of 1 s, which begins just before the handler does
 HOT_SHARE = 0.9  # of its limit. A lane with less may take 5 s to split, which is longer than a storm stays at its peak
@@ -186,7 +187,7 @@ class Judge:
         for call in self.rows["call"]:
             it = self.messages.get(call.n)
             genuine = (it and (call.topic, call.checksum) == (it.send.topic, it.send.checksum)
-                       and (len(it.answers) < len(it.sends) or any(call.id == answer.id for answer in it.answers)))
+                       and (len(it.answers) < len(it.sends) or any(answer.id in (call.id, NO_ID) for answer in it.answers)))
             self.case("J1", genuine, call.at, call, it)
             if is_replay(call):
                 self.case("G9.4", it and call.id in it.copies.values(), call.at, call, it)
