@@ -3,7 +3,6 @@ package dev.braid.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.braid.net.ConnectionSlots;
-import dev.braid.net.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -58,8 +57,8 @@ public final class Connections {
     return requireNonNull(byClient.get(client));
   }
 
-  public ServerChannel newServerChannel() {
-    ServerChannel listener = Transport.serverSockets().newChannel();
+  public ServerChannel newServerChannel(Gateway gateway) {
+    ServerChannel listener = gateway.newServerChannel();
     listener.pipeline().addLast(new Admission());
     return listener;
   }

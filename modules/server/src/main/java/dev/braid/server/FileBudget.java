@@ -17,16 +17,32 @@ record FileBudget(int connections, int strangers) {
 
   private static final int MOST_CONNECTIONS = 32_768;
 
-  static FileBudget ofThisProcess(Optional<Integer> maxConnections) {
-    long files =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : Integer.MAX_VALUE;
-    return of(files, maxConnections);
+  static FileBudget ofThisProcess(ServerSettings settings) {
+    return of(filesOfThisProcess(), gatewaySockets(settings), settings.security().maxConnections());
+  }
+
+  /** A gateway has half of the clients' files. */
+  static int gatewaySockets(ServerSettings settings) {
+    long half = forClients(filesOfThisProcess()) / 2;
+    return settings.gatewayPorts().isEmpty() ? 0 : Math.clamp(half, 2, MOST_CONNECTIONS);
+  }
+
+  private static long forClients(long files) {
+    return files - Math.min(RESERVED_FILES, files / 8 * 5);
+  }
+
+  private static long filesOfThisProcess() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Integer.MAX_VALUE;
   }
 
   static FileBudget of(long files, Optional<Integer> maxConnections) {
-    long forClients = files - Math.min(RESERVED_FILES, files / 8 * 5);
+    return of(files, 0, maxConnections);
+  }
+
+  private static FileBudget of(long files, int gatewaySockets, Optional<Integer> maxConnections) {
+    long forClients = forClients(files) - gatewaySockets;
     long fitting = forClients - Math.min(NodeThreads.STRANGERS, files / 8);
     int connections = Math.clamp(fitting, 1, maxConnections.orElse(MOST_CONNECTIONS));
     return new FileBudget(connections, Math.clamp(forClients - connections, 1, MOST_CONNECTIONS));
