@@ -37,7 +37,11 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
   }
 
   void start(int nodes, Map<String, String> settings) {
-    processes = LocalCluster.found(folder, nodes, Launch.DEFAULT.withSettings(settings));
+    start(nodes, Launch.DEFAULT.withSettings(settings));
+  }
+
+  void start(int nodes, Launch launch) {
+    processes = LocalCluster.found(folder, nodes, launch);
     connectPlainly();
   }
 

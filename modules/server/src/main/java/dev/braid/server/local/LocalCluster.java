@@ -113,6 +113,15 @@ public final class LocalCluster implements AutoCloseable {
     return nodes.stream().map(LocalNode::address).toList();
   }
 
+  /** Where the nodes that have this setting, such as {@code grpc}, serve its port. */
+  public List<Address> addressesOf(String setting) {
+    return nodes.stream()
+        .flatMap(node -> settingsOf(node.id()).gatewayPorts().entrySet().stream())
+        .filter(port -> port.getKey().setting().equals(setting))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
   /** How many nodes it was founded with. They are every node's seeds. */
   public int founders() {
     return settingsOf(1).broker().seeds().size();
@@ -216,7 +225,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Address freeAddress() {
-    int port = launch.firstPort() == 0 ? Ports.reserve() : Ports.freeFrom(nextPort);
+    int port = launch.firstPort() == 0 ? Ports.reserveFor(launch.settings()) : Ports.freeFrom(nextPort);
     nextPort = port + 1;
     return new Address(Ports.HOST, port);
   }

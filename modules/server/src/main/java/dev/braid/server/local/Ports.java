@@ -2,6 +2,9 @@ package dev.braid.server.local;
 
 import static dev.braid.server.ServerSettings.HTTP_PORT_OFFSET;
 
+import java.util.Map;
+import java.util.stream.Stream;
+import dev.braid.gateway.GatewayPort;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +31,7 @@ public final class Ports {
   private static final int FIRST = 10_000;
 
   /** Below the ports that kernels usually give to outgoing connections. */
-  private static final int END = 32_000 - HTTP_PORT_OFFSET;
+  private static final int END = 32_000;
 
   private static final int TRIES = 1_000;
   private static final List<Closeable> RESERVED = new ArrayList<>();
@@ -41,10 +44,21 @@ public final class Ports {
   }
 
   /** Reserves ports for several nodes in a row, and returns the first. */
-  public static synchronized int reserve(int nodes) {
+  public static int reserve(int nodes) {
+    return reserve(nodes, List.of(0, HTTP_PORT_OFFSET));
+  }
+
+  /** Reserves all the ports of a node with these settings, and returns its own. */
+  static int reserveFor(Map<String, String> settings) {
+    Stream<Integer> gateway =
+        GatewayPort.ALL.stream().filter(it -> settings.containsKey(it.setting())).map(GatewayPort::portOffset);
+    return reserve(1, Stream.concat(Stream.of(0, HTTP_PORT_OFFSET), gateway).toList());
+  }
+
+  private static synchronized int reserve(int nodes, List<Integer> risingOffsets) {
     return ThreadLocalRandom.current()
-        .ints(TRIES, FIRST, END - nodes)
-        .filter(first -> tryToReserve(first, nodes))
+        .ints(TRIES, FIRST, END - risingOffsets.getLast() - nodes)
+        .filter(first -> tryToReserve(first, nodes, risingOffsets))
         .findFirst()
         .orElseThrow(() -> new IllegalStateException("no port is free"));
   }
@@ -57,12 +71,12 @@ public final class Ports {
         .orElseThrow(() -> new IllegalStateException("no port is free"));
   }
 
-  private static boolean tryToReserve(int first, int nodes) {
+  private static boolean tryToReserve(int first, int nodes, List<Integer> offsets) {
     List<Closeable> held = new ArrayList<>();
     for (int port = first; port < first + nodes; port++) {
-      if (!hold(port, held) || !hold(port + HTTP_PORT_OFFSET, held)) {
+      for (int offset : offsets) { if (!hold(port + offset, held)) {
         held.forEach(Ports::release);
-        return false;
+        return false; }
       }
     }
     RESERVED.addAll(held);

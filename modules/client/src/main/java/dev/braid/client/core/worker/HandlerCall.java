@@ -67,13 +67,17 @@ public final class HandlerCall {
     return deliveries;
   }
 
+  /** When {@link #isLeased} ends, unless its leases are renewed. */
+  public long leasedUntil() {
+    long until = timesOutAt;
+    for (int i = 0; i < size(); i++) {
+      until = Math.min(until, messages.get(i).slice.leaseUntil);
+    }
+    return until;
+  }
+
   /** Whether its leases still hold, and it has not timed out, which returns its slices. */
   boolean isLeased(long now) {
-    for (int i = 0; i < size(); i++) {
-      if (now >= messages.get(i).slice.leaseUntil) {
-        return false;
-      }
-    }
-    return now < timesOutAt;
+    return now < leasedUntil();
   }
 }

@@ -293,7 +293,7 @@ public final class Inbox {
   }
 
   /** Begins no more calls. */
-  synchronized void stopAll() {
+  public synchronized void stopAll() {
     List.copyOf(slices.values()).forEach(slice -> advance(slice, HeldSlice.State.STOPPING));
   }
 

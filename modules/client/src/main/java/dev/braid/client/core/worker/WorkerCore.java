@@ -60,6 +60,11 @@ public final class WorkerCore implements Link.Listener {
     /** The inbox may have a call to begin. */
     void wake();
 
+    /** False to drop a page, when memory is shared with other workers. Its leader resends it. */
+    default boolean hasRoomFor(int pageBytes) {
+      return true;
+    }
+
     /** The worker has stopped, for this reason if it was not asked to. */
     void onStopped(Optional<Problem> problem);
   }
@@ -210,7 +215,10 @@ public final class WorkerCore implements Link.Listener {
   @Override
   public void onReply(Link link, Reply reply) {
     if (reply instanceof Reply.Deliver deliver) {
-      inbox.deliver(deliver);
+      int bytes = deliver.page().items().length;
+      if (bytes == 0 || owner.hasRoomFor(bytes)) {
+ inbox.deliver(deliver);
+}
       owner.wake();
     } else if (reply instanceof Reply.Lease lease) {
       inbox.lease(link.node(), lease);

@@ -1,0 +1,83 @@
+package dev.braid.system;
+
+import static dev.braid.gateway.grpc.v1.Receipt.Status.STATUS_STORED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.Producer;
+import dev.braid.gateway.grpc.v1.Batch;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.server.local.Launch;
+import dev.braid.system.GrpcClients.Client;
+import dev.braid.system.GrpcClients.Consuming;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A thousand workers, each on its own connection, at one gateway with the smallest usual heap. */
+@Tag("slow")
+class GrpcCrowdIT {
+  private static final int WORKERS = 1_000;
+  private static final int GROUPS = 25;
+
+  /** With every group's copy, the backlog is 750 MB, which is more than the heap. */
+  private static final int MESSAGES = 3_000;
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+  @RegisterExtension final GrpcClients clients = new GrpcClients(cluster);
+
+  private final Set<String> handled = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Void> handlersMayReturn = new CompletableFuture<>();
+
+  @Test
+  void theyAllJoinAndDrainABacklogWithinTheBudgetAndShutNoProducerOut() {
+    cluster.start(1, Launch.DEFAULT.withSettings(Map.of("grpc", "on")).withJvmFlags(_ -> List.of("-Xmx600m")));
+    cluster.admin.createTopic("pay", 8, TopicSettings.DEFAULT);
+    for (int i = 0; i < WORKERS; i++) {
+      String group = "group" + i % GROUPS;
+      if (i < GROUPS) {
+        cluster.admin.ensureGroup("pay", group, GroupSettings.DEFAULT);
+      }
+      Client client = clients.connect(null);
+      Thread.startVirtualThread(() -> work(client, group));
+    }
+    Wait.until(() -> assertThat(clients.metric("clients")).isEqualTo(WORKERS));
+
+    double limit = clients.metric("memory_limit_bytes");
+    try (Producer producer = cluster.braid.producer("pay")) {
+      for (int i = 0; i < MESSAGES; i++) {
+        var _ = producer.send(Message.of("merchant" + i, "order", new byte[10_000]));
+      }
+    }
+    Wait.until(() -> assertThat(clients.metric("memory_bytes")).isGreaterThan(limit / 2));
+    assertThat(clients.connect(null).produce("a").store(1, 1_000_000).getStatus()).isEqualTo(STATUS_STORED);
+    Wait.millis(1_000);
+    assertThat(clients.metric("memory_bytes")).isLessThan(limit);
+
+    handlersMayReturn.complete(null);
+    Wait.until(() -> assertThat(handled.size()).isEqualTo(GROUPS * (MESSAGES + 1)));
+  }
+
+  private void work(Client client, String group) {
+    while (!client.channel.isShutdown()) {
+      Consuming worker = client.join(group);
+      try {
+        while (true) {
+          Batch batch = worker.nextBatch();
+          handlersMayReturn.join();
+          batch.getDeliveriesList().forEach(it -> handled.add(group + " " + it.getId()));
+          worker.succeed(batch.getId());
+        }
+      } catch (AssertionError streamEnded) { // A real client joins again too.
+        worker.heartbeats().cancel(false);
+        Wait.millis(200);
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.braid.system;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.server.local.Launch;
+import java.util.List;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.gateway.GatewayPort;
+import dev.braid.gateway.grpc.v1.ProduceRequest;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a client that writes its own HTTP/2 frames can make a gateway hold. */
+class GrpcMemoryIT {
+  private static final int STREAMS = 100;
+  private static final int REQUEST_BYTES = 1 << 20;
+
+  /** A heap of 200 MiB leaves its buffers under half of their full limits. */
+  private static final int GATEWAY_BYTES = 25 << 20;
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  /** With a window of 0, the status with which the gateway ends a stream is never written. */
+  @ParameterizedTest
+  @ValueSource(ints = {65_535, 0})
+  void unfinishedRequestsFitTheBudgetEvenIfNoResponseIsRead(int receiveWindow) throws IOException {
+    cluster.start(1, Launch.DEFAULT.withSettings(Map.of("grpc", "on")).withJvmFlags(_ -> List.of("-Xmx200m")));
+    cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT);
+    Address gateway = cluster.processes.addressesOf("grpc").getFirst();
+    try (Socket socket = new Socket(gateway.host(), gateway.port())) {
+      Http2 client = new Http2(socket, receiveWindow);
+      for (int stream = 1; stream < 2 * STREAMS; stream += 2) {
+        client.open(stream);
+      }
+      long heldBytes = 0;
+      for (int stream = 1; stream < 2 * STREAMS; stream += 2) {
+        heldBytes += client.sendAllButTheEnd(stream);
+      }
+      assertThat(heldBytes).isPositive().isLessThan(GATEWAY_BYTES);
+    }
+  }
+
+  private static final class Http2 {
+    static final int DATA = 0;
+    static final int HEADERS = 1;
+    static final int RESET = 3;
+    static final int SETTINGS = 4;
+    static final int WINDOW_UPDATE = 8;
+    static final int END_STREAM = 1;
+    static final int END_HEADERS = 4;
+    static final short INITIAL_WINDOW_SETTING = 4;
+    static final int INITIAL_WINDOW = 65_535;
+    static final int FRAME_BYTES = 16_384;
+
+    final Socket socket;
+    final DataInputStream in;
+
+    /** By stream; 0 is the connection. */
+    final Map<Integer, Integer> windows = new HashMap<>(Map.of(0, INITIAL_WINDOW));
+
+    final Set<Integer> closed = new HashSet<>();
+
+    Http2(Socket socket, int receiveWindow) throws IOException {
+      this.socket = socket;
+      this.in = new DataInputStream(socket.getInputStream());
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout((int) Wait.LIMIT.toMillis());
+      socket.getOutputStream().write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
+      var settings = ByteBuffer.allocate(6).putShort(INITIAL_WINDOW_SETTING).putInt(receiveWindow);
+      write(SETTINGS, 0, 0, settings.array());
+    }
+
+    void open(int stream) throws IOException {
+      var block = new ByteArrayOutputStream();
+      addHeader(block, ":method", "POST");
+      addHeader(block, ":scheme", "http");
+      addHeader(block, ":path", "/braid.v1.Braid/Produce");
+      addHeader(block, "content-type", "application/grpc");
+      addHeader(block, "te", "trailers");
+      windows.put(stream, INITIAL_WINDOW);
+      write(HEADERS, END_HEADERS, stream, block.toByteArray());
+      var open = ProduceRequest.Open.newBuilder().setTopic("pay").setName("a");
+      byte[] request = ProduceRequest.newBuilder().setOpen(open).build().toByteArray();
+      sendData(stream, lengthPrefix(request.length));
+      sendData(stream, request);
+    }
+
+    /** Returns what the gateway has taken, and still holds. */
+    int sendAllButTheEnd(int stream) throws IOException {
+      sendData(stream, lengthPrefix(REQUEST_BYTES + 1));
+      for (int sent = 0; sent < REQUEST_BYTES; sent += FRAME_BYTES) {
+        sendData(stream, new byte[FRAME_BYTES]);
+      }
+      return closed.contains(stream) ? 0 : REQUEST_BYTES;
+    }
+
+    void sendData(int stream, byte[] bytes) throws IOException {
+      while (!closed.contains(stream)
+          && Math.min(windows.get(0), windows.get(stream)) < bytes.length) {
+        readFrame();
+      }
+      if (!closed.contains(stream)) {
+        windows.merge(0, -bytes.length, Integer::sum);
+        windows.merge(stream, -bytes.length, Integer::sum);
+        write(DATA, 0, stream, bytes);
+      }
+    }
+
+    void readFrame() throws IOException {
+      int lengthAndType = in.readInt();
+      int type = lengthAndType & 0xFF;
+      int flags = in.readUnsignedByte();
+      int stream = in.readInt();
+      ByteBuffer payload = ByteBuffer.wrap(in.readNBytes(lengthAndType >>> 8));
+      if (type == WINDOW_UPDATE) {
+        windows.merge(stream, payload.getInt(), Integer::sum);
+      } else if (type == RESET || (type == HEADERS && (flags & END_STREAM) != 0)) {
+        closed.add(stream);
+      }
+    }
+
+    void write(int type, int flags, int stream, byte[] payload) throws IOException {
+      ByteBuffer frame = ByteBuffer.allocate(9 + payload.length);
+      frame.putInt(payload.length << 8 | type).put((byte) flags).putInt(stream).put(payload);
+      socket.getOutputStream().write(frame.array());
+    }
+
+    static byte[] lengthPrefix(int length) {
+      return ByteBuffer.allocate(5).putInt(1, length).array();
+    }
+
+    /** An HPACK literal. */
+    static void addHeader(ByteArrayOutputStream block, String name, String value) {
+      block.write(0);
+      for (String text : new String[] {name, value}) {
+        block.write(text.length());
+        block.writeBytes(text.getBytes(US_ASCII));
+      }
+    }
+  }
+}
