@@ -25,7 +25,7 @@ class DependenciesTest {
           console,   protocol net client view
           gateway,   protocol net client
           server,    protocol net log broker client console gateway sim.world
-          cli,       protocol client view server
+          cli,       protocol client view gateway server
           sim.world, protocol
           sim,       protocol log broker client
           bench,     protocol log client server

@@ -3,20 +3,17 @@ package dev.braid.system;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Predicate;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
-import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import java.security.cert.Certificate;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.function.Predicate;
 
 /** One gRPC stream. */
 final class GrpcCall<Q, R> extends ClientCall.Listener<R> implements AutoCloseable {

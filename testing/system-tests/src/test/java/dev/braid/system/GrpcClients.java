@@ -134,13 +134,15 @@ final class GrpcClients implements AfterEachCallback {
       var call = new GrpcCall<>(channel, BraidGrpc.getConsumeMethod(), token);
       call.send(Consuming.request().setJoin(join).build());
       Runnable beat = () -> call.send(Consuming.request().build());
-      return new Consuming(call, heartbeats.scheduleAtFixedRate(beat, 0, 250, TimeUnit.MILLISECONDS));
+      return new Consuming(
+          call, heartbeats.scheduleAtFixedRate(beat, 0, 250, TimeUnit.MILLISECONDS));
     }
   }
 
   record Producing(GrpcCall<ProduceRequest, ProduceResponse> call, long stamp) {
     GrpcCall<ProduceRequest, ProduceResponse> send(ProduceRequest.Record... records) {
-      return call.send(ProduceRequest.newBuilder().setStamp(stamp).addAllRecords(List.of(records)).build());
+      return call.send(
+          ProduceRequest.newBuilder().setStamp(stamp).addAllRecords(List.of(records)).build());
     }
 
     GrpcCall<ProduceRequest, ProduceResponse> send(long number, int bytes) {
@@ -174,7 +176,10 @@ final class GrpcClients implements AfterEachCallback {
 
     void succeed(long batchId) {
       var result = ConsumeRequest.Result.newBuilder().setBatchId(batchId);
-      call.send(request().setResult(result.setHandled(ConsumeRequest.Handled.getDefaultInstance())).build());
+      call.send(
+          request()
+              .setResult(result.setHandled(ConsumeRequest.Handled.getDefaultInstance()))
+              .build());
     }
 
     void fail(Batch batch, boolean poison) {
@@ -184,7 +189,9 @@ final class GrpcClients implements AfterEachCallback {
     }
 
     ConsumeResponse.Renewal renew(Batch batch) {
-      return call.send(request().setRenew(batch.getId()).build()).next(ConsumeResponse::hasRenewal).getRenewal();
+      return call.send(request().setRenew(batch.getId()).build())
+          .next(ConsumeResponse::hasRenewal)
+          .getRenewal();
     }
   }
 }

@@ -37,7 +37,9 @@ class GrpcCrowdIT {
 
   @Test
   void theyAllJoinAndDrainABacklogWithinTheBudgetAndShutNoProducerOut() {
-    cluster.start(1, Launch.DEFAULT.withSettings(Map.of("grpc", "on")).withJvmFlags(_ -> List.of("-Xmx600m")));
+    cluster.start(
+        1,
+        Launch.DEFAULT.withSettings(Map.of("grpc", "on")).withJvmFlags(_ -> List.of("-Xmx600m")));
     cluster.admin.createTopic("pay", 8, TopicSettings.DEFAULT);
     for (int i = 0; i < WORKERS; i++) {
       String group = "group" + i % GROUPS;
@@ -56,7 +58,8 @@ class GrpcCrowdIT {
       }
     }
     Wait.until(() -> assertThat(clients.metric("memory_bytes")).isGreaterThan(limit / 2));
-    assertThat(clients.connect(null).produce("a").store(1, 1_000_000).getStatus()).isEqualTo(STATUS_STORED);
+    assertThat(clients.connect(null).produce("a").store(1, 1_000_000).getStatus())
+        .isEqualTo(STATUS_STORED);
     Wait.millis(1_000);
     assertThat(clients.metric("memory_bytes")).isLessThan(limit);
 

@@ -10,7 +10,6 @@ import static io.grpc.Status.Code.ALREADY_EXISTS;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.NOT_FOUND;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
-import static io.grpc.Status.Code.RESOURCE_EXHAUSTED;
 import static io.grpc.Status.Code.UNAUTHENTICATED;
 import static io.grpc.Status.Code.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,7 +77,8 @@ class GrpcIT {
     assertThat(shop.withToken(asAdmin).open("vault", "a").end()).isEqualTo(UNAUTHENTICATED);
     var onTheNativePort = Braid.builder().seeds(cluster.processes.seeds()).credentials(shopFolder);
     try (Braid impostor = onTheNativePort.token(asAdmin).build()) {
-      assertThatThrownBy(() -> impostor.admin().deleteTopic("vault")).hasMessageContaining("unknown token");
+      assertThatThrownBy(() -> impostor.admin().deleteTopic("vault"))
+          .hasMessageContaining("unknown token");
     }
     assertThat(clients.connect(null).open("pay", "a").end()).as("no TLS").isEqualTo(UNAVAILABLE);
 
@@ -108,17 +108,22 @@ class GrpcIT {
     assertThat(client.open("nowhere", "a").end()).isEqualTo(NOT_FOUND);
     assertThat(client.open("pay", "").end()).isEqualTo(INVALID_ARGUMENT);
     assertThat(client.join("no such\nname").call().end()).isEqualTo(INVALID_ARGUMENT);
-    for (var bad : List.of(record(2, "", 1), record(3, "", 1 << 20), record(3, "é".repeat(513), 1))) {
-      assertThat(client.produce("outbox").send(record(2, "", 9), bad).end()).isEqualTo(INVALID_ARGUMENT);
+    for (var bad :
+        List.of(record(2, "", 1), record(3, "", 1 << 20), record(3, "é".repeat(513), 1))) {
+      assertThat(client.produce("outbox").send(record(2, "", 9), bad).end())
+          .isEqualTo(INVALID_ARGUMENT);
     }
-    assertThat(client.produce("outbox").send(2, 2 << 20).end()).isEqualTo(RESOURCE_EXHAUSTED);
+    assertThat(client.produce("outbox").send(2, 2 << 20).end()).isEqualTo(INVALID_ARGUMENT);
     var empties = Collections.nCopies(500_000, ProduceRequest.Record.getDefaultInstance());
     var bomb = client.produce("outbox").send(empties.toArray(ProduceRequest.Record[]::new));
     assertThat(bomb.status().getDescription()).contains("32,768 fields");
     var method = BraidGrpc.getProduceMethod();
-    var raw = method.toBuilder(ProtoUtils.marshaller(BytesValue.getDefaultInstance()), method.getResponseMarshaller());
+    var raw =
+        method.toBuilder(
+            ProtoUtils.marshaller(BytesValue.getDefaultInstance()), method.getResponseMarshaller());
     var garbage = BytesValue.of(ByteString.fromHex("ffffff"));
-    assertThat(new GrpcCall<>(client.channel, raw.build(), "").send(garbage).end()).isEqualTo(INVALID_ARGUMENT);
+    assertThat(new GrpcCall<>(client.channel, raw.build(), "").send(garbage).end())
+        .isEqualTo(INVALID_ARGUMENT);
     Producing late = client.produce("outbox");
     long old = late.stamp() - TimeUnit.SECONDS.toNanos(61);
     assertThat(new Producing(late.call(), old).send(2, 10).end()).isEqualTo(UNAVAILABLE);
@@ -147,13 +152,16 @@ class GrpcIT {
       assertThat(response.get().getReceiptsList()).isEmpty();
     }
     assertThat(clone.end()).isEqualTo(ABORTED);
-    assertThat(client.produceInSession(SESSION).store(2, 10).getStatus()).isEqualTo(STATUS_DUPLICATE);
+    assertThat(client.produceInSession(SESSION).store(2, 10).getStatus())
+        .isEqualTo(STATUS_DUPLICATE);
   }
 
   @Test
   void aLateBatchIsRenewedAndLeavesOnlyASilentWorker() {
     Client client = start();
-    String id = client.produce("a").store(1, 1_000_000).getId();
+    Producing producing = client.produce("a");
+    String id = producing.store(1, 1_000_000).getId();
+    producing.call().close();
     Consuming first = client.join("books");
     Batch batch = first.nextBatch();
     assertThat(batch.getDeliveries(0).getId()).isEqualTo(id);
@@ -177,7 +185,6 @@ class GrpcIT {
   @Test
   void onlyDeclaredPoisonCountsTowardsALimitOnAttempts() {
     Client client = start();
-    cluster.admin.createTopic("dead", 1, TopicSettings.DEFAULT);
     cluster.admin.ensureGroup("pay", "books", GroupSettings.DEFAULT);
     cluster.admin.setDeadLetters("pay", "books", "dead", 2);
     var deadLetter = new CompletableFuture<Message>();

@@ -3,12 +3,10 @@ package dev.braid.system;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.server.local.Launch;
-import java.util.List;
+import dev.braid.gateway.grpc.v1.ProduceRequest;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.TopicSettings;
-import dev.braid.gateway.GatewayPort;
-import dev.braid.gateway.grpc.v1.ProduceRequest;
+import dev.braid.server.local.Launch;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -16,6 +14,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -36,7 +35,9 @@ class GrpcMemoryIT {
   @ParameterizedTest
   @ValueSource(ints = {65_535, 0})
   void unfinishedRequestsFitTheBudgetEvenIfNoResponseIsRead(int receiveWindow) throws IOException {
-    cluster.start(1, Launch.DEFAULT.withSettings(Map.of("grpc", "on")).withJvmFlags(_ -> List.of("-Xmx200m")));
+    cluster.start(
+        1,
+        Launch.DEFAULT.withSettings(Map.of("grpc", "on")).withJvmFlags(_ -> List.of("-Xmx200m")));
     cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT);
     Address gateway = cluster.processes.addressesOf("grpc").getFirst();
     try (Socket socket = new Socket(gateway.host(), gateway.port())) {

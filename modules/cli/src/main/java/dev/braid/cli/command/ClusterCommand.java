@@ -1,5 +1,6 @@
 package dev.braid.cli.command;
 
+import dev.braid.gateway.GatewayPort;
 import dev.braid.protocol.model.Address;
 import dev.braid.server.ServerSettings;
 import dev.braid.server.Setting;
@@ -83,6 +84,11 @@ final class ClusterCommand {
     }
     text +=
         admin.map(it -> "\nCommands run from here use the credentials in " + it + ".").orElse("");
+    for (GatewayPort served : GatewayPort.ALL) {
+      List<String> all =
+          cluster.addressesOf(served.setting()).stream().map(Address::toString).toList();
+      text += all.isEmpty() ? "" : "\n" + served.title() + " is at " + String.join(",", all);
+    }
     Optional<String> console = cluster.consoleUrl(1);
     output.print(
         new Started(folder.toString(), count, seeds, console.orElse(null)),

@@ -33,12 +33,22 @@ final class Joins {
     WorkerOptions usual = WorkerOptions.DEFAULT;
     int usualMillis = (int) usual.handlerTimeout().toMillis();
     int timeoutMillis =
-        option("handler_timeout_millis", join.getHandlerTimeoutMillis(), usualMillis, 1, Integer.MAX_VALUE);
+        option(
+            "handler_timeout_millis",
+            join.getHandlerTimeoutMillis(),
+            usualMillis,
+            1,
+            Integer.MAX_VALUE);
     return new HandlerLimits(
         option("max_batch", join.getMaxBatch(), usual.maxBatch(), 1, MAX_BATCH),
         option("concurrency", join.getConcurrency(), usual.concurrency(), 1, MAX_CONCURRENCY),
         timeoutMillis * Clock.MILLISECOND,
-        option("buffer_bytes", join.getBufferBytes(), DEFAULT_BUFFER, MIN_BUFFER, usual.bufferBytes()));
+        option(
+            "buffer_bytes",
+            join.getBufferBytes(),
+            DEFAULT_BUFFER,
+            MIN_BUFFER,
+            usual.bufferBytes()));
   }
 
   private static int option(String field, int given, int fallback, int min, int max) {

@@ -225,7 +225,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Address freeAddress() {
-    int port = launch.firstPort() == 0 ? Ports.reserveFor(launch.settings()) : Ports.freeFrom(nextPort);
+    int port =
+        launch.firstPort() == 0 ? Ports.reserveFor(launch.settings()) : Ports.freeFrom(nextPort);
     nextPort = port + 1;
     return new Address(Ports.HOST, port);
   }

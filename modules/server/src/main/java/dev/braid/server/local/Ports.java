@@ -2,8 +2,6 @@ package dev.braid.server.local;
 
 import static dev.braid.server.ServerSettings.HTTP_PORT_OFFSET;
 
-import java.util.Map;
-import java.util.stream.Stream;
 import dev.braid.gateway.GatewayPort;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,8 +13,10 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds ports for nodes on this machine, and keeps them from other clusters while a node is down.
@@ -51,7 +51,9 @@ public final class Ports {
   /** Reserves all the ports of a node with these settings, and returns its own. */
   static int reserveFor(Map<String, String> settings) {
     Stream<Integer> gateway =
-        GatewayPort.ALL.stream().filter(it -> settings.containsKey(it.setting())).map(GatewayPort::portOffset);
+        GatewayPort.ALL.stream()
+            .filter(it -> settings.containsKey(it.setting()))
+            .map(GatewayPort::portOffset);
     return reserve(1, Stream.concat(Stream.of(0, HTTP_PORT_OFFSET), gateway).toList());
   }
 
@@ -74,9 +76,11 @@ public final class Ports {
   private static boolean tryToReserve(int first, int nodes, List<Integer> offsets) {
     List<Closeable> held = new ArrayList<>();
     for (int port = first; port < first + nodes; port++) {
-      for (int offset : offsets) { if (!hold(port + offset, held)) {
-        held.forEach(Ports::release);
-        return false; }
+      for (int offset : offsets) {
+        if (!hold(port + offset, held)) {
+          held.forEach(Ports::release);
+          return false;
+        }
       }
     }
     RESERVED.addAll(held);

@@ -217,8 +217,8 @@ public final class WorkerCore implements Link.Listener {
     if (reply instanceof Reply.Deliver deliver) {
       int bytes = deliver.page().items().length;
       if (bytes == 0 || owner.hasRoomFor(bytes)) {
- inbox.deliver(deliver);
-}
+        inbox.deliver(deliver);
+      }
       owner.wake();
     } else if (reply instanceof Reply.Lease lease) {
       inbox.lease(link.node(), lease);

@@ -1,0 +1,188 @@
+"""What every worker is made of: it stays in its group, through one gateway after another, and hands out calls."""
+
+import queue
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from datetime import datetime
+from math import ceil
+from traceback import format_exception_only
+from typing import Literal
+
+from . import braid_pb2 as wire
+from ._cluster import Cluster, ElapsedClock, Gateways, log
+from ._types import BraidError, Delivery, Message, PoisonMessageError
+
+_SILENCE_SECONDS = 2
+_MOST_CAUSES = 32
+
+
+@dataclass(frozen=True, kw_only=True)
+class WorkerOptions:
+    name: str = ""
+    """For people, in `braid group describe`."""
+    max_batch: int = 500
+    """The most messages in a call. A batch never waits to fill."""
+    concurrency: int = 1
+    """The most calls under way. They never share a sub-key."""
+    handler_timeout: float = 30
+    """The seconds after which a call's messages go to other workers. The call is not interrupted."""
+    buffer_bytes: int = 4 << 20
+    """The most that the gateway reads ahead for this worker."""
+    start: Literal["beginning", "end"] | datetime = "beginning"
+    """Where the group starts, if this worker creates it."""
+    relaxed: bool = False
+    """Whether a new group's child lanes wait only for their own ranges of their parents."""
+
+    def __post_init__(self) -> None:
+        if min(self.max_batch, self.handler_timeout, self.buffer_bytes) <= 0 or not 1 <= self.concurrency <= 1024:
+            raise ValueError("a worker's limits must be positive, and its concurrency at most 1,024")
+        if not isinstance(self.start, datetime) and self.start not in ("beginning", "end"):
+            raise ValueError(f"a group starts at 'beginning', 'end' or a datetime, not {self.start!r}")
+
+
+class Member:
+    """`submit` must not wait. Heartbeats are sent by the thread in `run`, so a handler cannot hold them up."""
+
+    def __init__(self, cluster: Cluster, topic: str, group: str, options: WorkerOptions) -> None:
+        start = options.start
+        self._join = wire.ConsumeRequest.Join(
+            topic=topic,
+            group=group,
+            worker_name=options.name,
+            max_batch=options.max_batch,
+            concurrency=options.concurrency,
+            handler_timeout_millis=ceil(min(options.handler_timeout * 1000, 2**31 - 1)),
+            buffer_bytes=options.buffer_bytes,
+            start_millis=max(0, int(start.timestamp() * 1000)) if isinstance(start, datetime) else -(start == "end"),
+            relaxed=options.relaxed,
+        )
+        self._gateways = Gateways(cluster)
+        self._stream: _Stream | None = None
+        self._stopping = self._aborted = False
+
+    def run(self, submit: Callable[["Call"], object]) -> None:
+        while not self._stopping:
+            self._gateways.back_off()
+            stream = self._stream = _Stream(self, submit)
+            try:
+                self._gateways.run("Consume", stream)
+            finally:
+                stream.close()
+
+    def stop(self) -> None:
+        self._stopping = True
+        if self._stream:
+            self._stream.leave()
+
+    def abort(self) -> None:
+        self._aborted = True
+        self.stop()
+
+
+class _Stream:
+    """One call of Consume."""
+
+    def __init__(self, member: Member, submit: Callable[["Call"], object]) -> None:
+        self._member = member
+        self._submit = submit
+        self._heard_at = time.monotonic()
+        self._parts: list[bytes] = []
+        self.clock = ElapsedClock()
+        self.outbox: queue.SimpleQueue[wire.ConsumeRequest | None] = queue.SimpleQueue()
+        self.outbox.put(wire.ConsumeRequest(join=member._join))
+        self.renewing: dict[int, wire.Batch] = {}
+        self.changed = threading.Condition()
+        self.running = 0
+        self.closed = False
+
+    def requests(self) -> Iterator[bytes]:
+        while (request := self.outbox.get()) is not None:
+            request.clock_millis = int(self.clock.now() * 1000)
+            yield request.SerializeToString()
+
+    def on_response(self, data: bytes) -> None:
+        response = wire.ConsumeResponse.FromString(data)
+        self._heard_at = time.monotonic()
+        self._member._gateways.failures = 0
+        match response.WhichOneof("response"):
+            case "batch":
+                self._submit(Call(self, response.batch))
+            case "part":
+                self._parts.append(response.part.data)
+                if response.part.last:
+                    self._submit(Call(self, wire.Batch.FromString(b"".join(self._parts))))
+                    self._parts.clear()
+            case "renewal":
+                batch = self.renewing.pop(response.renewal.batch_id)
+                if response.renewal.HasField("begin_by_millis"):
+                    batch.begin_by_millis = response.renewal.begin_by_millis
+                    self._submit(Call(self, batch))
+
+    def on_tick(self) -> None:
+        if self._member._aborted:
+            raise BraidError("CANCELLED", "the worker was cancelled")
+        if time.monotonic() - self._heard_at > _SILENCE_SECONDS:
+            raise BraidError("UNAVAILABLE", "the gateway is silent")
+        if self._member._stopping:
+            self.leave()
+        self.outbox.put(wire.ConsumeRequest())
+
+    def leave(self) -> None:
+        self.outbox.put(wire.ConsumeRequest(leave=wire.ConsumeRequest.Leave()))
+
+    def close(self) -> None:
+        """Waits for the running calls, or the next stream could bring the same sub-keys."""
+        self.outbox.put(None)
+        with self.changed:
+            self.closed = True
+            self.changed.wait_for(lambda: not self.running or self._member._aborted)
+
+
+class Call:
+    """One batch on its way to the handler."""
+
+    def __init__(self, stream: _Stream, batch: wire.Batch) -> None:
+        self._stream = stream
+        self._batch = batch
+
+    def begin(self) -> list[Delivery] | None:
+        """Call it just before the handler, and then `end`. None if the handler must not be called now."""
+        stream, batch = self._stream, self._batch
+        deliveries = [_delivery(it) for it in batch.deliveries]
+        with stream.changed:
+            if stream.closed or stream.clock.now() * 1000 >= batch.begin_by_millis:
+                stream.renewing[batch.id] = batch
+                stream.outbox.put(wire.ConsumeRequest(renew=batch.id))
+                return None
+            stream.running += 1
+        return deliveries
+
+    def end(self, error: BaseException | None) -> None:
+        result = wire.ConsumeRequest.Result(batch_id=self._batch.id)
+        if error is None:
+            result.handled.SetInParent()
+        else:
+            log.warning("the handler failed on a batch of %d", len(self._batch.deliveries), exc_info=error)
+            text = "".join(format_exception_only(error)).strip()[:300]
+            result.failed.error = text.encode(errors="backslashreplace").decode()
+            result.failed.poison = _is_poison(error)
+        self._stream.outbox.put(wire.ConsumeRequest(result=result))
+        with self._stream.changed:
+            self._stream.running -= 1
+            self._stream.changed.notify()
+
+
+def _is_poison(error: BaseException | None) -> bool:
+    for _ in range(_MOST_CAUSES):
+        if error is None or isinstance(error, PoisonMessageError):
+            return error is not None
+        error = error.__cause__
+    return False
+
+
+def _delivery(it: wire.Delivery) -> Delivery:
+    source = it.message
+    message = Message(source.key, source.sub_key, source.value, {each.name: each.value for each in source.headers})
+    return Delivery(it.id, message, it.lane, it.offset, it.time_millis, it.attempt, it.log_time_millis)

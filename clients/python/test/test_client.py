@@ -1,0 +1,185 @@
+"""The installed package against real nodes, which clients/test starts."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import shutil
+import socket
+import subprocess
+import threading
+import time
+import unittest
+from pathlib import Path
+
+import braid
+import braid.aio
+from braid import Cluster, Message, NamedProducer, Producer, ProducerOptions, SendError, Status, Worker, WorkerOptions
+
+CLUSTER = Cluster(os.environ["GATEWAY"])
+PAYMENT = Message("merchant", "order", b"1")
+logging.disable(logging.WARNING)
+
+
+def command(*words):
+    subprocess.run([os.environ["BRAID"], *words], check=True, stdout=subprocess.DEVNULL)
+
+
+def read(topic, count, cluster=CLUSTER, before=lambda batch: None):
+    got = []
+
+    def handle(batch):
+        before(batch)
+        got.extend(batch)
+        if len(got) >= count:
+            worker.stop()
+
+    worker = Worker(cluster, topic, "reader", handle)
+    limit = threading.Timer(60, worker.stop)
+    limit.start()
+    try:
+        worker.run()
+    finally:
+        limit.cancel()
+    return got
+
+
+class Link:
+    """A way to the gateway that carries so many bytes a second, and can be cut."""
+
+    def __init__(self, rate):
+        self.rate, self.sockets = rate, []
+        self.server = socket.create_server(("127.0.0.1", 0))
+        self.cluster = Cluster(f"127.0.0.1:{self.server.getsockname()[1]}")
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
+        while True:
+            ends = self.server.accept()[0], socket.create_connection(CLUSTER.addresses[0].split(":"))
+            self.sockets.append(ends[0])
+            for way in ends, ends[::-1]:
+                threading.Thread(target=self.carry, args=way, daemon=True).start()
+
+    def carry(self, source, sink):
+        with contextlib.suppress(OSError), source:
+            while data := source.recv(8192):
+                sink.sendall(data)
+                time.sleep(len(data) / self.rate)
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self):
+        self.topic = self._testMethodName[:40]
+        command("topic", "create", self.topic, "--lanes", "2")
+
+    def test_any_message_arrives_as_sent_under_its_whole_id(self):
+        messages = [Message("é😀\0", "", b"", {"__proto__": b"\xff", "": b""}), PAYMENT, PAYMENT]
+        with Producer(CLUSTER, self.topic) as producer:
+            for bad in Message("k", None, b""), Message("k", "o", "text"), Message("k", "o", bytes(1 << 20)):
+                self.assertRaises((TypeError, ValueError), producer.send, bad)
+            sent = {producer.send(it).result().id: it for it in messages}
+        self.assertEqual({it.id: it.message for it in read(self.topic, 3)}, sent)
+        self.assertEqual([it.count("-") for it in sent], [2, 2, 2])
+
+    def test_a_replay_stores_nothing_twice_and_any_failure_stops_a_named_producer(self):
+        for status in Status.STORED, Status.DUPLICATE:
+            with NamedProducer(CLUSTER, self.topic, "outbox") as producer:
+                self.assertEqual(producer.send(7, PAYMENT).result().status, status)
+        producer = NamedProducer(CLUSTER, self.topic, "outbox")
+        changed = producer.send(7, Message("merchant", "order", b"2"))
+        self.assertIsInstance(changed.exception(), braid.NumberConflictError)
+        self.assertRaises(braid.NumberConflictError, producer.close)
+        producer = NamedProducer(CLUSTER, self.topic, "outbox")
+        self.assertRaises(TypeError, producer.send, 8, Message("k", "o", None))
+        self.assertRaises(SendError, producer.send, 9, PAYMENT)
+        self.assertRaises(SendError, producer.close)
+
+    def test_broken_connections_lose_repeat_and_reorder_nothing(self):
+        link = Link(1e9)
+        with Producer(link.cluster, self.topic, ProducerOptions(buffer_bytes=200_000)) as producer:
+            for number in range(3000):
+                producer.send(Message("merchant", "order", b"%d" % number))
+                if number % 500 == 499:
+                    link.sockets[-1].shutdown(socket.SHUT_RDWR)
+        self.assertEqual([int(it.message.value) for it in read(self.topic, 3000)], list(range(3000)))
+
+    def test_a_message_that_outlasts_a_lease_crosses_a_slow_link_each_way(self):
+        link = Link(300_000)
+        with Producer(link.cluster, self.topic) as producer:
+            producer.send(Message("merchant", "order", bytes(1_000_000)))
+        self.assertEqual([len(it.message.value) for it in read(self.topic, 1, link.cluster)], [1_000_000])
+
+    def test_a_handler_may_block_for_longer_than_a_lease(self):
+        with Producer(CLUSTER, self.topic) as producer:
+            ids = [producer.send(PAYMENT).result().id]
+
+            def block(batch):
+                self.assertIs(threading.current_thread(), threading.main_thread())
+                if len(ids) == 1:
+                    time.sleep(3)
+                    ids.append(producer.send(PAYMENT).result().id)
+
+            self.assertEqual([it.id for it in read(self.topic, 2, before=block)], ids)
+
+    def test_a_cancelled_error_from_a_handler_is_a_failure_like_any_other(self):
+        attempts = []
+
+        async def handle(batch):
+            attempts.append(batch[0].attempt)
+            if len(attempts) == 1:
+                raise asyncio.CancelledError
+            worker.stop()
+
+        async def main():
+            async with braid.aio.Producer(CLUSTER, self.topic) as producer:
+                sent = producer.send(PAYMENT)
+            self.assertEqual(sent.result().status, Status.STORED)
+            await asyncio.wait_for(worker.run(), 25)
+
+        worker = braid.aio.Worker(CLUSTER, self.topic, "group", handle)
+        asyncio.run(main())
+        self.assertEqual(attempts, [1, 2])
+        with self.assertRaisesRegex(TypeError, "braid.aio.Worker"):
+            Worker(CLUSTER, self.topic, "other", lambda batch: (yield)).run()
+
+    def test_poison_goes_to_the_dead_letters(self):
+        def handle(batch):
+            if any(it.message.sub_key == "bad" for it in batch):
+                raise RuntimeError("\ud800") from braid.PoisonMessageError("not a payment")
+            time.sleep(0.02)
+            producer.send(PAYMENT)  # A worker that fails on everything is not believed.
+
+        worker = Worker(CLUSTER, self.topic, "reader", handle, WorkerOptions(concurrency=2))
+        working = threading.Thread(target=worker.run, daemon=True)
+        with Producer(CLUSTER, self.topic) as producer:
+            producer.send(PAYMENT)
+            read(self.topic, 1)
+            command("group", "alter", self.topic, "reader", "--dead-letter-topic", "python-dead", "--attempts", "2")
+            producer.send(Message("merchant", "bad", b""))
+            producer.send(PAYMENT)
+            working.start()
+            dead = read("python-dead", 1)
+            worker.stop()
+            working.join()
+        self.assertEqual([it.message.sub_key for it in dead], ["bad"])
+
+
+class MistakesTest(unittest.TestCase):
+    def test_errors_name_their_causes(self):
+        self.assertRaisesRegex(ValueError, "not a list of addresses", Cluster, "http://one")
+        with self.assertRaisesRegex(SendError, "NOT_FOUND.*nowhere.*is not stored"):
+            Producer(CLUSTER, "nowhere").send(PAYMENT).result()
+        with self.assertRaisesRegex(braid.BraidError, "NOT_FOUND"):
+            read("nowhere", 1)
+        with self.assertRaisesRegex(SendError, "DEADLINE_EXCEEDED"):
+            without_tls = Cluster(os.environ["SECURE_GATEWAY"])
+            Producer(without_tls, "payments", ProducerOptions(deadline=0.5)).send(PAYMENT).result()
+
+    def test_a_certificate_or_a_token_names_the_principal(self):
+        shop = Path(shutil.copytree("secure/credentials/shop", "python-shop"))
+        (shop / "token").write_text((shop / "token").read_text() + "\r\n", "utf-8-sig")
+        with Producer(Cluster(os.environ["SECURE_GATEWAY"], shop), "payments") as producer:
+            producer.send(PAYMENT)
+        with self.assertRaisesRegex(braid.BraidError, "PERMISSION_DENIED: shop may not"):
+            read("payments", 1, Cluster(os.environ["SECURE_GATEWAY"], shop))
+        self.assertTrue(read("payments", 1, Cluster(os.environ["SECURE_GATEWAY"], "secure/credentials/admin")))

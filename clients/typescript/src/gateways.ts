@@ -1,0 +1,118 @@
+import { existsSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { Client, credentials, Metadata, type StatusObject, status } from "@grpc/grpc-js";
+import { loadSync, type MessageTypeDefinition, type ServiceDefinition } from "@grpc/proto-loader";
+import type { Cluster } from "./cluster.js";
+import type { Batch__Output } from "./generated/braid/v1/Batch.js";
+import { BraidError } from "./types.js";
+
+const PROTO = fileURLToPath(new URL("braid.proto", import.meta.url));
+const API = loadSync(PROTO, { longs: String, defaults: true });
+const SERVICE = API["braid.v1.Braid"] as ServiceDefinition;
+const TICK_MS = 250;
+
+/** Each stream dials afresh, and does not wait out the backoff of an earlier failure. */
+const OPTIONS = {
+  "grpc.use_local_subchannel_pool": 1,
+  "grpc.enable_retries": 0,
+  "grpc-node.flow_control_window": 1 << 21,
+};
+
+/** gRPC reports a connection that breaks under a stream in any of the last three ways. */
+const RETRIABLE = ["UNAVAILABLE", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN"];
+
+export const parseBatch = (API["braid.v1.Batch"] as MessageTypeDefinition<object, Batch__Output>).deserialize;
+
+/** One call. Its listener hears nothing once it has ended. */
+export interface Stream<Request> {
+  write(request: Request, onWritten?: () => void): void;
+  abandon(code: string, details: string): void;
+  /** Rejects unless it ended well, or another gateway may do better. */
+  ended: Promise<void>;
+}
+
+export interface Listener<Response> {
+  onResponse(response: Response): void;
+  onTick(): void;
+}
+
+/** Takes each of a cluster's gateways in turn, in an order of its own. */
+export class Gateways {
+  /** In a row. A stream that works sets it to 0. */
+  failures = 0;
+  trouble = "no gateway has answered";
+  readonly logger;
+  readonly #folder?: string;
+  readonly #addresses: string[];
+  #turn = 0;
+
+  constructor({ addresses, options }: Cluster) {
+    const left = [...addresses];
+    this.#addresses = addresses.flatMap(() => left.splice(Math.floor(Math.random() * left.length), 1));
+    this.#folder = options.credentials;
+    this.logger = options.logger ?? console;
+  }
+
+  open<Request extends object, Response>(method: string, listener: Listener<Response>): Stream<Request> {
+    const address = this.#addresses[this.#turn++ % this.#addresses.length];
+    const client = new Client(address, this.#tls(), OPTIONS);
+    const { path, requestSerialize, responseDeserialize } = SERVICE[method];
+    const call = client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize, this.#metadata());
+    let open = true;
+    // After the sockets are read, so that a blocked event loop is not taken for a silent gateway.
+    const ticks = setInterval(() => setImmediate(() => open && listener.onTick()), TICK_MS);
+    let abandon = (_code: string, _details: string) => {};
+    const ended = new Promise<BraidError>((resolve) => {
+      abandon = (code, details) => {
+        open = false;
+        clearInterval(ticks);
+        resolve(new BraidError(code, details));
+        call.cancel();
+        client.close();
+      };
+    });
+    call.on("data", (response: Response) => open && listener.onResponse(response));
+    call.on("error", () => {}); // The status follows.
+    call.on("status", (it: StatusObject) => setImmediate(abandon, status[it.code], it.details)); // Behind the data.
+    return {
+      write: (request, onWritten) => open && call.write(request, () => open && onWritten?.()),
+      abandon,
+      ended: ended.then((reason) => this.#onEnded(address, reason)),
+    };
+  }
+
+  #onEnded(address: string, reason: BraidError): void {
+    if (reason.code === "OK") return;
+    if (!RETRIABLE.includes(reason.code)) throw reason;
+    this.trouble = `${address}: ${reason.message}`;
+    if (++this.failures > 1 && Number.isInteger(Math.log2(this.failures))) {
+      this.logger.warn("braid: trying the next gateway, after", this.trouble);
+    }
+  }
+
+  /** No wait after the first failure, since the next gateway is probably well. */
+  backOff(): Promise<void> {
+    return sleep(Math.random() * Math.min(1000, 50 * Math.max(0, this.failures - 1)));
+  }
+
+  #tls() {
+    if (this.#folder === undefined) return credentials.createInsecure();
+    const authority = readFileSync(join(this.#folder, "ca.crt"));
+    return credentials.createSsl(authority, this.#read("tls.key"), this.#read("tls.crt"));
+  }
+
+  /** A token is read as editors and shells save it: perhaps with a byte order mark, or in UTF-16. */
+  #metadata(): Metadata {
+    const metadata = new Metadata();
+    const token = this.#read("token");
+    if (token) metadata.set("authorization", `Bearer ${token.toString(token[0] === 0xff ? "utf16le" : "utf8").trim()}`);
+    return metadata;
+  }
+
+  #read(name: string): Buffer | null {
+    const file = this.#folder !== undefined && join(this.#folder, name);
+    return file && existsSync(file) ? readFileSync(file) : null;
+  }
+}

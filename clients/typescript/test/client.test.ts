@@ -1,0 +1,146 @@
+// The installed package against real nodes, which clients/test starts.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import { pipeline } from "node:stream/promises";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  Cluster,
+  type Delivery,
+  NamedProducer,
+  NumberConflictError,
+  PoisonMessageError,
+  Producer,
+  SendError,
+  Worker,
+} from "braid-client";
+
+const { GATEWAY = "", SECURE_GATEWAY = "", BRAID = "" } = process.env;
+const CLUSTER = new Cluster(GATEWAY, { logger: { warn() {} } });
+const PAYMENT = { key: "merchant", subKey: "order", value: "1" };
+
+function newTopic(name: string): string {
+  execFileSync(BRAID, ["topic", "create", name, "--lanes", "2"]);
+  return name;
+}
+
+async function read(topic: string, count: number, cluster = CLUSTER): Promise<Delivery[]> {
+  const got: Delivery[] = [];
+  const worker: Worker = new Worker(cluster, topic, "reader", (batch) => got.push(...batch) >= count && worker.stop());
+  await worker.run({ signal: AbortSignal.timeout(60_000) });
+  return got;
+}
+
+/** A way to the gateway that carries so many bytes a second, and can be cut. */
+async function newLink(rate: number): Promise<{ cluster: Cluster; sockets: Socket[] }> {
+  async function* slowly(source: AsyncIterable<Buffer>) {
+    for await (const data of source) {
+      yield data;
+      await sleep((1000 * data.length) / rate);
+    }
+  }
+  const [host, port] = GATEWAY.split(":");
+  const sockets: Socket[] = [];
+  const server = createServer((client) => {
+    sockets.push(client);
+    pipeline(client, slowly, connect(Number(port), host), slowly, client).catch(() => {});
+  });
+  await once(server.listen(0, host).unref(), "listening");
+  return { cluster: new Cluster(`${host}:${(server.address() as AddressInfo).port}`), sockets };
+}
+
+test("any message arrives as sent, under its whole ID", async () => {
+  await using producer = new Producer(CLUSTER, newTopic("any"));
+  for (const bad of [{ key: "\ud800" }, { subKey: undefined }, { value: 7 }, { headers: new Map() }]) {
+    assert.throws(() => producer.send({ ...PAYMENT, ...(bad as object) }), TypeError);
+  }
+  assert.throws(() => producer.send({ ...PAYMENT, value: Buffer.alloc(1 << 20) }), RangeError);
+  const headers = Object.fromEntries([["__proto__", Buffer.of(255)]]);
+  const message = { key: "é😀\0", subKey: "", value: Buffer.of(1), headers };
+  const reused = Buffer.of(1);
+  const sent = producer.send({ ...message, value: reused });
+  reused.fill(0);
+  const [got] = await read("any", 1);
+  assert.deepEqual(got.message, message);
+  assert.deepEqual(await sent, { id: got.id, status: "stored" });
+  assert.match(got.id, /^\w+-\d+-\w+$/);
+});
+
+test("a replay stores nothing twice, and any failure stops a named producer", async () => {
+  const topic = newTopic("named");
+  const number = 2n ** 60n + 1n;
+  for (const status of ["stored", "duplicate"]) {
+    await using producer = new NamedProducer(CLUSTER, topic, "outbox");
+    assert.equal((await producer.send(number, PAYMENT)).status, status);
+  }
+  const changed = new NamedProducer(CLUSTER, topic, "outbox");
+  await assert.rejects(changed.send(number, { ...PAYMENT, value: "2" }), NumberConflictError);
+  await assert.rejects(changed.close(), NumberConflictError);
+  const careless = new NamedProducer(CLUSTER, topic, "outbox");
+  assert.throws(() => careless.send(2 ** 61, PAYMENT), TypeError);
+  await assert.rejects(careless.send(2n ** 62n, PAYMENT), SendError);
+  await assert.rejects(careless.close(), SendError);
+});
+
+test("broken connections lose, repeat and reorder nothing", async () => {
+  const topic = newTopic("broken");
+  const { cluster, sockets } = await newLink(1e9);
+  await using producer = new Producer(cluster, topic, { bufferBytes: 50_000 });
+  const values = Array.from({ length: 3000 }, (_, number) => (number ? String(number) : ""));
+  for (const value of values) {
+    producer.send({ ...PAYMENT, value });
+    await producer.drain();
+    if (Number(value) % 500 === 499) sockets.at(-1)?.destroy();
+  }
+  await producer.flush();
+  const got = await read(topic, values.length);
+  assert.deepEqual(
+    got.map((it) => it.message.value),
+    values.map((it) => Buffer.from(it)),
+  );
+});
+
+test("a message that outlasts a lease crosses a slow link each way", async () => {
+  const topic = newTopic("slow");
+  const { cluster } = await newLink(300_000);
+  await using producer = new Producer(cluster, topic);
+  await producer.send({ ...PAYMENT, value: Buffer.alloc(1_000_000) });
+  assert.equal((await read(topic, 1, cluster))[0].message.value.length, 1_000_000);
+});
+
+test("poison goes to the dead letters", async () => {
+  const topic = newTopic("poisoned");
+  await using producer = new Producer(CLUSTER, topic);
+  producer.send(PAYMENT);
+  await read(topic, 1);
+  execFileSync(BRAID, ["group", "alter", topic, "reader", "--dead-letter-topic", "dead", "--attempts", "2"]);
+  producer.send({ ...PAYMENT, subKey: "bad" });
+  producer.send(PAYMENT);
+  const worker = new Worker(CLUSTER, topic, "reader", async (batch) => {
+    if (batch.some((it) => it.message.subKey === "bad")) {
+      throw new Error("\ud800", { cause: new PoisonMessageError("not a payment") });
+    }
+    await sleep(20);
+    producer.send(PAYMENT); // A worker that fails on everything is not believed.
+  });
+  const [dead] = await Promise.all([read("dead", 1).finally(() => worker.stop()), worker.run()]);
+  assert.equal(dead[0].message.subKey, "bad");
+});
+
+test("errors name their causes", async () => {
+  assert.throws(() => new Cluster("http://one"), /not a list of addresses/);
+  await assert.rejects(new Producer(CLUSTER, "nowhere").send(PAYMENT), /NOT_FOUND.*nowhere.*is not stored/);
+  await assert.rejects(read("nowhere", 1), { code: "NOT_FOUND" });
+  const withoutTls = new Producer(new Cluster(SECURE_GATEWAY), "payments", { deadlineMillis: 500 });
+  await assert.rejects(withoutTls.send(PAYMENT), { code: "DEADLINE_EXCEEDED" });
+});
+
+test("a certificate or a token names the principal", async () => {
+  const as = (name: string) => new Cluster(SECURE_GATEWAY, { credentials: `secure/credentials/${name}` });
+  await using producer = new Producer(as("shop"), "payments");
+  await producer.send(PAYMENT);
+  await assert.rejects(read("payments", 1, as("shop")), /PERMISSION_DENIED: shop may not/);
+  assert.ok((await read("payments", 1, as("admin"))).length);
+});
