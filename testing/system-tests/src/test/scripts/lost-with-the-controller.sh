@@ -25,8 +25,8 @@ await_log() { # Prints the first log that has a leader, and voters that match.
 founders=3
 [[ $case == seal ]] && founders=6
 for n in $(seq $founders); do start "$n" --format $founders; done
-ask topic create payments --lanes 6 --splitting off --timeout 60s >/dev/null || give_up "no topic"
 healthy || give_up "no cluster"
+ask topic create payments --lanes 6 --splitting off --timeout 60s >/dev/null || give_up "no topic"
 forgetful=$(await_log 1,2,3) || give_up "no log is on the controller's nodes"
 lane=$(((2 * forgetful - 1) * 10000 + forgetful))
 stop 3 KILL
