@@ -108,6 +108,8 @@ public final class Survey {
   private void form() {
     await("forming", () -> cluster.nodes().stream().allMatch(SimNode::isReady));
     note("forming: the controller's longest task, ms", controller.longestTaskNanos / 1e6);
+    note("forming: the controller sends, KB", controller.sentBytes / 1e3);
+    note("forming: a broker's CPU, ms", broker.cpuNanos / 1e6);
     world.runFor(4 * SECOND);
     note("a broker's connections to peers, idle", broker.machine.connections());
   }
@@ -232,6 +234,8 @@ public final class Survey {
             cluster.nodeOn(broker.machine).broker().view().logs().stream()
                 .allMatch(log -> isClearOf(lost, log)));
     note("meanwhile the controller's longest task, ms", controller.longestTaskNanos / 1e6);
+    note("meanwhile the controller sends, KB", controller.sentBytes / 1e3);
+    note("meanwhile a broker's CPU, ms", broker.cpuNanos / 1e6);
   }
 
   private static boolean isClearOf(int zone, LogInfo log) {
