@@ -318,6 +318,8 @@ public final class ClusterMetadata {
             lane -> lastLaneNumber = Math.max(lastLaneNumber, Ids.numberOf(lane.id())));
         lastId = Math.max(lastId, topic.id());
       }
+      case Change.TopicCreated(TopicInfo topic, StartingLanes lanes) ->
+          changeCatalog(new Change.TopicChanged(topic, lanes.lanesOf(topic)));
       case Change.TopicDeleted(int topic) -> {
         topics.remove(topic);
 

@@ -4,15 +4,12 @@ import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.cluster.LastChanges;
+import dev.braid.broker.cluster.StartingLanes;
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
-import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeStatus;
-import dev.braid.protocol.model.Position;
-import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -152,14 +149,14 @@ final class Decisions {
     }
     int id = nextId();
     return Decision.of(
-        new Change.TopicChanged(
+        new Change.TopicCreated(
             new TopicInfo(id, create.topic(), create.lanes(), create.settings(), nowMillis),
-            startingLanes(id, create.lanes(), homes)));
+            startingLanes(create.lanes(), homes)));
   }
 
   /** Each goes to the log that is home to the fewest so far. */
-  private List<LaneInfo> startingLanes(int topic, int count, Map<Integer, Integer> homes) {
-    List<LaneInfo> lanes = new ArrayList<>();
+  private StartingLanes startingLanes(int count, Map<Integer, Integer> homes) {
+    List<Integer> logs = new ArrayList<>();
     Queue<Integer> emptiest =
         new PriorityQueue<>(Comparator.<Integer>comparingInt(homes::get).thenComparing(log -> log));
     emptiest.addAll(homes.keySet());
@@ -167,23 +164,9 @@ final class Decisions {
       int log = emptiest.remove();
       homes.merge(log, 1, Integer::sum);
       emptiest.add(log);
-      Range range = startingRange(i, count);
-      lanes.add(
-          new LaneInfo(
-              Ids.of(metadata.lastLaneNumber() + 2L * (i + 1), log),
-              topic,
-              range,
-              0,
-              List.of(),
-              new LaneInfo.Origin(range, log, 0, 0)));
+      logs.add(log);
     }
-    return lanes;
-  }
-
-  /** Equal parts, rounded so that no key is in two. */
-  private static Range startingRange(int index, int count) {
-    Range part = Range.ALL.part(index, count);
-    return new Range(Position.keyStart(part.start()), Position.keyStart(part.end()));
+    return StartingLanes.of(metadata.lastLaneNumber(), logs);
   }
 
   private static Decision alter(TopicInfo topic, Operation.AlterTopic alter) {

@@ -16,6 +16,12 @@ public record Range(long start, long end) {
     return Position.keyRange(Position.of(key, ""));
   }
 
+  /** Of a new topic with so many lanes: equal parts, rounded so that no key is in two. */
+  public static Range ofStartingLane(int index, int count) {
+    Range part = ALL.part(index, count);
+    return new Range(Position.keyStart(part.start), Position.keyStart(part.end));
+  }
+
   public static Range only(long position) {
     return new Range(position, position + 1);
   }
