@@ -78,6 +78,7 @@ public final class Routing {
         worker == 0
             ? toTopic(topic.id())
             : new Routes(List.of(), List.of(), toSampleOf(worker, NodeRanking.MIN_SAMPLE));
-    return new Result.TopicMap(metadata.clusterId(), topic.id(), groups, routes);
+    return new Result.TopicMap(
+        metadata.clusterId(), topic.id(), groups, topic.startingLanes(), routes);
   }
 }
