@@ -414,7 +414,11 @@ public final class MetadataCache {
     if (metadata.version() != before) {
       fence.keepClusterId(metadata.clusterId());
       onAdmissions(before);
-      replicas.onMetadataChanged();
+      if (update.image().isPresent()) {
+        replicas.onMetadataChanged();
+      } else {
+        replicas.onApplied(update.changes());
+      }
     }
   }
 
