@@ -24,7 +24,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -35,7 +34,7 @@ import java.util.function.Consumer;
  */
 final class ControllerLeader {
   private static final long REVIEW_NANOS = 200 * Clock.MILLISECOND;
-  private static final long PUSH_NANOS = 10 * Clock.MILLISECOND;
+
   private static final Codec<Change> CHANGE = Codec.of(Change.class);
 
   /** Only a whole metadata comes near this. */
@@ -62,6 +61,7 @@ final class ControllerLeader {
   final StartTimes starts;
   final RefusedNodes refused = new RefusedNodes();
   private final Liveness liveness;
+  private final Broadcast broadcast;
   private final LostChanges lostChanges;
   private final Hints hints;
   private final StalledRepairs stalled = new StalledRepairs();
@@ -81,7 +81,7 @@ final class ControllerLeader {
 
   private long reviewAt;
   private boolean confirmationsDue;
-  private boolean pushing;
+
   private boolean begun;
   private boolean deposed;
 
@@ -113,6 +113,7 @@ final class ControllerLeader {
     this.starts = new StartTimes(node, metadata, replica.term());
     this.held = new HeldAnswers(node.loop(), metadata, adoptions);
     this.liveness = new Liveness(metadata, node.nanos());
+    this.broadcast = new Broadcast(node, metadata, liveness);
   }
 
   void onHeartbeat(PeerMessage.Heartbeat heartbeat) {
@@ -153,7 +154,7 @@ final class ControllerLeader {
         .filter(metadata::isNews)
         .forEach(it -> (hasEpochs(it) ? epochNews : news).add(it));
     LogLoads loads = hints.takeFor(from, node.nanos());
-    node.peers().answer(heartbeat, metadata, node.id(), loads);
+    broadcast.answer(heartbeat, loads);
     propose();
   }
 
@@ -248,7 +249,7 @@ final class ControllerLeader {
       changes.addAll(recovery(lost.get()));
     } else if (node.nanos() >= reviewAt) {
       boolean founding = metadata.logs().size() == 1;
-      reviewAt = node.nanos() + (founding ? PUSH_NANOS : REVIEW_NANOS);
+      reviewAt = node.nanos() + (founding ? Broadcast.LINGER_NANOS : REVIEW_NANOS);
       changes.addAll(review());
       confirmationsDue = true;
     }
@@ -423,31 +424,16 @@ final class ControllerLeader {
       throw new RolledBackException(Ids.CONTROLLER_LOG, "a node has a newer directory");
     }
     lostChanges.onApplied();
+    lostChanges.tellUnseenNodes();
     answers.forEach(Runnable::run);
     answers.clear();
     held.release();
-    if (!pushing) {
-      pushing = true;
-      // A little later, so that a burst of changes goes out to each node as one.
-      node.loop().schedule(PUSH_NANOS, this::push);
-    }
-  }
-
-  /** Most nodes are at one version, and share one encoding of what they lack. */
-  private void push() {
-    pushing = false;
-    if (deposed) {
-      return;
-    }
-    lostChanges.tellUnseenNodes();
-    Map<Long, List<Integer>> behind = liveness.takeBehind(node.nanos());
-    behind.forEach(
-        (version, ids) ->
-            node.peers().sendToAll(ids, PeerMessage.Update.from(metadata, version, node.id())));
+    broadcast.onApplied();
   }
 
   void onDeposed() {
     deposed = true;
+    broadcast.stop();
     answers.forEach(Runnable::run);
     held.releaseAll();
     requests.forEach(asked -> asked.done.accept(interrupted()));

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class Liveness {
   private static final Logger LOG = LoggerFactory.getLogger(Liveness.class);
   private static final long DOWN_NANOS = 2 * Clock.SECOND;
+  private static final long LATE_NANOS = 500 * Clock.MILLISECOND;
 
   /** What a node's last heartbeat said. It is not worth a commit. */
   private static final class Heard {
@@ -153,6 +154,11 @@ final class Liveness {
   /** Whether its heartbeats arrive, be it up or not. */
   boolean isHeard(int node, long now) {
     return heard.containsKey(node) && isAlive(heard.get(node), now);
+  }
+
+  /** Whether a node that has been heard has since missed a heartbeat. */
+  boolean isLate(int node, long now) {
+    return now - heard.get(node).heardAt > LATE_NANOS;
   }
 
   /** The logs whose leaders, if they have any, have not reported lately. */

@@ -348,6 +348,11 @@ public final class MetadataCache {
     }
   }
 
+  void passOn(int from, PeerMessage.PassOn message) {
+    node.peers().sendToAll(message.nodes(), message.update(), false);
+    onUpdate(from, message.update());
+  }
+
   void onUpdate(int from, PeerMessage.Update update) {
     if (update.clusterId() != fence.clusterId()) {
       return;
