@@ -1,6 +1,6 @@
 # fenced-into-a-stranger
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: the simulator, seed 945602 at 3755f9d6
 
@@ -19,15 +19,13 @@ changes. `Fence.isOfReplacedMajority` does not help, since the wiped disk has no
 
 ## Fix
 
-None has been tried. A disk could keep the incarnation under which it was last admitted, and introduce itself by that one too.
-The seeds do not excuse this stop, so a seed that reaches it fails.
-
-Keep node 2's folder: it alone has the newest messages. [An export](../../docs/export.md#when-a-log-cannot-reopen) should get them out, but has not been tried here.
+A disk saves the incarnation under which it was last admitted, and introduces itself by that one too, for as long as its own directory admits it. A node whose directory admits that incarnation goes on knowing the disk.
+The claim is not taken from the directory alone, since an empty disk may have copied a stranger's.
 
 ## Cost
 
-None.
+One more number in the saved directory, and in each introduction.
 
 ## Test
 
-`FencedIntoAStrangerTest` starts the right disk at nine moments, 30 ms apart. Two of them stop the cluster. In its control the old disk never starts.
+`FencedIntoAStrangerTest` starts the right disk at nine moments, 30 ms apart. Two of them stopped the cluster. In its control the old disk never starts.

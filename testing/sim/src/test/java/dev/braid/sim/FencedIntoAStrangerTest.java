@@ -3,7 +3,6 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.cluster.SimCluster;
@@ -17,7 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FencedIntoAStrangerTest {
   @ParameterizedTest(name = "{0}")
   @ValueSource(strings = {"down", "on its old disk"})
-  @KnownBug(value = "fenced-into-a-stranger", cases = "on its old disk")
   void theLogsReopenWheneverItsOwnDiskIsBack(String meanwhile) {
     for (int millis = 0; millis < 250; millis += 30) {
       play(meanwhile.equals("on its old disk"), 5 * SECOND + millis * MILLISECOND);

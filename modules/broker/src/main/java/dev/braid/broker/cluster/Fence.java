@@ -40,6 +40,10 @@ public final class Fence {
   private long firstClusterId;
 
   private long incarnation;
+
+  /** The last under which this disk was admitted, before it took another; or 0. */
+  private long formerIncarnation;
+
   private long savedFenceVersion;
   private boolean controllerAnswers;
   private boolean controllerLost;
@@ -74,8 +78,9 @@ public final class Fence {
   }
 
   PeerMessage.Introduce introduce(NodeInfo self) {
+    long former = formerIncarnation == metadata.incarnationOf(self.id()) ? formerIncarnation : 0;
     return new PeerMessage.Introduce(
-        self, clusterId(), incarnation, metadata.fenceVersion(), metadata.point());
+        self, clusterId(), incarnation, former, metadata.fenceVersion(), metadata.point());
   }
 
   /** Whether this node must introduce itself again. It may have gone back to another history. */
@@ -118,6 +123,14 @@ public final class Fence {
     this.savedFenceVersion = fenceVersion;
   }
 
+  public long formerIncarnation() {
+    return formerIncarnation;
+  }
+
+  public void setFormerIncarnation(long former) {
+    formerIncarnation = former;
+  }
+
   public boolean hasUnsavedFence() {
     return savedFenceVersion < metadata.fenceVersion() || !savedPromises.containsAll(promises());
   }
@@ -148,9 +161,12 @@ public final class Fence {
   public boolean isStranger(PeerMessage.Introduce sender) {
     int node = sender.node().id();
     long admitted = incarnationOf(node);
-    // A promise to an empty mount point makes no stranger of the disk that belongs there.
+    // A promise to an empty mount point makes no stranger of the disk that belongs there, even once
+    // that has been fenced.
     boolean known =
-        sender.incarnation() == admitted || sender.incarnation() == metadata.incarnationOf(node);
+        sender.incarnation() == admitted
+            || sender.incarnation() == metadata.incarnationOf(node)
+            || sender.formerIncarnation() == metadata.incarnationOf(node);
     return sender.clusterId() == clusterId()
         && (metadata.lacks(sender.point()) || isAheadWithoutTerms(sender.point()))
         && (admitted == 0 ? !isFounder(node) : !known || isDrained(node));

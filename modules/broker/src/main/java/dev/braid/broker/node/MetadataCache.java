@@ -116,6 +116,7 @@ public final class MetadataCache {
     fence.keepClusterId(saved.image().view().clusterId());
     metadata.restore(saved.image(), saved.terms(), saved.arbitrations(), saved.lastChanges());
     incarnation = saved.incarnation();
+    fence.setFormerIncarnation(saved.formerIncarnation());
     replicas.folders().load(saved.setAside());
     fence.onSaved(incarnation, metadata.fenceVersion(), saved.promises());
     gate.onSaved(metadata.image(), metadata.catalogPoint(), replicas::onMessage);
@@ -210,7 +211,8 @@ public final class MetadataCache {
             metadata.history().terms(),
             metadata.arbitrations().all(),
             metadata.lastChanges().image(),
-            replicas.folders().allSetAside());
+            replicas.folders().allSetAside(),
+            fence.formerIncarnation());
     History.Point catalog = metadata.catalogPoint();
     saving = true;
     savedVersion = metadata.version();
@@ -343,7 +345,7 @@ public final class MetadataCache {
             .isPresent()) {
       var moved =
           new PeerMessage.Introduce(
-              sender, fence.clusterId(), heartbeat.incarnation(), 0, History.Point.START);
+              sender, fence.clusterId(), heartbeat.incarnation(), 0, 0, History.Point.START);
       node.peers().sendToAll(holders, new PeerMessage.Moved(moved));
     }
   }
@@ -443,6 +445,9 @@ public final class MetadataCache {
       LOG.warn(
           "another disk has acted as node {}: this one must be admitted, and catch up", node.id());
       node.marks().hit("node.fenced");
+      if (incarnation == metadata.incarnationOf(node.id())) {
+        fence.setFormerIncarnation(incarnation);
+      }
 
       incarnation = Fence.incarnationAbove(admitted, node.host().random());
     }

@@ -30,7 +30,8 @@ public record SavedMetadata(
     @AddedLater List<History.Point> terms,
     @AddedLater List<Arbitration> arbitrations,
     @AddedLater List<LastChanges.Image> lastChanges,
-    @Since(3) List<String> setAside) {
+    @Since(3) List<String> setAside,
+    @Since(4) long formerIncarnation) {
   /** Within a data folder. */
   public static final String FOLDER = "node";
 
