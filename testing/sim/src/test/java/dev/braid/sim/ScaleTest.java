@@ -14,6 +14,8 @@ class ScaleTest {
 
     assertThat(figures.get("forming, ms")).isLessThan(1_300);
     assertThat(figures.get("a broker's connections to peers, idle")).isLessThan(32);
+    assertThat(figures.get("creating: the controller sends, KB")).isLessThan(20);
+    assertThat(figures.get("a first map, KB")).isLessThan(3);
     assertThat(figures.get("a producer's connections")).isEqualTo(32);
     assertThat(figures.get("peers that a broker sends to, after 75 sends a producer"))
         .isLessThan(16);

@@ -4,23 +4,24 @@ import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.protocol.model.NodeStatus;
+import dev.braid.broker.cluster.Peers;
 import dev.braid.protocol.port.Clock;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
- * Sends the controller's changes to the nodes. In a large cluster one node of each group passes
- * them on, so that no machine sends every change to every node. Whatever a node misses comes with
- * the answer to its next heartbeat.
+ * Sends the controller's changes to the nodes. In a large cluster they go down a tree of nodes, so
+ * that no machine sends every change to every node. Whatever a node misses comes with the answer to
+ * its next heartbeat.
  */
-final class Broadcast {
+public final class Broadcast {
   /** A burst of changes goes out as one update. */
   static final long LINGER_NANOS = 10 * Clock.MILLISECOND;
 
-  /** Nodes with adjacent IDs are in one group, which so keeps its connections. */
-  private static final int GROUP_NODES = 16;
+  private static final int FAN_OUT = 8;
 
   /** A cluster this small is sent everything directly. */
   private static final int FEW_NODES = 32;
@@ -79,7 +80,7 @@ final class Broadcast {
     }
     Map<Long, List<Integer>> behind = liveness.takeBehind(node.nanos());
     if (isLarge()) {
-      sendByGroups(updateSince(sentVersion));
+      passOn(node.peers(), liveness.punctual(node.nanos()), updateSince(sentVersion));
     } else {
       behind.forEach((version, ids) -> node.peers().sendToAll(ids, updateSince(version)));
     }
@@ -92,20 +93,25 @@ final class Broadcast {
     return PeerMessage.Update.from(metadata, version, node.id());
   }
 
-  private void sendByGroups(PeerMessage.Update update) {
-    List<NodeStatus> all = List.copyOf(metadata.nodes());
-    for (int from = 0; from < all.size(); from += GROUP_NODES) {
-      List<Integer> group =
-          all.subList(from, Math.min(all.size(), from + GROUP_NODES)).stream()
-              .filter(it -> liveness.isHeard(it.id(), node.nanos()))
-              .sorted(
-                  Comparator.comparing(it -> !it.up() || liveness.isLate(it.id(), node.nanos())))
-              .map(NodeStatus::id)
-              .toList();
-      if (!group.isEmpty()) {
-        node.peers()
-            .send(group.getFirst(), new PeerMessage.PassOn(group.subList(1, group.size()), update));
-      }
+  /**
+   * Sends the update to a few of these nodes, each with those that it is to pass it on to. They are
+   * grouped by ranges of IDs, so one that drops out changes few connections.
+   *
+   * @param nodes in ascending order
+   */
+  public static void passOn(Peers peers, List<Integer> nodes, PeerMessage.Update update) {
+    Collection<List<Integer>> groups = groupsOf(nodes, 1);
+    for (long span = FAN_OUT; groups.size() > FAN_OUT; span *= FAN_OUT) {
+      groups = groupsOf(nodes, span);
     }
+    for (List<Integer> group : groups) {
+      peers.send(group.getFirst(), new PeerMessage.PassOn(group.subList(1, group.size()), update));
+    }
+  }
+
+  private static Collection<List<Integer>> groupsOf(List<Integer> nodes, long span) {
+    return nodes.stream()
+        .collect(Collectors.groupingBy(id -> id / span, TreeMap::new, Collectors.toList()))
+        .values();
   }
 }

@@ -156,9 +156,12 @@ final class Liveness {
     return heard.containsKey(node) && isAlive(heard.get(node), now);
   }
 
-  /** Whether a node that has been heard has since missed a heartbeat. */
-  boolean isLate(int node, long now) {
-    return now - heard.get(node).heardAt > LATE_NANOS;
+  /** The nodes that hear the controller, and have missed no heartbeat, in ascending order. */
+  List<Integer> punctual(long now) {
+    return heard.values().stream()
+        .filter(it -> it.answered && now - it.heardAt <= LATE_NANOS)
+        .map(it -> it.info.id())
+        .toList();
   }
 
   /** The logs whose leaders, if they have any, have not reported lately. */

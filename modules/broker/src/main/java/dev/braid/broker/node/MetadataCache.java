@@ -8,6 +8,7 @@ import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.controller.Broadcast;
 import dev.braid.broker.controller.Controller;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.SmallFile;
@@ -351,7 +352,7 @@ public final class MetadataCache {
   }
 
   void passOn(int from, PeerMessage.PassOn message) {
-    node.peers().sendToAll(message.nodes(), message.update(), false);
+    Broadcast.passOn(node.peers(), message.nodes(), message.update());
     onUpdate(from, message.update());
   }
 
