@@ -24,6 +24,7 @@ final class RecentChanges {
 
   private static int lanesIn(Change change) {
     return switch (change) {
+      case Change.TopicCreated it -> it.topic().startingLanes();
       case Change.TopicChanged it -> it.lanes().size();
       case Change.LanesSealed it -> it.seal().parents().size() + it.seal().children().size();
       default -> 0;
