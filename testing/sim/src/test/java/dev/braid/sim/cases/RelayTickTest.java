@@ -23,9 +23,10 @@ class RelayTickTest {
 
   @Test
   void aQuietRelayHoldsNothingBack() {
-    Traffic traffic = sendForTwoSeconds(1_500);
+    sendForTwoSeconds(3_000);
 
-    assertThat(traffic.acknowledgements().p99()).isLessThan(15);
+    // A tick would allow 1,200.
+    assertThat(count("from_node.Relayed")).isGreaterThan(2_400);
   }
 
   private Traffic sendForTwoSeconds(int perSecond) {

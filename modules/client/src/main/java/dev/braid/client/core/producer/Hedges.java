@@ -173,7 +173,9 @@ final class Hedges {
       outbox.vouchedAt = now;
       boolean broken = reached.soundMillis() <= millis || reached.silentMillis() >= millis / 2;
       // When a second relay cannot reach it either, the node is the likelier cause.
-      if (broken && (!router.isBypass(outbox.link, outbox.node) || silence >= SLOW_RELAY_NANOS)) {
+      if (!broken) {
+        budget.onQuestionInVain();
+      } else if (!router.isBypass(outbox.link, outbox.node) || silence >= SLOW_RELAY_NANOS) {
         router.bypass(outbox.link, outbox.node);
         hedge(outbox);
       }

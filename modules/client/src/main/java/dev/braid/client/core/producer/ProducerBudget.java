@@ -13,6 +13,7 @@ import dev.braid.protocol.port.Clock;
  */
 public final class ProducerBudget {
   private static final double EARNED_SLOWLY = 1.0 / 16;
+  private static final int CALM_ANSWERS = 16;
 
   /** An outbox's first question to its relay, which is what finds a dead one. */
   final TokenBucket firstDoubts = twoASecond();
@@ -44,6 +45,9 @@ public final class ProducerBudget {
   /** What is late is judged by these. */
   final RoundTrips trips = new RoundTrips();
 
+  /** Since a question was last asked in vain. */
+  private long promptAnswers = CALM_ANSWERS;
+
   public ProducerBudget(int connections) {
     this.connections = Math.max(1, connections);
     this.directProbes = new TokenBucket(Clock.SECOND / 2, this.connections);
@@ -54,8 +58,13 @@ public final class ProducerBudget {
     return new TokenBucket(Clock.SECOND / 2, 5);
   }
 
+  /** The way was only slow. Healthy nodes' answers must not pay for questions to a full one. */
+  void onQuestionInVain() {
+    promptAnswers = 0;
+  }
+
   void onPromptAnswer() {
-    firstDoubts.earn(1);
+    firstDoubts.earn(promptAnswers++ < CALM_ANSWERS ? 0 : 1);
     resends.earn(1);
     laterDoubts.earn(EARNED_SLOWLY);
     probes.earn(EARNED_SLOWLY);

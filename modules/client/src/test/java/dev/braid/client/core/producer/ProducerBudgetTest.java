@@ -1,0 +1,26 @@
+package dev.braid.client.core.producer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProducerBudgetTest {
+  @ParameterizedTest(name = "in vain: {0}")
+  @CsvSource({"false, 100", "true, 10"})
+  void promptAnswersPayOnlyForQuestionsThatHelp(boolean inVain, int expected) {
+    ProducerBudget budget = new ProducerBudget(32);
+    int asked = 0;
+    for (int lateSends = 0; lateSends < 100; lateSends++) {
+      if (budget.firstDoubts.take(0)) {
+        asked++;
+        if (inVain) {
+          budget.onQuestionInVain();
+        }
+      }
+      budget.onPromptAnswer();
+    }
+
+    assertThat(asked).isEqualTo(expected);
+  }
+}
