@@ -161,8 +161,8 @@ inline act(n) {
 #endif
   :: d_step { mayChange(n) && isHalfway(n) ->
        write(n, SECOND_STEP); printf("%d writes the second step\n", n) }
-  /* A leader times out, or hears of a later term. */
-  :: d_step { has(withholding, n) && !lost -> stepDown(n); reelected = 1 }
+  /* A leader times out, or resumes as in resume.pml; or it hears of a later term. */
+  :: d_step { has(leading, n) && !lost -> stepDown(n); reelected = 1 }
   :: d_step { has(withholding, n) && !lost && term[n] < latest -> follow(n, latest) }
   :: d_step { mayReport(n) && holds(log[n], SECOND_STEP) && !reported && !lost ->
        reported = 1; listed = voters(log[n]); printf("%d reports its voters\n", n) }
