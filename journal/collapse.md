@@ -155,10 +155,25 @@ Sick brokers gave the same results with the patch as without. `lossy-broker` rec
   One case of `ReliefTest` failed, as it did without the patch before 3755f9d6. With the patch on that commit, the case passes.
   No other test, no random seed and no real process ran on it. It has no test of its own.
 
+### The cure: among many logs, echoes show only loss
+A node that has just filled has echoes of 100 to 160 ms, since its producers' windows hold the queue there. A lost packet costs at least 200. And among ten logs or more, `SlowSpell` already judges a slow node against the median, after a second.
+So there an echo is now late only from 190 ms. These runs are of the code just after b6a2af10, but for the first four rows, which are of 331563a2.
+
+| change | seed | closing p99 | longest write | packets | elections | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| a node with two logs blames its load, and a flooded node sheds | 302 | | 8,552 | 5.66, then 15.0 in second 11 | 10 | stopped there, with 327,000 waiting |
+| that, and the patch above | 302 | 3,839 | 8,460 | 5.66, then 5.98 | 11 | **failed**: 38,000 waiting |
+| the first row, and late from 200 ms during a surge | 302 | 81 | 2,410 | 5.66, then 5.87 | 10 | caught up |
+| that, with no hand-over as slow, and no shedding while flooded | 302 | 65 | 2,447 | 5.66, then 5.80 | 7 | caught up |
+| **only late from 190 ms among many (kept)** | 101 | 68 | 1,315 | 6.00, then 5.80 | 4 | recovered |
+| the same | 302 | 67 | 2,926 | 5.66, then 5.68 | 5 | caught up, but **failed** on packets |
+| the same | 303 | 80 | 2,113 | 5.63, then 5.79 | 5 | caught up, but **failed** on packets |
+
+A rule that holds only during a surge was wrong: after 8 s the new load counts as usual, and the hand-overs began again. `lossy-broker` on seed 101 was as before, with a longest write of 2,868 ms.
+
 ## What is left
 - **A sick leader can keep its log for over 5 s.** On seed 108 it began to give way at 2.45 s, tried again at 3.70, and had a successor at 5.05: see [lossy-leader-leaves-late](bugs/lossy-leader-leaves-late.md).
   The slow broker's run was not traced. Such a leader also gains connections for as long as it stalls.
-- **Double load where brokers fill first.** Seed 1 passed narrowly, with no election, before slow machines handed their logs over. Seed 101 has since failed, with 42 changes of leader: [see above](#where-every-broker-is-full).
 - Packets for each message rise in the first second of an overload, while producers spend their savings.
 - The budget is a producer's. A process with many producers has that many budgets.
 - The simulation has no cost of CPU, so it cannot show what TLS handshakes cost when producers change relays.

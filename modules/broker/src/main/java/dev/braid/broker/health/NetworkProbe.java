@@ -1,5 +1,6 @@
 package dev.braid.broker.health;
 
+import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.Standing.Reach;
@@ -28,11 +29,20 @@ public final class NetworkProbe {
   /** More than an ordinary packet holds. A larger echo is asked for only after a complaint. */
   private static final int LARGE_BYTES = 1_600;
 
+  private static final long LATE_NANOS = 75 * Clock.MILLISECOND;
+
+  /**
+   * Just under TCP's least wait before it resends. Among many logs, echoes need only show loss or a
+   * jam. A shorter delay is judged against the median log's, since it may mean only that this node
+   * was the first to fill. A follower that took its log would then lead two, with room for one.
+   */
+  private static final long LATE_AMONG_MANY_NANOS = 190 * Clock.MILLISECOND;
+
   /** Fewer late echoes than this may be chance. */
   private static final int LATE_ECHOES = 6;
 
   /** Losses come by chance, so other nodes need this long to notice if they have them too. */
-  private static final long LOSSY_NANOS = 2 * Clock.SECOND;
+  private static final long LOSSY_NANOS = Clock.SECOND;
 
   /** Echoes that take less than this may differ by more than twice between zones. */
   private static final long HARMLESS_NANOS = 10 * Clock.MILLISECOND;
@@ -58,7 +68,7 @@ public final class NetworkProbe {
    * The count of entries changes whenever any of the node's logs has work. A node that leads fewer
    * logs than it did may have lost one because its jumbo frames were dropped.
    */
-  public Reach tick(long appliedEntries, long ledLogs, Stream<Integer> peers) {
+  public Reach tick(long appliedEntries, long ledLogs, Stream<Integer> peers, LogLoads others) {
     long now = node.nanos();
     activeUntil = appliedEntries == entries ? activeUntil : now + IDLE_NANOS;
     entries = appliedEntries;
@@ -75,8 +85,12 @@ public final class NetworkProbe {
     }
     if (now < activeUntil || probes.values().stream().anyMatch(PeerProbe::doubtsLargePackets)) {
       int largeBytes = now < suspectedUntil ? PeerMessage.Ping.MOST_BYTES : LARGE_BYTES;
+      long patience = others.areMany() ? LATE_AMONG_MANY_NANOS : LATE_NANOS;
       chosen.forEach(
-          peer -> probes.computeIfAbsent(peer, _ -> new PeerProbe(node, peer)).ping(largeBytes));
+          peer ->
+              probes
+                  .computeIfAbsent(peer, _ -> new PeerProbe(node, peer))
+                  .ping(largeBytes, patience));
     }
     Reach reach = judge(now);
     inboundLoad.tick(reach == Reach.CLEAR);

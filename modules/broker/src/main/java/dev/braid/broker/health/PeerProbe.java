@@ -19,9 +19,6 @@ import java.util.Arrays;
  * and pads its ping too.
  */
 final class PeerProbe implements Connection.Listener {
-  /** An echo is late beyond this, or beyond twice what the peer itself usually waits for one. */
-  private static final long LATE_NANOS = 75 * Clock.MILLISECOND;
-
   private static final int USUAL_ECHOES = 15;
 
   private static final long MEMORY_NANOS = 5 * Clock.SECOND;
@@ -53,6 +50,7 @@ final class PeerProbe implements Connection.Listener {
   private boolean welcomed;
   private boolean waiting;
   private long askedAt;
+  private long patienceNanos;
   private long promptUntil = Long.MIN_VALUE;
 
   /** When the last echo that came was asked for. */
@@ -71,8 +69,12 @@ final class PeerProbe implements Connection.Listener {
     this.peer = peer;
   }
 
-  /** A large echo has {@code largeBytes} of padding, or as much as one that was lost. */
-  void ping(int largeBytes) {
+  /**
+   * A large echo has {@code largeBytes} of padding, or as much as one that was lost. An echo is
+   * late beyond {@code patienceNanos}, and twice what the peer itself usually waits for one.
+   */
+  void ping(int largeBytes, long patienceNanos) {
+    this.patienceNanos = patienceNanos;
     if (waiting && node.nanos() - askedAt < REDIAL_NANOS) {
       ticksWaited++;
       return;
@@ -129,7 +131,7 @@ final class PeerProbe implements Connection.Listener {
     long now = node.nanos();
     condition = echo.condition();
     long stalledNanos = condition.stalledNanos() + node.stalls().recentNanos();
-    long lateNanos = Math.max(LATE_NANOS, 2 * condition.echoNanos());
+    long lateNanos = Math.max(patienceNanos, 2 * condition.echoNanos());
     if (now - askedAt < 2 * lateNanos / 3) {
       promptUntil = now + JUST_NANOS;
     } else if (now - askedAt - stalledNanos >= lateNanos && !condition.swamped()) {

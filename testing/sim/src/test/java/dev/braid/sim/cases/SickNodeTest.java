@@ -73,6 +73,21 @@ class SickNodeTest {
     assertThat(shop.marks("seal.relief")).isZero();
   }
 
+  /** The weakest machines fill first in a surge. Their followers have no room for second logs. */
+  @Test
+  void aQueueThatHasJustBuiltOnOneOfManyNodesChangesNoLeader() {
+    open(12);
+    shop.everyone().at(600);
+    shop.run(3);
+    shop.world.network().impair(victim.machine(), 130 * MILLISECOND, 0);
+    shop.run(0.9);
+    shop.world.network().mend(victim.machine());
+    shop.run(3);
+
+    shop.close();
+    assertThat(shop.marks("log.gave_way")).isZero();
+  }
+
   /** Each producer sends so seldom that redirects go on for seconds. */
   @Test
   void theNextLeaderDoesNotTakeRedirectsForDelay() {
