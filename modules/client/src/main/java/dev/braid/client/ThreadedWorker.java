@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import dev.braid.protocol.model.Delivery;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.worker.HandlerCall;
 import dev.braid.client.core.worker.WorkerCore;
@@ -251,11 +252,12 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   private void print(HandlerCall call, Throwable failure) {
     if (call.size() == 1) {
+      Delivery delivery = call.delivery(0);
       LOG.warn(
           "The handler of group {} failed on message {} (attempt {}), which will be retried",
           spec.group(),
-          call.delivery(0).id(),
-          call.delivery(0).attempt(),
+          delivery.id(),
+          delivery.attempt(),
           failure);
     } else {
       LOG.warn(

@@ -22,12 +22,25 @@ public record Page(long lane, long from, long to, byte[] items) {
     return deliveries;
   }
 
-  /** Decodes a page one message at a time. */
+  /** A message whose checksum has been checked, but which has yet to be decoded. */
+  public record Item(long lane, long offset, long logTimeMillis, byte[] record) {
+    /** New objects each time, which share no array with the record. */
+    public Delivery decode(int attempt) {
+      return new Delivery(
+          Records.id(record, 0, record.length),
+          Records.message(record, 0, record.length),
+          lane,
+          offset,
+          Era.timeOfDay(logTimeMillis),
+          attempt,
+          logTimeMillis);
+    }
+  }
+
+  /** Reads a page one message at a time. */
   public static final class Reader {
     private final Page page;
     private final ByteReader in;
-    private int at;
-    private int length;
 
     public Reader(Page page) {
       this.page = page;
@@ -40,31 +53,18 @@ public record Page(long lane, long from, long to, byte[] items) {
 
     /** Throws {@link MalformedException} if the record is damaged. */
     public Delivery next() {
+      return nextItem().decode(1);
+    }
+
+    /** The same, undecoded. The record is a copy, so a message that waits keeps no page alive. */
+    public Item nextItem() {
       long offset = page.from + in.varint();
       long logTimeMillis = in.varint();
-      length = in.length();
-      at = in.skip(length);
-      if (!Checksum.isStamped(page.items, at, length)) {
+      byte[] record = in.bytes();
+      if (!Checksum.isStamped(record, 0, record.length)) {
         throw new MalformedException("the record at offset " + offset + " is damaged");
       }
-      return new Delivery(
-          Records.id(page.items, at, length),
-          Records.message(page.items, at, length),
-          page.lane,
-          offset,
-          Era.timeOfDay(logTimeMillis),
-          1,
-          logTimeMillis);
-    }
-
-    /** The size of the record that was last returned. */
-    public int recordBytes() {
-      return length;
-    }
-
-    /** The position of the message that was last returned. */
-    public long position() {
-      return Records.position(page.items, at, length);
+      return new Item(page.lane, offset, logTimeMillis, record);
     }
   }
 }

@@ -27,7 +27,7 @@ final class CallOutcomes {
 
   /** Before its attempt count is raised. */
   void onFailedAlone(Pending message, long now) {
-    if (message.delivery.attempt() == 1) {
+    if (message.attempt == 1) {
       streak = Math.min(streak + 1, FAILING_STREAK);
     }
     lastFailureAt = now;

@@ -36,26 +36,12 @@ public final class HandlerCall {
     return messages.size();
   }
 
-  /** A copy, so that whatever the handler does to it, a retry has the bytes that were stored. */
+  /**
+   * Decodes it anew, so that whatever the handler does to it, a retry has the bytes that were
+   * stored. That includes the hash for its ID, so ask once.
+   */
   public Delivery delivery(int index) {
-    Delivery it = messages.get(index).delivery;
-    return new Delivery(
-        it.id(),
-        copyOf(it.message()),
-        it.lane(),
-        it.offset(),
-        it.timeMillis(),
-        it.attempt(),
-        it.logTimeMillis());
-  }
-
-  private static Message copyOf(Message message) {
-    Map<String, byte[]> headers = message.headers();
-    if (!headers.isEmpty()) {
-      headers = new LinkedHashMap<>(headers);
-      headers.replaceAll((name, value) -> value.clone());
-    }
-    return new Message(message.key(), message.subKey(), headers, message.value().clone());
+    return messages.get(index).decode();
   }
 
   /** A new list, which the handler may keep or change. */

@@ -114,11 +114,9 @@ final class HeldSlice {
     this.awaitsRoomUntil = now;
   }
 
-  /** Adds the failures under earlier grants, which are known only for the slice's first message. */
-  Delivery withEarlierAttempts(Delivery delivery) {
-    return assign.attempts() > 0 && delivery.offset() == assign.offset()
-        ? delivery.afterFailures(assign.attempts())
-        : delivery;
+  /** The failures under earlier grants, which are known only for the slice's first message. */
+  int earlierAttemptsAt(long offset) {
+    return offset == assign.offset() ? assign.attempts() : 0;
   }
 
   State state() {
@@ -155,7 +153,7 @@ final class HeldSlice {
 
   /** One of its messages is in a call that has timed out. */
   void onTimedOut(Pending message, long now) {
-    timedOutBelow = Math.max(timedOutBelow, message.delivery.offset() + 1);
+    timedOutBelow = Math.max(timedOutBelow, message.offset() + 1);
     advanceTo(State.STOPPING, now);
   }
 
@@ -261,7 +259,7 @@ final class HeldSlice {
   /** Everything below this offset has been handled. */
   long handled() {
     Pending first = unfinished.first();
-    return first == null ? pages.consumed() : first.delivery.offset();
+    return first == null ? pages.consumed() : first.offset();
   }
 
   /**
@@ -276,7 +274,7 @@ final class HeldSlice {
     while (other != null && other.position == first.position) {
       other = other.later;
     }
-    long offset = other == null ? pages.consumed() : other.delivery.offset();
+    long offset = other == null ? pages.consumed() : other.offset();
     return Optional.of(new Request.Return.Overtaken(first.position, offset));
   }
 

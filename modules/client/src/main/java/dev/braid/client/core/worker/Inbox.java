@@ -152,7 +152,7 @@ public final class Inbox {
       Pending message = call.messages.get(0);
       message.rejections = rejected ? message.rejections + 1 : 0;
       outcomes.onFailedAlone(message, now);
-      if (message.delivery.attempt() > 1) { // Most failures end with the first retry.
+      if (message.attempt > 1) { // Most failures end with the first retry.
         reportFailure(message, error);
       }
     }
@@ -169,8 +169,8 @@ public final class Inbox {
 
   /** The leader hears only of a message that holds up its slice. */
   private void reportFailure(Pending message, String error) {
-    Delivery delivery = message.delivery;
     if (message == message.slice.unfinished.first()) {
+      Delivery delivery = message.decode();
       var failure =
           new Failure(
               delivery.offset(),

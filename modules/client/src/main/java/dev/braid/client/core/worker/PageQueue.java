@@ -68,14 +68,12 @@ final class PageQueue {
    */
   Pending read(HeldSlice slice, Unfinished unfinished) {
     reader = reader == null ? new Page.Reader(pages.peek()) : reader;
-    Delivery delivery = reader.next();
+    Page.Item item = reader.nextItem();
     Pending message = null;
-    if (delivery.offset() >= consumed) {
-      message =
-          new Pending(
-              slice, slice.withEarlierAttempts(delivery), reader.position(), reader.recordBytes());
+    if (item.offset() >= consumed) {
+      message = new Pending(slice, item);
       unfinished.add(message);
-      consumed = delivery.offset() + 1; // Last, so that a full heap cannot make progress skip it.
+      consumed = item.offset() + 1; // Last, so that a full heap cannot make progress skip it.
     }
     if (!reader.hasNext()) {
       Page page = pages.poll();

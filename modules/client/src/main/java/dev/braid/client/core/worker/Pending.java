@@ -2,10 +2,18 @@ package dev.braid.client.core.worker;
 
 import static dev.braid.protocol.Invariant.check;
 
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.Page;
+import java.util.Arrays;
 import dev.braid.protocol.model.Delivery;
 import java.util.List;
 
-/** A message that has been read from its page, and has yet to be handled. */
+/**
+ * A message that has been read from its page, and has yet to be handled. It stays encoded: each
+ * attempt decodes it on the handler's thread, outside the {@link Inbox}'s lock.
+ */
 final class Pending {
   /** About what the objects of a decoded message take, and those of each of its headers. */
   private static final int OBJECT_BYTES = 320;
@@ -20,7 +28,16 @@ final class Pending {
   /** The heap that it takes. */
   final int bytes;
 
-  Delivery delivery;
+  private final Page.Item item;
+
+  // Where its key and sub-key are in its record.
+  private final int keyAt;
+  private final int keyBytes;
+  private final int subKeyAt;
+  private final int subKeyBytes;
+
+  /** See {@link Delivery#attempt}. */
+  int attempt;
 
   /** Of its key's and sub-key's bytes, which its strings do not keep unless they are UTF-8. */
   final long position;
@@ -50,13 +67,40 @@ final class Pending {
   /** How many of the last of those, in a row, said that it is poison. */
   int rejections;
 
-  Pending(HeldSlice slice, Delivery delivery, long position, int recordBytes) {
+  /** Throws {@link MalformedException} if the record could not be decoded. */
+  Pending(HeldSlice slice, Page.Item item) {
+    byte[] record = item.record();
+    ByteReader in = Records.atKey(record, 0, record.length);
+    this.keyBytes = in.length();
+    this.keyAt = in.skip(keyBytes);
+    this.subKeyBytes = in.length();
+    this.subKeyAt = in.skip(subKeyBytes);
+    int headers = in.length();
+    for (int fields = 2 * headers + 1; fields > 0; fields--) {
+      in.skip(in.length());
+    }
     this.slice = slice;
-    this.delivery = delivery;
-    this.position = position;
-    this.recordBytes = recordBytes;
-    this.bytes =
-        recordBytes + OBJECT_BYTES + HEADER_OBJECT_BYTES * delivery.message().headers().size();
+    this.item = item;
+    this.attempt = 1 + slice.earlierAttemptsAt(item.offset());
+    this.position = Records.position(record, 0, record.length);
+    this.recordBytes = record.length;
+    this.bytes = recordBytes + OBJECT_BYTES + HEADER_OBJECT_BYTES * headers;
+  }
+
+  long offset() {
+    return item.offset();
+  }
+
+  Delivery decode() {
+    return item.decode(attempt);
+  }
+
+  /** By their bytes, since sub-keys may share a position. */
+  boolean hasSubKeyOf(Pending other) {
+    byte[] mine = item.record();
+    byte[] theirs = other.item.record();
+    return Arrays.equals(mine, keyAt, keyAt + keyBytes, theirs, other.keyAt, other.keyAt + other.keyBytes)
+        && Arrays.equals(mine, subKeyAt, subKeyAt + subKeyBytes, theirs, other.subKeyAt, other.subKeyAt + other.subKeyBytes);
   }
 
   boolean isBlocked() {

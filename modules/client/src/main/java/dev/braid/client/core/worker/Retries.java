@@ -56,7 +56,7 @@ final class Retries {
     return slice.failingSubKeys > 0
         && slice.isCalledAlone()
         && oldest.failures > 0
-        && oldest.delivery.attempt() <= MAX_DOUBLINGS;
+        && oldest.attempt <= MAX_DOUBLINGS;
   }
 
   /** A position of the key that has most of a slice's failing sub-keys, if those are many. */
@@ -98,8 +98,8 @@ final class Retries {
       countAsFailing(message, 1);
     }
     boolean hasWaited = message.failures == 0 && message.slice.hasBackedOffAhead();
-    message.retryAt = now + (hasWaited ? 0 : backOffNanos(message.delivery.attempt()));
-    message.delivery = message.delivery.afterFailures(1);
+    message.retryAt = now + (hasWaited ? 0 : backOffNanos(message.attempt));
+    message.attempt++;
     message.failures++;
     backingOff.add(message);
   }

@@ -12,11 +12,16 @@ import java.util.Map;
  * handler that takes one message at a time therefore never uses the map.
  */
 final class Unfinished {
-  /** Sub-keys may share a position; and if they are not UTF-8, their strings. */
-  private record Queue(long position, String key, String subKey) {
-    static Queue of(Pending pending) {
-      Message message = pending.delivery.message();
-      return new Queue(pending.position, message.key(), message.subKey());
+  /** Equal for all the messages of a sub-key. */
+  private record Queue(Pending message) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Queue it && (message == it.message || message.hasSubKeyOf(it.message));
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(message.position);
     }
   }
 
@@ -35,10 +40,14 @@ final class Unfinished {
       return;
     }
     if (lastByQueue.isEmpty()) {
-      lastByQueue.put(Queue.of(last), last);
+      lastByQueue.put(new Queue(last), last);
     }
-    message.predecessor = lastByQueue.put(Queue.of(message), message);
+    Queue queue = new Queue(message);
+    message.predecessor = lastByQueue.put(queue, message);
     if (message.isBlocked()) {
+      // The map keeps an old key, and through it every message since, handled or not.
+      lastByQueue.remove(queue);
+      lastByQueue.put(queue, message);
       message.predecessor.successor = message;
       blocked++;
     }
@@ -54,7 +63,7 @@ final class Unfinished {
       message.successor.predecessor = null;
       blocked--;
     } else if (!lastByQueue.isEmpty()) {
-      lastByQueue.remove(Queue.of(message));
+      lastByQueue.remove(new Queue(message));
     }
     if (message.earlier == null) {
       first = message.later;
