@@ -29,6 +29,9 @@ final class Scheduler {
   /** A key that has slices of its own is a heavy one, and yields to the others. */
   private static final int ONE_KEY_STRIDES = 4;
 
+  /** A slice's turn is this part of a call, so that a large batch is not scheduled by the message. */
+  private static final int TURNS_PER_CALL = 16;
+
   /** A slice reads no further while this many of its messages wait for busy sub-keys. */
   private static final int MAX_BLOCKED = 4_096;
 
@@ -167,11 +170,12 @@ final class Scheduler {
       HeldSlice slice = runQueue.poll();
       slice.queued = false;
       virtualTime = slice.pass;
-      if (isRunnable(slice, now)) {
+      int turn = alone ? 1 : Math.max(1, limit / TURNS_PER_CALL);
+      for (; turn > 0 && call.size() < limit && isRunnable(slice, now) && !awaitsRoomToRead(slice, call); turn--) {
         take(slice, call, alone ? 1 : limit);
-        limit = alone && !call.isEmpty() ? 1 : limit;
-        offer(slice, now);
       }
+      limit = alone && !call.isEmpty() ? 1 : limit;
+      offer(slice, now);
     }
   }
 
