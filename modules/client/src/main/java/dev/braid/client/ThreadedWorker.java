@@ -37,6 +37,12 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   private static final long WATCH_NANOS = Clock.SECOND;
 
+  /**
+   * One of its own threads goes on to further calls for this long, since waking another costs
+   * several µs. It is short because a call may be waiting for a virtual thread's carrier.
+   */
+  private static final long RUN_ON_NANOS = Clock.MILLISECOND / 4;
+
   private final FailStop loop;
   private final Loop sharedLoop;
   private final WorkerCore core;
@@ -188,7 +194,12 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
         wake();
       } else {
         inCall.set(true);
-        invoke(call);
+        long until = loop.nanos() + (ownExecutor.isPresent() ? RUN_ON_NANOS : 0);
+        boolean more = invoke(call);
+        for (HandlerCall next; more && (next = beginBefore(until)) != null; ) {
+          more = invoke(next);
+        }
+        wakeIf(more);
       }
     } catch (RuntimeException | Error fatal) {
       loop.fail(fatal);
@@ -197,48 +208,64 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     }
   }
 
-  /** An interrupt that one call leaves behind must not fail the next. */
-  private void invoke(HandlerCall call) {
-    boolean wasInterrupted = Thread.interrupted();
-    callHandler(call);
-    if (wasInterrupted && Thread.currentThread() != thread) {
-      Thread.currentThread().interrupt(); // It may be the application's, to stop its executor.
+  /** The worker's thread may be asleep, and the call that ended may have freed several. */
+  private HandlerCall beginBefore(long nanos) {
+    if (loop.nanos() >= nanos || aborted || hasEnded()) {
+      return null;
+    }
+    HandlerCall call = core.inbox().begin();
+    wakeIf(call != null && core.inbox().mayBegin());
+    return call;
+  }
+
+  private void wakeIf(boolean more) {
+    if ((more || rejected) && Thread.currentThread() != thread) {
+      wake();
     }
   }
 
+  /**
+   * Says whether the call has ended, and another may be able to begin. An interrupt that one call
+   * leaves behind must not fail the next.
+   */
+  private boolean invoke(HandlerCall call) {
+    boolean wasInterrupted = Thread.interrupted();
+    boolean more = callHandler(call);
+    if (wasInterrupted && Thread.currentThread() != thread) {
+      Thread.currentThread().interrupt(); // It may be the application's, to stop its executor.
+    }
+    return more;
+  }
+
   /** An {@link Error} is a failure like any other: a message can cause one, on every worker. */
-  private void callHandler(HandlerCall call) {
+  private boolean callHandler(HandlerCall call) {
     CompletionStage<?> stage;
     try {
       stage = invoker.invoke(call);
     } catch (Throwable failure) {
-      end(call, failure);
-      return;
+      return end(call, failure);
     }
     if (stage == null) {
-      end(call, null);
-    } else {
-      // Not whenComplete, which would wrap the failure, and so ask it for its message.
-      stage.handle(
-          (result, failure) -> {
-            end(call, failure);
-            return null;
-          });
+      return end(call, null);
     }
+    // Not whenComplete, which would wrap the failure, and so ask it for its message.
+    stage.handle(
+        (result, failure) -> {
+          wakeIf(end(call, failure));
+          return null;
+        });
+    return false;
   }
 
-  private void end(HandlerCall call, Throwable failure) {
+  private boolean end(HandlerCall call, Throwable failure) {
     try {
       if (failure != null) {
         logFailure(call, failure);
       }
-      boolean more =
-          failure == null ? core.inbox().succeed(call) : core.inbox().fail(call, failure);
-      if ((more || rejected) && Thread.currentThread() != thread) {
-        wake();
-      }
+      return failure == null ? core.inbox().succeed(call) : core.inbox().fail(call, failure);
     } catch (RuntimeException | Error fatal) {
       loop.fail(fatal); // A stage would swallow it.
+      return false;
     }
   }
 

@@ -92,6 +92,11 @@ public final class Inbox {
     return scheduler.begin(askedAt, outcomes.isAllFailing());
   }
 
+  /** Whether {@link #begin} is worth calling. */
+  public synchronized boolean mayBegin() {
+    return scheduler.mayBegin();
+  }
+
   /** Whether a call that has waited for a thread may still be made. */
   public synchronized boolean isLeased(HandlerCall call) {
     long now = clock.nanos();
