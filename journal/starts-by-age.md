@@ -51,7 +51,10 @@ A first reading has no echo. It counts as it stands, so that a node that starts 
 
 ## A wrong guess
 
-We expected an age of 20 s to land at most 2 s early with every clock slow. It landed over 4 s early. Each log had dropped to half speed at its own moment, and one time for all must suit the slowest.
+We expected an age of 20 s to land at most 2 s early with every clock slow. It landed over 4 s early. We blamed logs that had dropped to half speed at different moments, and eased `StartByAgeTest` to 8 s.
+
+That was a second wrong guess. At half speed the lead falls at every entry, so the spans were seconds long, and a start fell back to the beginning of its span.
+A log's time never runs at less than half speed, so the end of the span before gives a closer bound. With it, all three cases land 1.99 s early, as they do with right clocks, and the test has its first limits again.
 
 ## The check
 

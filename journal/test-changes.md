@@ -893,7 +893,7 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | `ClocksGoBackTest.aStartInTheFutureMeansTheEnd` | **Weaker.** It had dropped `Long.MAX_VALUE`, which could overflow, and every seek | `soDoesTheLatestStartOfAll` has both, and asks for later messages too |
 | `BlamedClocksTest.congestionIsNoWrongClock` | **Changed with no row,** in 8722886d: from 3 s both ways to 1.6 s one way | Both forms now run, to 3 s |
 | `UnsavedChangeTest` | Stricter, but it passed if nothing was saved in time | It asserts that something was |
-| `StartByAgeTest`, three cases with slow clocks | **Eased with no row,** in 96b08d5e: a start may land 8 s early, where it was about 2.2 s. With 2.2 s all three fail. "Never late" is asked as before | Left. [The guarantee](../docs/guarantees.md#1-saved) allows for logs whose timestamps disagree, but the test does not measure by how much they do |
+| `StartByAgeTest`, three cases with slow clocks | **Eased with no row,** in 96b08d5e: a start may land 8 s early, where it was about 2.2 s. With 2.2 s all three fail. "Never late" is asked as before | Restored to 2.1 and 2.2 s. [The fault was in `TimeHistory`](starts-by-age.md#a-wrong-guess) |
 | `DownAtTheBackupTest`, `NewerThanTheBackupTest`, the cases that lost their marks | They pass only because they now declare their restore. Without the command, the old failures remain. `andTheyReopen` no longer runs its failing case undeclared | Left: the runbook has the command |
 | `NodesTest.aFailedLeaderGivesWay…` | **Weaker.** Its marked case passed whatever happened | The mark is gone, and the case must pass, as it does on 59 of 60 seeds. The test that repeated half of its assertions is deleted |
 | The seeds' workload (`Shoppers`) | **Changed with no row.** In half of the seeds, named producers take 20%, 50% or 90% of the shoppers' messages. So a campaign has 27% fewer ordinary sends. `WriteProbes` is the same, and times no named send | Left. A campaign needs 1.4 times the seeds for as many ordinary sends |

@@ -103,14 +103,19 @@ public final class TimeHistory {
     spans.remove(index + 1);
   }
 
-  /** No entry so far that has this uptime, or a later one, has an earlier time. */
+  /**
+   * No entry so far that has this uptime, or a later one, has an earlier time. Each entry is
+   * stamped once the last has been applied, so time has run at half speed or more. That keeps a
+   * long span exact, if the log was waiting for slow clocks throughout it.
+   */
   public long millisAt(long uptimeMillis) {
-    Span span =
-        spans.stream()
-            .filter(it -> it.last.uptimeMillis() >= uptimeMillis)
-            .findFirst()
-            .orElse(spans.getLast());
-    return Math.max(span.firstMillis, uptimeMillis + span.leastLead);
+    int index = 0;
+    while (index < spans.size() - 1 && spans.get(index).last.uptimeMillis() < uptimeMillis) {
+      index++;
+    }
+    Span span = spans.get(index);
+    long millis = Math.max(span.firstMillis, uptimeMillis + span.leastLead);
+    return index == 0 ? millis : spans.get(index - 1).last.advance(millis, uptimeMillis).timeMillis();
   }
 
   /** A time of day, in the first era in which the log showed it, or else in the present one. */

@@ -17,10 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * A start may land early, and never late, whichever clocks are wrong. Each case says how early.
- * Logs that wait for slow clocks began to at different moments, which adds seconds.
- */
+/** A start may land early, and never late, whichever clocks are wrong. Each case says how early. */
 class StartByAgeTest {
   private final Shop shop = Shop.byHand(3, 6);
   private final Traffic traffic = shop.everyone().at(50);
@@ -33,7 +30,7 @@ class StartByAgeTest {
     "0,0,0,600,2100",
     "0,0,0,-600,2100",
     "600,0,0,0,2100",
-    "-600,-600,-600,-600,8000",
+    "-600,-600,-600,-600,2100",
     "600,600,600,0,2100"
   })
   void anAgeNeedsNoClock(int first, int second, int third, int caller, long millis) {
@@ -47,8 +44,8 @@ class StartByAgeTest {
   @CsvSource({
     "0,0,0,0,20",
     "-600,0,0,-600,20",
-    "-600,-600,0,-600,8000",
-    "-600,-600,-600,0,8000",
+    "-600,-600,0,-600,2200",
+    "-600,-600,-600,0,2200",
     "-1,-1,-1,0,1100"
   })
   void aTimeOfDayNeedsOneRightClock(int first, int second, int third, int caller, long millis) {
