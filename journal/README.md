@@ -54,6 +54,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [When to believe that a lane is hot](noticing.md)
 - [Sudden events](sudden-events.md): six reasons why a cliff cost 200 ms
 - [Slices for workers, lanes for brokers](slices.md)
+- [Workers sample the nodes](worker-sampling.md), and what pages, progress and leases cost in packets
+- [What a message costs a worker](delivery-cost.md), for each style of handler
 - [One scan for all slices](backlogs.md) of a backlog
 - [What grows with the cluster](scale.md), and [with lineage, groups and producers](age.md)
 - [An idle node, and its start](idleness.md)

@@ -15,7 +15,7 @@ knows the workers. Followers can send pages straight to them. Nothing has to fai
 
 **The price.** Connections and statuses grow with workers times nodes: at 1,000 workers, each node holds 1,000 connections and
 hears about 1,000 statuses a second. On any one node that is linear. And balance is reached by each leader's small moves, at
-random moments, over a second or two, and not in one step.
+random moments, over a second or two, and not in one step. [Sampling](worker-sampling.md) has since removed the product.
 
 **Leases.** A deposed leader must not keep a worker going. So a lease answers only a status that arrived before an entry that
 has since committed, and a new leader waits out a whole lease before it takes a slice from a silent worker.

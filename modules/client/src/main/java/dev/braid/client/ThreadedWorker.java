@@ -1,11 +1,11 @@
 package dev.braid.client;
 
-import dev.braid.protocol.model.Delivery;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.worker.HandlerCall;
 import dev.braid.client.core.worker.WorkerCore;
 import dev.braid.net.FailStop;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;

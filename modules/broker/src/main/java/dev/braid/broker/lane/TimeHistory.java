@@ -115,7 +115,9 @@ public final class TimeHistory {
     }
     Span span = spans.get(index);
     long millis = Math.max(span.firstMillis, uptimeMillis + span.leastLead);
-    return index == 0 ? millis : spans.get(index - 1).last.advance(millis, uptimeMillis).timeMillis();
+    return index == 0
+        ? millis
+        : spans.get(index - 1).last.advance(millis, uptimeMillis).timeMillis();
   }
 
   /** A time of day, in the first era in which the log showed it, or else in the present one. */

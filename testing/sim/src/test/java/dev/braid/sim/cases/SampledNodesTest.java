@@ -7,11 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimWorker;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -55,7 +61,7 @@ class SampledNodesTest {
     assertThat(sale.deliveriesTo(ledger).longest()).isLessThan(QUIET_MILLIS);
   }
 
-  /** While all were paused, each was told that it was the only worker. */
+  /** The first to resume are told that the group is small. */
   @Test
   void aGroupThatResumesDoesNotDialEveryNode() {
     ledger.workers.forEach(worker -> worker.setPaused(true));
@@ -83,8 +89,7 @@ class SampledNodesTest {
     LaneInfo lane = shop.startingLanes.getLast();
     List<Integer> replicas = replicasOf(lane);
     beginLongCall(lane);
-    replicas.forEach(
-        node -> shop.admin.call(new Operation.DrainNode(node, true), Result.Done.class));
+    drain(replicas);
     shop.run(20);
 
     assertThat(replicasOf(lane)).doesNotContainAnyElementsOf(replicas);
@@ -96,10 +101,90 @@ class SampledNodesTest {
   void aSoughtGroupWaitsForACallThatOnlyANewLeaderHearsOf() {
     LaneInfo lane = shop.startingLanes.getLast();
     SimWorker caller = beginLongCall(lane);
+    seek();
+    shop.cluster.leaderOf(lane.log()).machine().losePower();
+
+    assertThatAllWaitFor(caller);
+  }
+
+  /** A dropped group gets no leases, so none names the new replicas. */
+  @Test
+  void aSoughtGroupWaitsForACallWhoseWorkerMustAskWhoLeads() {
+    LaneInfo lane = shop.startingLanes.getLast();
+    List<Integer> replicas = replicasOf(lane);
+    SimWorker caller = beginLongCall(lane);
+    seek();
+    drain(replicas);
+
+    assertThatAllWaitFor(caller);
+    assertThat(replicasOf(lane)).doesNotContainAnyElementsOf(replicas);
+  }
+
+  @Test
+  void aSaleIsSplitAmongWorkersThatItsLeaderNeverHeardOf() {
+    Traffic others = shop.everyone().at(300);
+    Traffic sale = shop.merchant("hot").ofOrdersAtOnce(100_000).at(25);
+    sale.rampTo(8_000, 2);
+    shop.run(2);
+    assertThat(shop.lanesOf("hot")).hasSizeGreaterThan(8);
+    shop.close();
+
+    assertThat(sale.deliveriesTo(ledger).longest()).isLessThan(1_000);
+    assertThat(others.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
+  }
+
+  @Test
+  void newLeadersKeepTheirWorkersWhenManyNodesAreLost() {
+    List<SimNode> lost = nodesThatShareNoLog();
+    assertThat(lost).hasSizeGreaterThan(NODES / 6);
+    Traffic traffic = shop.everyone().at(300);
+    lost.forEach(node -> node.machine().losePower());
+    shop.run(4);
+    traffic.stop();
+    ledger.awaitCaughtUp();
+
+    assertThat(traffic.deliveriesTo(ledger).longest()).as("no lease ran out").isLessThan(2_000);
+    assertThat(ledger.group.redeliveries()).isZero();
+  }
+
+  @Test
+  void aNodeThatJoinsIsSampled() {
+    SimNode added = shop.cluster.addNode();
+    shop.cluster.await("it has joined", added::isReady);
+    shop.run(2);
+
+    assertThat(added.broker().report().workers()).hasSizeBetween(16, WORKERS / 2);
+  }
+
+  private List<SimNode> nodesThatShareNoLog() {
+    List<SimNode> nodes = new ArrayList<>();
+    Set<Integer> taken = new HashSet<>();
+    List<LogInfo> all = shop.admin.view().logs();
+    for (SimNode node : shop.cluster.nodes()) {
+      List<Integer> logs =
+          all.stream()
+              .filter(log -> log.voters().stream().anyMatch(it -> it.node() == node.id()))
+              .map(LogInfo::id)
+              .toList();
+      if (Collections.disjoint(taken, logs)) {
+        taken.addAll(logs);
+        nodes.add(node);
+      }
+    }
+    return nodes;
+  }
+
+  private void seek() {
     ledger.group.forget();
     shop.admin.call(
         new Operation.SeekGroup(Shop.TOPIC, "ledger", GroupSettings.BEGINNING), Result.Done.class);
-    shop.cluster.leaderOf(lane.log()).machine().losePower();
+  }
+
+  private void drain(List<Integer> nodes) {
+    nodes.forEach(node -> shop.admin.call(new Operation.DrainNode(node, true), Result.Done.class));
+  }
+
+  private void assertThatAllWaitFor(SimWorker caller) {
     shop.everyone().burst(100);
     shop.run(20);
 

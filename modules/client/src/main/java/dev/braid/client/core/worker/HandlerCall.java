@@ -1,11 +1,8 @@
 package dev.braid.client.core.worker;
 
 import dev.braid.protocol.model.Delivery;
-import dev.braid.protocol.model.Message;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * One call of the handler, from {@link Inbox#begin} until it is ended there. The object is then

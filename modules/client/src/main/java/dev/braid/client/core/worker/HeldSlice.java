@@ -1,7 +1,6 @@
 package dev.braid.client.core.worker;
 
 import dev.braid.protocol.Limits;
-import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;

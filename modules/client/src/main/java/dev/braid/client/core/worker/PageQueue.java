@@ -1,7 +1,6 @@
 package dev.braid.client.core.worker;
 
 import dev.braid.protocol.codec.MalformedException;
-import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Page;
 import java.util.ArrayDeque;
 import java.util.TreeMap;

@@ -2,12 +2,12 @@ package dev.braid.client.core.worker;
 
 import static dev.braid.protocol.Invariant.check;
 
-import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.codec.ByteReader;
-import dev.braid.protocol.model.Records;
-import dev.braid.protocol.model.Page;
-import java.util.Arrays;
+import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Records;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -99,8 +99,15 @@ final class Pending {
   boolean hasSubKeyOf(Pending other) {
     byte[] mine = item.record();
     byte[] theirs = other.item.record();
-    return Arrays.equals(mine, keyAt, keyAt + keyBytes, theirs, other.keyAt, other.keyAt + other.keyBytes)
-        && Arrays.equals(mine, subKeyAt, subKeyAt + subKeyBytes, theirs, other.subKeyAt, other.subKeyAt + other.subKeyBytes);
+    return Arrays.equals(
+            mine, keyAt, keyAt + keyBytes, theirs, other.keyAt, other.keyAt + other.keyBytes)
+        && Arrays.equals(
+            mine,
+            subKeyAt,
+            subKeyAt + subKeyBytes,
+            theirs,
+            other.subKeyAt,
+            other.subKeyAt + other.subKeyBytes);
   }
 
   boolean isBlocked() {

@@ -29,7 +29,9 @@ final class Scheduler {
   /** A key that has slices of its own is a heavy one, and yields to the others. */
   private static final int ONE_KEY_STRIDES = 4;
 
-  /** A slice's turn is this part of a call, so that a large batch is not scheduled by the message. */
+  /**
+   * A slice's turn is this part of a call, so that a large batch is not scheduled by the message.
+   */
   private static final int TURNS_PER_CALL = 16;
 
   /** A slice reads no further while this many of its messages wait for busy sub-keys. */
@@ -171,7 +173,12 @@ final class Scheduler {
       slice.queued = false;
       virtualTime = slice.pass;
       int turn = alone ? 1 : Math.max(1, limit / TURNS_PER_CALL);
-      for (; turn > 0 && call.size() < limit && isRunnable(slice, now) && !awaitsRoomToRead(slice, call); turn--) {
+      for (;
+          turn > 0
+              && call.size() < limit
+              && isRunnable(slice, now)
+              && !awaitsRoomToRead(slice, call);
+          turn--) {
         take(slice, call, alone ? 1 : limit);
       }
       limit = alone && !call.isEmpty() ? 1 : limit;

@@ -1,6 +1,5 @@
 package dev.braid.client.core.worker;
 
-import dev.braid.protocol.model.Message;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,7 +15,8 @@ final class Unfinished {
   private record Queue(Pending message) {
     @Override
     public boolean equals(Object other) {
-      return other instanceof Queue it && (message == it.message || message.hasSubKeyOf(it.message));
+      return other instanceof Queue it
+          && (message == it.message || message.hasSubKeyOf(it.message));
     }
 
     @Override
