@@ -6,26 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
-import dev.braid.client.core.producer.MapFetcher;
-import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
-import dev.braid.protocol.model.Range;
-import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
-import dev.braid.protocol.port.Host;
-import dev.braid.protocol.wire.Reply;
-import dev.braid.protocol.wire.Result;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -437,25 +427,10 @@ class FailedSendsOrderTest {
   }
 
   private Producer connect(ProducerOptions options) {
-    Host host = new Host(fake, wire::dial, new Random(1));
-    Contact contact = new Contact(List.of(FakeProducers.SEED), "");
-    Producer producer =
-        new BufferedProducer(
-            host, new MapFetcher(host, contact), contact, "t", 1, options, new HashSet<>());
-    runTasks();
-    Routes routes =
-        new Routes(
-            List.of(new Routes.ToLane(LaneConnection.LANE, 0, Range.ALL)),
-            List.of(new Routes.ToLog(1, 1, 1, List.of(1))),
-            List.of(new Routes.ToNode(1, FakeProducers.SEED)));
-    wire.answer(new Reply.Answer(1, new Result.TopicMap(1, 1, List.of(), routes)));
-    wire.answer(new Reply.Welcome(Limits.PROTOCOL_VERSION, 1, 1, 0));
-    return producer;
+    return wire.connect(options);
   }
 
   private void runTasks() {
-    while (!fake.tasks.isEmpty()) {
-      fake.tasks.remove().run();
-    }
+    fake.runTasks();
   }
 }

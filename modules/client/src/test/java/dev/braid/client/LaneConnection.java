@@ -2,16 +2,25 @@ package dev.braid.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.braid.client.core.Contact;
 import dev.braid.client.core.FakeHost;
+import dev.braid.client.core.producer.MapFetcher;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 
 /** Loses every append until it is up. Then it is a lane, and notes the values that it stores. */
 final class LaneConnection implements Connection {
@@ -19,6 +28,7 @@ final class LaneConnection implements Connection {
 
   private final FakeHost fake;
   final List<String> appended = new ArrayList<>();
+  final List<Request.Appends> frames = new ArrayList<>();
   Listener listener;
   boolean isUp;
   private long next;
@@ -35,6 +45,24 @@ final class LaneConnection implements Connection {
     return this;
   }
 
+  /** A producer that has its map, and has been welcomed. */
+  Producer connect(ProducerOptions options) {
+    Host host = new Host(fake, this::dial, new Random(1));
+    Contact contact = new Contact(List.of(FakeProducers.SEED), "");
+    Producer producer =
+        new BufferedProducer(
+            host, new MapFetcher(host, contact), contact, "t", 1, options, new HashSet<>());
+    fake.runTasks();
+    Routes routes =
+        new Routes(
+            List.of(new Routes.ToLane(LANE, 0, Range.ALL)),
+            List.of(new Routes.ToLog(1, 1, 1, List.of(1))),
+            List.of(new Routes.ToNode(1, FakeProducers.SEED)));
+    answer(new Reply.Answer(1, new Result.TopicMap(1, 1, List.of(), routes)));
+    answer(new Reply.Welcome(Limits.PROTOCOL_VERSION, 1, 1, 0));
+    return producer;
+  }
+
   void answer(Reply reply) {
     listener.onFrame(this, Reply.CODEC.encode(reply));
   }
@@ -46,8 +74,9 @@ final class LaneConnection implements Connection {
     if (thrown != null) {
       throw thrown;
     }
-    if (isUp && Request.CODEC.decode(frame) instanceof Request.Appends appends) {
-      for (AppendsReader each = appends.reader(); each.next(); ) {
+    if (Request.CODEC.decode(frame) instanceof Request.Appends appends) {
+      frames.add(appends);
+      for (AppendsReader each = appends.reader(); isUp && each.next(); ) {
         save(each);
       }
     }

@@ -24,6 +24,12 @@ public final class FakeHost implements Loop, Connection {
   /** Runs whenever a task is submitted, and may throw. */
   public Runnable onExecute = () -> {};
 
+  public void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
   private Connection dial(Address address, Connection.Listener listener) {
     dialled.add(listener);
     return this;
